@@ -36,11 +36,11 @@ chaos: runtime
 	@$(BIN)/hopsight chaos
 
 audit: runtime
-	@$(BIN)/python -m audit $(if $(SEED),--seed $(SEED))
+	@$(BIN)/python -m hopsight_lab.audit $(if $(SEED),--seed $(SEED))
 
 # Four runs of about six minutes each. It needs Alertmanager, and SeaweedFS from `make setup`.
 promises: setup
-	@$(BIN)/python -m audit singles stutters together restores rollbacks changes $(if $(SEED),--seed $(SEED))
+	@$(BIN)/python -m hopsight_lab.audit singles stutters together restores rollbacks changes $(if $(SEED),--seed $(SEED))
 
 linux-lab: runtime
 	@sh scripts/linux-lab-packages.sh

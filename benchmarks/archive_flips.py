@@ -14,17 +14,17 @@ from pathlib import Path
 
 import numpy as np
 
-from hopsight.config import Config, load_config
-from hopsight.console.sql import Query
-from hopsight.lab.ports import Ports
-from hopsight.ledger.archive import Hole
-from hopsight.ledger.archiver import Archiver
+from hopsight.api.sql import Query
+from hopsight.base.config import Config, load_config
+from hopsight.base.records import Intent, Outcome, Seal, batch_id
+from hopsight.cluster.supervisor import ProcessGroup
+from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archive.files import Hole
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.codec import encode_seal
 from hopsight.ledger.history import History
 from hopsight.ledger.outcomes import Selection
-from hopsight.records import Intent, Outcome, Seal, batch_id
-from hopsight.supervisor import ProcessGroup
+from hopsight_lab.cluster.ports import Ports
 
 FILES, SEALS_PER_FILE, PROBES, MOST_EXCEPTIONS = 3, 100, 1000, 8
 RUNS = Selection(ranges=True)
@@ -36,8 +36,8 @@ def start_ledger(folder: Path, stack: ExitStack) -> tuple[Config, Ledger]:
     settings = {
         "topology": "unused",
         "secret_file": "unused",
-        "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
-        "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
+        "probers": {"prober-0": {"transport": 1, "replies": 1, "gateway": 1}},
+        "analyzers": {"analyzer-0": {"transport": 1, "localizer": 1, "capture": 1, "health": 1}},
         "etcd": [port()],
         "apis": {"api": {"http": 1}},
     }

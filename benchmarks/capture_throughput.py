@@ -22,24 +22,24 @@ from hopsight.analyzer.analyzer import SHUFFLE_S
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.process import BUFFER_BYTES, TRAINS_AT_ONCE
-from hopsight.config import Probing, Promise
-from hopsight.lab.linux import namespaces
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.network.model import Network
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ports import Ports
-from hopsight.plan import BASELINE, NICS, Plan, segment
+from hopsight.base.config import Probing, Promise
+from hopsight.base.records import batch_id
+from hopsight.cli.warm_up import compile_kernels
+from hopsight.plan.rates import LARGE_CENSUS_SHARE
+from hopsight.plan.rounds import BASELINE, NICS, Plan, segment
+from hopsight.plan.site import Site
 from hopsight.prober.flight import Flights
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
-from hopsight.rates import LARGE_CENSUS_SHARE
-from hopsight.records import batch_id
-from hopsight.rehearsal import compile_kernels
-from hopsight.site import Site
 from hopsight.topology.load import build_fabric
 from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import Packets, TrainReceiver, TrainSender
 from hopsight.wire.uplinks import Uplink, UplinkSender
+from hopsight_lab.linux import namespaces
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.network.model import Network
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ports import Ports
 
 ANALYZER, BATCH, SLICES, UDP_PORT = "analyzer-0", batch_id(1, 0), 50, "7000"
 MOST_IN_FLIGHT = 150_000  # copies; they fit the receiver's buffer, so none is dropped

@@ -17,29 +17,29 @@ import numpy as np
 import structlog
 from made_up_fleet import Fleet, draw_world
 
-from hopsight.config import Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, load_scenario
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
-from hopsight.letters import decode, encode
+from hopsight.base.config import Promise
+from hopsight.base.records import Reason
+from hopsight.cli.warm_up import warm_up_localizer
+from hopsight.cluster.encoding import decode, encode
+from hopsight.cluster.messages import PROBER
+from hopsight.cluster.node import keep_freed_memory
 from hopsight.localizer.cell import site_of
-from hopsight.localizer.cell_post import CellPost
+from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.localizer import Localizer
-from hopsight.messages import PROBER
+from hopsight.plan.site import Site
 from hopsight.prober.caps import FOLLOW_UP_S
-from hopsight.records import Reason
-from hopsight.rehearsal import rehearse_localizer
-from hopsight.runtime import keep_freed_memory
-from hopsight.site import Site
 from hopsight.topology.load import fabric_of
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario, load_scenario
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
 
 SCENARIO = Path(__file__).parents[1] / "drills" / "larkfield-production.yaml"
 BOOT, WARM_UP_S, FAULT_S, FAULT_RATE = 1000.0, 3.0, 22.0, 0.001
 FAULTS_PER_SWITCH_S, PODS_PER_PROBER = 300 / 12_000 / 120, 25
 
 
-class Owner(CellPost):
+class Owner(CellPeers):
     """One cell's only holder, with a ledger of its own. It is also the decider's Post and Clerk."""
 
     name = "analyzer-0"
@@ -52,9 +52,9 @@ class Owner(CellPost):
         self._orders: list[tuple[str, bytes]] = []
         self.decider = Localizer(site_of(site, cell), self, self, self)
 
-    def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
+    def tick(self, received: list[tuple[str, tuple]], now: float) -> float:
         """Returns the CPU seconds that it took."""
-        encoded, self.shared = [(sender, encode(message)) for sender, message in self.shared + letters], []
+        encoded, self.shared = [(sender, encode(message)) for sender, message in self.shared + received], []
         began = time.process_time()
         self.decider.tick([(sender, decode(message)) for sender, message in encoded], now)
         spent_s, orders, self._orders = time.process_time() - began, self._orders, []
@@ -103,8 +103,8 @@ def measure(scenario: Scenario, seconds: float, seed: int) -> None:
     while agenda.now < BOOT + WARM_UP_S + seconds:
         agenda.run_until(now := agenda.now + FOLLOW_UP_S + 1e-9)  # or rounding would make a decider skip a pass
         world.loss[faulty] = np.where((onsets <= now) & (now < onsets + FAULT_S), FAULT_RATE, background)
-        for owner, letters in zip(owners, fleet.round_by_cell(now), strict=True):
-            cores[owner.cell] += owner.tick(letters, now) / seconds * (now > BOOT + WARM_UP_S)
+        for owner, received in zip(owners, fleet.round_by_cell(now), strict=True):
+            cores[owner.cell] += owner.tick(received, now) / seconds * (now > BOOT + WARM_UP_S)
     alerts = [each for owner in owners for each in owner.ledger.alerts]
     paged_at = {site.fabric.number[event.switch]: at for at, event in reversed(alerts) if event.severity == "critical"}
     took_s = np.array([paged_at.get(switch, np.inf) for switch in faulty.tolist()]) - onsets
@@ -127,7 +127,7 @@ def main() -> None:
     given = parser.parse_args()
     structlog.configure(logger_factory=structlog.ReturnLoggerFactory())
     keep_freed_memory()
-    rehearse_localizer()
+    warm_up_localizer()
     for pods in given.pods:
         measure(scenario_with(pods, given.cell_size), given.seconds, given.seed)
 

@@ -24,9 +24,9 @@ import numpy as np
 import psutil
 from playwright.sync_api import Browser, ViewportSize, sync_playwright
 
-from hopsight.records import Reason, Tally
+from hopsight.base.records import Reason, Tally
 
-Desk = runpy.run_path(str(Path(__file__).parents[1] / "tests/console/conftest.py"))["Desk"]
+Desk = runpy.run_path(str(Path(__file__).parents[1] / "tests/api/conftest.py"))["Desk"]
 
 SHAPE = {
     "pods": 200,

@@ -17,15 +17,15 @@ from pathlib import Path
 import structlog
 
 from hopsight.cli.sandbox import on_topology
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import CAMPAIGN_CHECKS, findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 ONSET_S, ALLOWED_S = 10, 10
 WAYS = list(product(("down", "up"), ("ingress", "egress")))
 
 
-def rehearse(file: Path, seed: int, fault: dict[str, str]) -> tuple[str, float, int]:
+def warm_up(file: Path, seed: int, fault: dict[str, str]) -> tuple[str, float, int]:
     """What came of the fault, the seconds to its alert, and how many sound switches were named."""
     event = {"at": ONSET_S, "kind": "loss", "rate": 0.001} | fault
     fields = on_topology(file).model_dump(exclude_unset=True) | {"seed": seed, "events": [event]}
@@ -50,7 +50,7 @@ def main() -> None:
                 {"switch": switch, "direction": direction, "stage": stage}
                 for switch, (direction, stage) in product(on_topology(file).fabric.switches(), WAYS)
             ]
-            runs = [pool.submit(rehearse, file, *each) for each in enumerate(faults, arguments.seed)]
+            runs = [pool.submit(warm_up, file, *each) for each in enumerate(faults, arguments.seed)]
             results = [run.result() for run in runs]
             outcomes, named = Counter(outcome for outcome, _, _ in results), sum(sound for _, _, sound in results)
             worst = max((seconds for outcome, seconds, _ in results if outcome == "in time"), default=0)

@@ -9,7 +9,7 @@ import numpy as np
 from scipy.optimize import brentq
 from scipy.special import gammainc, gammaln, xlogy
 
-from hopsight.config import Alerting
+from hopsight.base.config import Alerting
 from hopsight.localizer import tuning
 from hopsight.localizer.inference.proof import _critical_odds, odds_against
 

@@ -25,20 +25,20 @@ import structlog
 from false_alarm_budget import Thresholds, alarms_on_counts, allowed
 from made_up_fleet import Fleet, World, draw_world
 
-from hopsight import messages
-from hopsight.config import Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, load_scenario
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.base.config import Promise
+from hopsight.cluster import messages
+from hopsight.cluster.node import keep_freed_memory
 from hopsight.localizer import tuning
 from hopsight.localizer.inference import proof
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.search.trial import Stage
+from hopsight.plan.site import Site
 from hopsight.prober.caps import FOLLOW_UP_S
-from hopsight.runtime import keep_freed_memory
-from hopsight.site import Site
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario, load_scenario
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
 
 SCENARIO = Path(__file__).parents[1] / "drills" / "larkfield-production.yaml"
 BOOT, DAY_S, LISTED = 1000.0, 86_400, 12

@@ -19,24 +19,24 @@ from random import Random
 
 import numpy as np
 
-from hopsight import mailbox, messages
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
-from hopsight.config import Probing, Promise
-from hopsight.jit import hot
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.network.model import Network
-from hopsight.lab.scenario import Scenario, Shape
-from hopsight.plan import NICS, SWITCHES, Plan, segment
+from hopsight.base.config import Probing, Promise
+from hopsight.base.jit import hot
+from hopsight.base.records import batch_id
+from hopsight.cluster import messages, transport
+from hopsight.plan.rounds import NICS, SWITCHES, Plan, segment
+from hopsight.plan.site import Site
 from hopsight.prober.flight import Flights
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
-from hopsight.records import batch_id
-from hopsight.site import Site
 from hopsight.topology.load import build_fabric
 from hopsight.wire import octets
 from hopsight.wire.trains import TRAIN, Packets, pack, unpack
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.network.model import Network
+from hopsight_lab.scenario.schema import Scenario, Shape
 
 BATCH, ROUND = batch_id(3, 9), 1000  # after a round of inputs, the batch starts afresh
 HEADER_BYTES = 128
@@ -164,18 +164,18 @@ def converse(traffic: Traffic, records: np.ndarray, missing: np.ndarray, tally: 
     analyzer = Analyzer(traffic.site, lambda: None, outbox, outbox)
     states = np.full(traffic.plan.marked, messages.PROMPT, np.uint8)
     states[missing] = messages.OVERDUE + missing % 2
-    letters = [
+    received = [
         messages.Expect(BATCH, plan),
         messages.Copies(records),
         messages.Sent(BATCH),
         messages.Heard(BATCH, states, 0.1, False),
         messages.Report(BATCH, [messages.RoundReport(BATCH, plan, missing, missing[:0], True, True)], False),
     ]
-    for second, letter in enumerate(letters):  # a second apart, so that each finds the last one dealt with
+    for second, letter in enumerate(received):  # a second apart, so that each finds the last one dealt with
         analyzer.tick([("prober-0", letter)], second)
         analyzer.tick([], second + 0.9)
     tally.update({name: analyzer.counters[name] for name in ("copies_joined", "copies_unmatched")})
-    return letters + outbox.said
+    return received + outbox.said
 
 
 def fuzz_join(traffic: Traffic, chance: Random, tally: Counter[str]) -> Iterator[None]:
@@ -194,28 +194,28 @@ def fuzz_join(traffic: Traffic, chance: Random, tally: Counter[str]) -> Iterator
 
 
 def nest(letter: bytes, depth: int) -> bytes:
-    """The letter inside so many tuples of one."""
+    """The message inside so many tuples of one."""
     for _ in range(depth):
         letter = b"\xc9" + (len(letter) + 1).to_bytes(4) + b"\x00\x91" + letter
     return letter
 
 
-def fuzz_letters(traffic: Traffic, chance: Random, tally: Counter[str]) -> Iterator[None]:
+def fuzz_messages(traffic: Traffic, chance: Random, tally: Counter[str]) -> Iterator[None]:
     said = converse(traffic, true_records(traffic)[:8], np.arange(3, dtype=np.uint32), Counter())
-    true, letter = [mailbox.encode(message) for message in said], b""
+    true, letter = [transport.encode(message) for message in said], b""
     with showing(lambda: letter.hex()):
         while True:
             for number in range(ROUND):
                 letter = nest(spoil(true, chance), 0 if number else chance.getrandbits(10))
                 try:
-                    mailbox.decode(letter)
+                    transport.decode(letter)
                     tally["decoded"] += 1
-                except mailbox.MALFORMED:
+                except transport.MALFORMED:
                     tally["malformed"] += 1
             yield
 
 
-FUZZERS = {"capture": fuzz_capture, "join": fuzz_join, "replies": fuzz_replies, "letters": fuzz_letters}
+FUZZERS = {"capture": fuzz_capture, "join": fuzz_join, "replies": fuzz_replies, "letters": fuzz_messages}
 
 
 def prove_bounds_are_checked() -> None:

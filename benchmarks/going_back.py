@@ -26,12 +26,12 @@ import numpy as np
 import pyarrow.parquet as pq
 import yaml
 
-from hopsight.console.client import ApiUnavailable, Client, OutcomePage, Refused, WentBack
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.ports import Ports
-from hopsight.lab.scenario import Scenario, SwitchFault
-from hopsight.records import INDEX_BITS, AlertEvent
-from hopsight.supervisor import ProcessGroup
+from hopsight.api.client import ApiUnavailable, Client, OutcomePage, Refused, WentBack
+from hopsight.base.records import INDEX_BITS, AlertEvent
+from hopsight.cluster.supervisor import ProcessGroup
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.scenario.schema import Scenario, SwitchFault
 
 FABRIC = {"pods": 2, "tors_per_pod": 8, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 FAULT_S, STRETCH_S, SETTLE_S, SLOW_READER_S = 3.0, 12.0, 30.0, 7.0

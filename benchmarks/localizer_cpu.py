@@ -13,19 +13,19 @@ from unittest.mock import patch
 import structlog
 import typer
 
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.pool import in_parallel
-from hopsight.lab.sim.simulation import ZERO, Simulation
-from hopsight.lab.sweep.jobs import Job, parse_jobs, scenario_of
 from hopsight.localizer.localizer import Localizer
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.pool import in_parallel
+from hopsight_lab.sim.simulation import ZERO, Simulation
+from hopsight_lab.sweep.jobs import Job, parse_jobs, scenario_of
 
 
 def measure(job: Job) -> tuple[float, str]:
     spent = defaultdict[Localizer, dict[int, float]](lambda: defaultdict(float))
     scenario, tick = scenario_of(job), Localizer.tick
 
-    def timed(localizer: Localizer, letters: list[tuple[str, tuple]], now: float) -> float:
-        began, next_at = time.process_time(), tick(localizer, letters, now)
+    def timed(localizer: Localizer, received: list[tuple[str, tuple]], now: float) -> float:
+        began, next_at = time.process_time(), tick(localizer, received, now)
         if ZERO <= now < ZERO + scenario.duration:
             spent[localizer][int(now)] += time.process_time() - began
         return next_at

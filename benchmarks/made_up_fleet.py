@@ -14,26 +14,26 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight import messages
 from hopsight.analyzer.by_cell import EvidenceByCell
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import TRACE
-from hopsight.jit import inner, kernel, signed
-from hopsight.lab.conditions import Congestion
-from hopsight.lab.scenario import Scenario
-from hopsight.messages import COUNT, LOST, OVERDUE, PROMPT, QUEUED
-from hopsight.plan import NICS, RACKS, SEGMENT, STEP_S, Avoided, Plan, aim, item_of, key_of, port_of, step_of
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster import messages
+from hopsight.cluster.messages import COUNT, LOST, OVERDUE, PROMPT, QUEUED
+from hopsight.plan.rounds import NICS, RACKS, SEGMENT, STEP_S, Avoided, Plan, aim, item_of, key_of, port_of, step_of
+from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner, share_of
 from hopsight.prober.boosts import crossings_of
 from hopsight.prober.by_cell import ReportsByCell
 from hopsight.prober.caps import FOLLOW_UP_S, NicCaps
 from hopsight.prober.followup import FollowUpPlanner
 from hopsight.prober.orders import OrderBook
-from hopsight.site import Site
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, WAYS, Graph, width
 from hopsight.topology.routes import MAX_HOPS, way_at
 from hopsight.wire.octets import mix
+from hopsight_lab.scenario.conditions import Congestion
+from hopsight_lab.scenario.schema import Scenario
 
 LATE_COPIES, OFF_HOSTS, STALL_S = 0.08, 0.01, 2.5  # the first is at the first look, and is added to `mirror_loss`
 BURST_S, DROP, HELD_TICKS = 0.002, 0.3, 10  # a full queue, as the lab has it
@@ -136,11 +136,11 @@ class Fleet:
         due, self._due = self._due, self._due + len(self._probers) * FOLLOW_UP_S / BASELINE_S
         for turn in range(int(due), int(self._due)):
             sent += self._steady_share(turn % len(self._probers), now)
-        letters = [list[tuple[str, tuple]]() for _ in self._site.cells.names]
+        received = [list[tuple[str, tuple]]() for _ in self._site.cells.names]
         for sender, parts in sent:
             for cell, message in parts.items():
-                letters[cell].append((sender, message))
-        return letters
+                received[cell].append((sender, message))
+        return received
 
     def _steady_share(self, prober: int, now: float) -> list[tuple[str, ForCells]]:
         (segments, census, baseline), world = self._shares[prober], self._world

@@ -21,16 +21,16 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from hopsight.api.client import ApiUnavailable, Client, Refused
+from hopsight.base.inputs import read_model
+from hopsight.base.records import AlertEvent
 from hopsight.cli.kernels import compile_all
-from hopsight.console.client import ApiUnavailable, Client, Refused
-from hopsight.inputs import read_model
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.crowd import crowd
-from hopsight.lab.scenario import ProcessFailure, Scenario
-from hopsight.records import AlertEvent
+from hopsight_lab.cluster.crowd import crowd
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.scenario.schema import ProcessFailure, Scenario
 
 ROOT = Path(__file__).parents[1]
-Tools = runpy.run_path(str(ROOT / "tests/console/notify/conftest.py"))["Tools"]
+Tools = runpy.run_path(str(ROOT / "tests/api/notify/conftest.py"))["Tools"]
 LIMIT_S, LIMIT_MB = 1.0, 1000
 OUTCOMES_FIRST_S = 10  # so that the readers' pages are full
 

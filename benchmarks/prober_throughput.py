@@ -15,19 +15,19 @@ from random import Random
 import numpy as np
 from lab_throughput import LARKFIELD
 
-from hopsight.config import Probing, Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.network.model import Network
-from hopsight.plan import Avoided, Plan
+from hopsight.base.config import Probing, Promise
+from hopsight.base.records import batch_id
+from hopsight.plan.rounds import Avoided, Plan
+from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.prober.flight import Flights
 from hopsight.prober.losses import LossDetector
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, Round, unanswered
 from hopsight.prober.tuning import BASELINE_SLICES, SLICE_STEPS
 from hopsight.prober.writer import Writer
-from hopsight.records import batch_id
-from hopsight.site import Site
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.network.model import Network
 
 WARM_UP_ROUNDS, ROUNDS = 2, 8
 spent_s: Counter[str] = Counter()

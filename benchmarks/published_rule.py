@@ -16,14 +16,14 @@ import numpy as np
 import structlog
 import typer
 
-from hopsight.lab.drill.checks.limits import MARKED_PER_NIC
-from hopsight.lab.drill.record import NULL, Fate, Record
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.sim.pool import in_parallel
-from hopsight.lab.sim.simulation import Simulation
-from hopsight.lab.sweep import results
-from hopsight.lab.sweep.jobs import Job, parse_jobs, scenario_of
 from hopsight.topology.load import build_fabric
+from hopsight_lab.checks.limits import MARKED_PER_NIC
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.record.record import NULL, Fate, Record
+from hopsight_lab.sim.pool import in_parallel
+from hopsight_lab.sim.simulation import Simulation
+from hopsight_lab.sweep import results
+from hopsight_lab.sweep.jobs import Job, parse_jobs, scenario_of
 
 TRIPLE, MARKS_TO_ALERT, MARK_LIFE_S, TIMEOUT_S = 3, 5, 60.0, 1.0
 LOST = (Fate.host_dropped, Fate.switch_dropped, Fate.corrupted_dropped)

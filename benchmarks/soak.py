@@ -22,12 +22,12 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from hopsight.console.client import OutcomePage
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.scenario import SwitchFault, load_scenario
+from hopsight.api.client import OutcomePage
+from hopsight.base.records import AlertEvent
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.records import AlertEvent
 from hopsight.topology.load import load_fabric
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.scenario.schema import SwitchFault, load_scenario
 
 FAULT_EVERY_S, FAULT_S, READING_S, SAMPLE = 5, 15, 30, 1009
 OUTAGE = (0.3, 0.45)  # as shares of the run

@@ -20,18 +20,18 @@ from pathlib import Path
 import numpy as np
 import yaml
 
-from hopsight.config import load_config
-from hopsight.lab.ports import Ports
+from hopsight.base.config import load_config
+from hopsight.base.records import AlertEvent, Intent, Outcome, Seal, batch_id
+from hopsight.cluster.supervisor import Supervisor
 from hopsight.ledger import keys
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.ledger.etcd import Member, end_of, rpc
+from hopsight.ledger.etcd.calls import Member, end_of, rpc
+from hopsight.ledger.etcd.channels import CallFailed
 from hopsight.ledger.history import History
 from hopsight.ledger.store import backup
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.reports import ask
-from hopsight.ledger.transport import CallFailed
-from hopsight.records import AlertEvent, Intent, Outcome, Seal, batch_id
-from hopsight.supervisor import Supervisor
+from hopsight_lab.cluster.ports import Ports
 
 STORES = ("store-0", "store-1", "store-2")
 FILES = {"log": "wal/*.wal", "database": "snap/db", "snapshot": "snap/*.snap"}
@@ -55,8 +55,8 @@ class Trials:
         settings = {
             "topology": "unused",
             "secret_file": "unused",
-            "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
-            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
+            "probers": {"prober-0": {"transport": 1, "replies": 1, "gateway": 1}},
+            "analyzers": {"analyzer-0": {"transport": 1, "localizer": 1, "capture": 1, "health": 1}},
             "apis": {"api-0": {"http": 1}},
             "stores": {name: {use: port() for use in ("client", "peer", "guard")} for name in STORES},
         }

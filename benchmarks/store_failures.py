@@ -1,6 +1,6 @@
 """Fails real stores at chosen moments of one another's recovery, under a writer and a reader of each store.
 
-With no plan given, it runs all the pairs of failures, and random triples. `hopsight.lab.stores.plans` has the notation.
+With no plan given, it runs all the pairs of failures, and random triples. `hopsight_lab.stores.plans` has the notation.
 It exits 1 if a confirmed write is lost of which a copy survived, a read is stale, or the stores do not recover in time.
 """
 
@@ -14,7 +14,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-from hopsight.lab.stores import plans, trial
+from hopsight_lab.stores import plans, trial
 
 TRIALS_PER_CORE = 2  # a trial mostly waits
 

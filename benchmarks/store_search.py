@@ -9,10 +9,10 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-from hopsight.lab.stores.model.bugs import BUGS
-from hopsight.lab.stores.model.search import search
-from hopsight.lab.stores.model.state import beginnings
-from hopsight.lab.stores.model.steps import Model
+from hopsight_lab.stores.model.bugs import BUGS
+from hopsight_lab.stores.model.search import search
+from hopsight_lab.stores.model.state import beginnings
+from hopsight_lab.stores.model.steps import Model
 
 
 def run(bug: str | None, beginning: str, failures: int) -> tuple[bool, str]:

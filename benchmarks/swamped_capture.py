@@ -15,9 +15,9 @@ from random import Random
 
 import numpy as np
 
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.scenario import SwitchFault, load_scenario
-from hopsight.lab.throttle import throttled
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.cluster.throttle import throttled
+from hopsight_lab.scenario.schema import SwitchFault, load_scenario
 
 TENTH = Path(__file__).parents[1] / "drills" / "tenth.yaml"
 FAULTS, GAP_S, SETTLE_S, LIMIT_S = 20, 0.25, 5.0, 10.0

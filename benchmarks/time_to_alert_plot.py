@@ -10,7 +10,7 @@ import numpy as np
 import typer
 from matplotlib.figure import Figure
 
-from hopsight.lab.sim import report
+from hopsight_lab.sim import report
 
 
 def main(saved: list[Path], out: Annotated[Path, typer.Option()]) -> None:

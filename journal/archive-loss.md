@@ -9,7 +9,7 @@ every reader is told so, and can go past it.
 An outside check found that confirmed outcomes were lost with a green status when each api machine had its own folder
 at the same path, and when the shared one was unmounted for 8 s: the archiver made the folder again, wrote there, and
 trimmed. One lost file stopped the feed for ever, SQL counted what it happened to find, and an exception ended the
-archiver's thread with `archive_up` still 1. `tests/ledger/test_archive_loss.py` and `tests/console/test_holes.py`
+archiver's thread with `archive_up` still 1. `tests/ledger/archive/test_archive_loss.py` and `tests/api/test_holes.py`
 reproduce each.
 
 ## Which folder is the archive?

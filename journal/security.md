@@ -5,7 +5,7 @@ Figures are from 4 cores of a busy 32-core machine, over loopback. docs/security
 ## The problem
 
 The first cut trusted its network. Anyone could acknowledge under any name, or write to etcd. A letter's header was
-signed but its body was not: `tests/security/test_mail.py` flips a bit on the wire, and with encryption off the changed
+signed but its body was not: `tests/security/test_transport.py` flips a bit on the wire, and with encryption off the changed
 letter was delivered.
 
 ## Decisions

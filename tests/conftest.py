@@ -8,18 +8,18 @@ import numpy as np
 import psutil
 import pytest
 
-from hopsight.config import Probing, Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, Shape
-from hopsight.plan import Plan
+from hopsight.base.config import Probing, Promise
+from hopsight.base.records import batch_id
+from hopsight.plan.rounds import Plan
+from hopsight.plan.site import Site
 from hopsight.prober.flight import Flights
 from hopsight.prober.rows import SLICE_S, Round
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
-from hopsight.records import batch_id
-from hopsight.site import Site
 from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import unpack
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario, Shape
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/test_namesakes.py::test_a_namesake_does_not_leave_a_node_deaf_while_others_count_on_it`
+- **Test:** `tests/cluster/test_namesakes.py::test_a_namesake_does_not_leave_a_node_deaf_while_others_count_on_it`
 
 **How it showed.** If the second machine had been up longer, peers echoed its clock, and the real node believed no message. By
 reading, a prober then stopped and nobody took its racks. It needed a mailbox address that both could bind, such as `0.0.0.0`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/test_careless_commands.py::test_a_number_that_no_node_could_run_on_is_refused`
+- **Test:** `tests/cli/test_careless_commands.py::test_a_number_that_no_node_could_run_on_is_refused`
 
 **How it showed.** `max_rate: 1e10` ended a prober, which asked for 559 GiB (A15), and `10**18` gave a traceback (I26).
 `promise.loss: 1e-9` overflowed in the localizer (A16).

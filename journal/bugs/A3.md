@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/test_mixed_settings.py::test_nodes_that_would_misread_each_other_ignore_each_other`
+- **Test:** `tests/cluster/test_mixed_settings.py::test_nodes_that_would_misread_each_other_ignore_each_other`
 
 **How it showed.** Where probers had more classes, the localizer raised `ValueError` at their reports and kept starting afresh,
 and an analyzer could index out of bounds. Where they had fewer, 1% loss in the new class was never alerted and read `healthy`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/console/test_old_alerts.py::test_a_later_start_reads_only_the_open_alerts_and_the_newest_events`
+- **Test:** `tests/api/test_old_alerts.py::test_a_later_start_reads_only_the_open_alerts_and_the_newest_events`
 - **Found by:** a tester, on real processes
 
 **How it showed.** After a change of topology, a page took 16 to 34 s with 36,000 old events, and 50 s or more with 108,000.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_flapping_in_a_failover.py`; for the check, `tests/lab/drill/test_checks.py`
+- **Test:** `tests/lab/sim/test_flapping_in_a_failover.py`; for the check, `tests/lab/checks/test_checks.py`
 - **Found by:** drills with failing nodes
 
 **How it showed.** Four ToRs lost 2% in three short spells, 22 and 24 s apart. One of two probers was killed just before the second. The alerts of its two racks resolved at seconds 32 and 34, and paged anew at 48.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/ledger/test_stale_reads.py`, `tests/ledger/test_etcd_programs.py`
+- **Test:** `tests/ledger/test_stale_reads.py`, `tests/ledger/store/test_etcd_programs.py`
 - **Found by:** reading etcd's changelog for 3.4.42
 
 **How it showed.** On etcd 3.4.23, a key was written as `old`, the leader was paused, and the other two confirmed `new`. The first leader, on resuming, answered `Etcd.read` with `old`: in 4 of 4 runs.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_old_topologies.py`
+- **Test:** `tests/api/test_old_topologies.py`
 - **Found by:** a tester acting as an operator
 
 **How it showed.** After one host was added, a query by `tor` gave "No rows" with exit 0, an alert's pcapng was said to be past its retention, and its loss curve was gone.

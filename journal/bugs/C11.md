@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_terminal.py::test_a_follower_is_told_when_every_prober_has_gone`
+- **Test:** `tests/api/test_terminal.py::test_a_follower_is_told_when_every_prober_has_gone`
 
 **How it showed.** A real cluster was blind, with no notice, in 4 of 4 readings.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_terminal.py::test_a_notice_names_its_switch`
+- **Test:** `tests/api/test_terminal.py::test_a_notice_names_its_switch`
 
 **How it showed.** `hopsight alerts`, `--follow` and `up` printed such lines as "probes vanish between it and its hosts".
 

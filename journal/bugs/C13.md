@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** security
-- **Test:** `tests/console/test_terminal.py::test_a_note_cannot_steer_the_terminal_or_pass_for_a_line_of_ours`
+- **Test:** `tests/api/test_terminal.py::test_a_note_cannot_steer_the_terminal_or_pass_for_a_line_of_ours`
 
 **How it showed.** A note could erase lines, forge a "resolved" line or set the clipboard, in `alerts`, `maintenance list` and
 `query`.

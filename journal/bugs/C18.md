@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/console/test_steady_readers.py::test_a_client_that_is_behind_gets_pages_that_fit_in_memory`
+- **Test:** `tests/api/test_steady_readers.py::test_a_client_that_is_behind_gets_pages_that_fit_in_memory`
 
 **How it showed.** One page had 120 million rows, and took 1.8 GB. By arithmetic, one 30 s archive file at Larkfield's rate would
 take 12 GB.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_steady_readers.py::test_a_dozen_readers_of_full_pages_do_not_cut_each_other_off`
+- **Test:** `tests/api/test_steady_readers.py::test_a_dozen_readers_of_full_pages_do_not_cut_each_other_off`
 
 **How it showed.** Twelve readers, at 40 Mbit/s each, needed up to 9 tries for one page, in 3 of 3 runs.
 

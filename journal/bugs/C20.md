@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/console/test_terminal.py::test_up_goes_on_when_the_ledger_has_gone_back`
+- **Test:** `tests/api/test_terminal.py::test_up_goes_on_when_the_ledger_has_gone_back`
 
 **How it showed.** Shown with a made-up cursor. By reading, all the nodes that it had started ended with it.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_sql_answers.py::test_two_columns_of_one_name_are_both_shown`, `tests/console/test_sql_answers.py::test_a_probe_id_in_json_is_exact_under_any_name_and_a_missing_one_is_null`
+- **Test:** `tests/api/test_sql_answers.py::test_two_columns_of_one_name_are_both_shown`, `tests/api/test_sql_answers.py::test_a_probe_id_in_json_is_exact_under_any_name_and_a_missing_one_is_null`
 
 **How it showed.** Of two columns with the same name, one was left out without a word. In JSON, `min(probe_id)` was a number that
 readers round; by reading, a missing ID was "None".

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/console/web/test_quiet_peers.py::test_an_alerts_page_outlasts_a_spell_in_which_its_peers_lose_nothing`
+- **Test:** `tests/api/web/test_quiet_peers.py::test_an_alerts_page_outlasts_a_spell_in_which_its_peers_lose_nothing`
 
 **How it showed.** Shown by setting the count that such a spell leaves, not by waiting.
 

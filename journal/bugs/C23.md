@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_terminal.py::test_an_alert_that_ends_because_its_switch_left_the_topology_is_not_called_clean`, `tests/console/test_removed_switch.py::test_an_open_alert_can_be_acknowledged_after_its_switch_has_left_the_topology`
+- **Test:** `tests/api/test_terminal.py::test_an_alert_that_ends_because_its_switch_left_the_topology_is_not_called_clean`, `tests/api/test_removed_switch.py::test_an_open_alert_can_be_acknowledged_after_its_switch_has_left_the_topology`
 
 **How it showed.** The open alert of a removed or renamed switch could not be acknowledged. When it ended, the switch was said to
 be "clean again".

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_strangers.py::test_a_value_that_json_cannot_give_back_is_refused_like_any_other`, `tests/console/test_terminal.py::test_a_value_out_of_range_gets_one_line`
+- **Test:** `tests/api/test_strangers.py::test_a_value_that_json_cannot_give_back_is_refused_like_any_other`, `tests/api/test_terminal.py::test_a_value_out_of_range_gets_one_line`
 
 **How it showed.** NaN, or half a surrogate pair, got 500. A long `--note`, or `--hours inf`, got a traceback.
 

@@ -2,6 +2,6 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/web/test_night_shift.py::test_inject_see_the_alert_open_its_evidence_acknowledge_and_lose_the_api`
+- **Test:** `tests/api/web/test_night_shift.py::test_inject_see_the_alert_open_its_evidence_acknowledge_and_lose_the_api`
 
 The same cause as [R14](R14.md).

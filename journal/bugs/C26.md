@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** security
-- **Test:** `tests/console/test_strangers.py::test_no_connection_is_kept_for_a_stranger`, and the test after it
+- **Test:** `tests/api/test_strangers.py::test_no_connection_is_kept_for_a_stranger`, and the test after it
 
 **How it showed.** 3,000 connections that never finished a request held 111 MB after 75 s.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/web/test_left_out.py`
+- **Test:** `tests/api/web/test_left_out.py`
 
 **How it showed.** With one empty rack, `/coverage` had 27 switches and `/switches` 26, and the console counted 26 too.
 

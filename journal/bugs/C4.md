@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** security
-- **Test:** `tests/console/test_terminal.py::test_a_token_for_another_machine_goes_in_the_clear_only_if_the_address_says_http`
+- **Test:** `tests/api/test_terminal.py::test_a_token_for_another_machine_goes_in_the_clear_only_if_the_address_says_http`
 
 **How it showed.** `--api api-0.example:8080` without `$HOPSIGHT_AUTHORITY` used HTTP, though docs/security.md said that the
 system's authorities are trusted.

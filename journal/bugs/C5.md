@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_sql_answers.py::test_probes_that_a_dead_prober_never_reported_are_put_on_no_host`
+- **Test:** `tests/api/test_sql_answers.py::test_probes_that_a_dead_prober_never_reported_are_put_on_no_host`
 
 **How it showed.** After the probers were killed, `hopsight query` put 3,051,513 unanswered probes on one sound host, while the
 hosts of a dead rack had 14,000 each. `trace` disagreed on 56 of 60 sampled probes.

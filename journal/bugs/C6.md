@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_terminal.py::test_a_switch_that_may_be_losing_probes_is_not_said_to_be_measured_under_its_floor`
+- **Test:** `tests/api/test_terminal.py::test_a_switch_that_may_be_losing_probes_is_not_said_to_be_measured_under_its_floor`
 
 **How it showed.** On a real cluster, in 8 of 8 readings of a ToR with `last_hop_loss`. The API and the web page had the same
 figure.

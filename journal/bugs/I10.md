@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/test_careless_files.py::test_a_key_that_is_given_twice_is_refused`, `tests/test_careless_files.py::test_no_file_ends_in_a_traceback`
+- **Test:** `tests/base/test_careless_files.py::test_a_key_that_is_given_twice_is_refused`, `tests/base/test_careless_files.py::test_no_file_ends_in_a_traceback`
 
 **How it showed.** Pasting a second `probing:` block stopped the probing of the other classes, and `store-1` twice left two
 stores. `check` called both files valid. Deep nesting and `!!bool x` ended in a traceback.

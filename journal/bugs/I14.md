@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/test_careless_files.py::test_settings_under_which_the_system_could_not_keep_its_word_are_refused`
+- **Test:** `tests/base/test_careless_files.py::test_settings_under_which_the_system_could_not_keep_its_word_are_refused`
 
 **How it showed.** With `alerting.warning: 0.01`, 0.1% loss was never alerted. `.inf` for `promise.seconds` or `probing.headroom`
 crashed the probers. With one name for a prober and an analyzer, `status` missed the prober's death.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/topology/test_port_numbers.py::test_a_port_without_a_name_keeps_its_place_in_the_file_when_one_before_it_is_not_probed`, `tests/test_help.py::test_every_command_has_its_help`
+- **Test:** `tests/topology/test_port_numbers.py::test_a_port_without_a_name_keeps_its_place_in_the_file_when_one_before_it_is_not_probed`, `tests/cli/test_help.py::test_every_command_has_its_help`
 
 **How it showed.** An alert's `port N` was wrong for any port that came after one that is not probed. Apart from that, one
 command's help crashed.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/test_careless_commands.py::test_a_mark_must_be_a_value_of_its_own`, and the two after it
+- **Test:** `tests/cli/test_careless_commands.py::test_a_mark_must_be_a_value_of_its_own`, and the two after it
 
 **Cause.** There were no such rules.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/test_careless_commands.py::test_a_switch_with_hosts_at_another_level_is_not_said_to_have_none`
+- **Test:** `tests/cli/test_careless_commands.py::test_a_switch_with_hosts_at_another_level_is_not_said_to_have_none`
 
 **Cause.** Only hosts at the level of most racks are probed, and every switch that was left out got the same sentence.
 

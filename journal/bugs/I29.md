@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/test_careless_commands.py::test_a_path_that_cannot_be_written_is_named`
+- **Test:** `tests/cli/test_careless_commands.py::test_a_path_that_cannot_be_written_is_named`
 
 **How it showed.** `chaos --out`, and `found-ledger` where it may not make `state_dir` (I18). So did `keys grant`, `sweep replay --yaml` and a store at its start.
 

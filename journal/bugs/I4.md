@@ -2,6 +2,6 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/test_changed_classes.py::test_only_nodes_with_the_same_classes_hear_each_other`
+- **Test:** `tests/cluster/test_changed_classes.py::test_only_nodes_with_the_same_classes_hear_each_other`
 
 The same cause as [A3](A3.md).

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_counters_at_takeover.py`
+- **Test:** `tests/api/test_counters_at_takeover.py`
 
 **How it showed.** `boosts_total` fell once in an audit. That run cannot be replayed, so the cause below is one that we could reproduce, and may not be the only one.
 

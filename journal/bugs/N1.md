@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_demo.py::test_the_demo_names_the_switch_traces_its_evidence_and_ctrl_c_leaves_nothing`
+- **Test:** `tests/api/test_demo.py::test_the_demo_names_the_switch_traces_its_evidence_and_ctrl_c_leaves_nothing`
 
 **How it showed.** In one run of the suite on a busy machine the test ended in `FileNotFoundError`, from `os.pidfd_open` under `psutil.wait_procs`.
 

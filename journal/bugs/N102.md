@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/test_careless_commands.py::test_check_lets_api_nodes_on_several_machines_listen_alike`
+- **Test:** `tests/cli/test_careless_commands.py::test_check_lets_api_nodes_on_several_machines_listen_alike`
 
 **How it showed.** Two api nodes on `0.0.0.0:8080`, or each on loopback behind a proxy on its own machine, were said to share a port.
 

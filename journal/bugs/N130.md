@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/ledger/test_store_rules.py::test_the_advice_is_not_to_go_on_from_a_store_with_a_bad_record`
+- **Test:** `tests/ledger/store/test_store_rules.py::test_the_advice_is_not_to_go_on_from_a_store_with_a_bad_record`
 
 **How it showed.** In a review of [N103](N103.md), on hand-built reports, not on real stores. `a` is sound, `b` reports a record that fails its checksum,
 their logs end alike, and `c` has no copy. No round starts, and the advice is to go on from `b`. Once `a` and `c` are given up, as it says, the rules

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/lab/drill/test_checks.py::test_no_check_changes_the_history_that_another_is_reading`
+- **Test:** `tests/lab/checks/test_checks.py::test_no_check_changes_the_history_that_another_is_reading`
 
 **How it showed.** Two runs of `larkfield` in three ended with `dictionary changed size during iteration`.
 

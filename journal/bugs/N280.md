@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_spreading_damage.py::test_a_damaged_leader_and_the_store_that_took_its_snapshot_do_not_outvote_the_sound_one`
+- **Test:** `tests/ledger/store/test_spreading_damage.py::test_a_damaged_leader_and_the_store_that_took_its_snapshot_do_not_outvote_the_sound_one`
 - **Found by:** reading the guard, for [N103](N103.md)
 
 **How it showed.** One store was paused for over 5,000 writes, and a bit flipped in the leader's database meanwhile. When the first woke, etcd sent it that database.

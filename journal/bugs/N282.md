@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_cut_off_node.py::test_a_node_that_is_stopped_tells_no_waiting_reader_that_it_has_caught_up`
+- **Test:** `tests/api/test_cut_off_node.py::test_a_node_that_is_stopped_tells_no_waiting_reader_that_it_has_caught_up`
 - **Found by:** a tester of the clients
 
 **How it showed.** A node that was cut off from the ledger got SIGTERM. Its waiting polls of the alert feed were answered `caught_up`, though the feed had a newer event: 2 times of 2.

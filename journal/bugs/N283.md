@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_restore_races.py::test_a_restore_that_was_overtaken_while_its_store_was_down_does_not_undo_later_writes`
+- **Test:** `tests/ledger/store/test_restore_races.py::test_a_restore_that_was_overtaken_while_its_store_was_down_does_not_undo_later_writes`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** A backup was restored on `store-0`, whose guard was not started. The other two came back whole, `store-0` was given up, and they confirmed an acknowledgement.

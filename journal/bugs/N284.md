@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_restore_races.py::test_stores_that_are_started_on_a_changed_configuration_ask_for_the_restore_and_take_it`
+- **Test:** `tests/ledger/store/test_restore_races.py::test_stores_that_are_started_on_a_changed_configuration_ask_for_the_restore_and_take_it`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** After a backup the stores got new ports, and were started before the restore. They waited "to elect a leader" for good, and `restore-ledger` said that one was running a ledger.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/ledger/test_retention.py::test_files_that_were_dropped_since_a_backup_are_no_holes_after_its_restore`
+- **Test:** `tests/ledger/archive/test_retention.py::test_files_that_were_dropped_since_a_backup_are_no_holes_after_its_restore`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** A backup was restored and the api nodes restarted. Every file that retention had dropped since the backup was a hole: `status` had a trouble and `query` exited 3, for as long as the backup was old.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_hidden_ports.py`
+- **Test:** `tests/ledger/store/test_hidden_ports.py`
 - **Found by:** a test that failed once on a busy machine
 
 **How it showed.** `restore-ledger` ended with "etcd does not start on the backup", after etcd's "address already in use".

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_own_etcd.py`
+- **Test:** `tests/ledger/store/test_own_etcd.py`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With `etcd:` and etcd's defaults, the database grew by 35 KB a second at 14 switches. At `backlog_mb` probing stopped, with no batch waiting, and `status` pointed at a sound archive.

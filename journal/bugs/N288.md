@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_restore_races.py::test_a_restore_that_fails_says_why_and_leaves_nothing_behind`
+- **Test:** `tests/ledger/store/test_restore_races.py::test_a_restore_that_fails_says_why_and_leaves_nothing_behind`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With 100 MB free, a sound backup was "not a sound backup". `restoring/` kept 61 MB, which took the disk below `min_free_mb`.

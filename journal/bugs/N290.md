@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_restore_races.py::test_two_backups_to_one_name_do_not_spoil_each_other`
+- **Test:** `tests/ledger/store/test_restore_races.py::test_two_backups_to_one_name_do_not_spoil_each_other`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** Two runs of `backup-ledger` wrote to the same unfinished file. One crashed, or reported success for a file that the other had just emptied.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/web/test_pages.py::test_a_note_keeps_the_keyboard_when_its_own_alert_moves_up`
+- **Test:** `tests/api/web/test_pages.py::test_a_note_keeps_the_keyboard_when_its_own_alert_moves_up`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** In Chromium the rest of the note was lost, Enter acknowledged nothing, and a `/` opened the search.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/test_split.py::test_exactly_one_group_goes_on`
+- **Test:** `tests/cluster/test_split.py::test_exactly_one_group_goes_on`
 - **Found by:** a tester of the fixes for N303 and N311
 
 **How it showed.** On real processes, twice: a prober and an analyzer restarted with the same other secret. Two of three open alerts were resolved

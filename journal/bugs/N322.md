@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_restore_races.py::test_a_restore_is_not_overtaken_by_a_partner_that_serves_that_very_restore`
+- **Test:** `tests/ledger/store/test_restore_races.py::test_a_restore_is_not_overtaken_by_a_partner_that_serves_that_very_restore`
 - **Found by:** a tester of the fixes for the stores
 
 **How it showed.** On real stores, in 4 of 4 kills that fell in the moment. The stores then waited for a person, with every disk sound. The fix for

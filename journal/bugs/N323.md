@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/ledger/test_one_damaged_disk.py::test_the_two_sound_stores_soon_serve_when_the_thirds_etcd_hangs_as_it_loads`
+- **Test:** `tests/ledger/store/test_one_damaged_disk.py::test_the_two_sound_stores_soon_serve_when_the_thirds_etcd_hangs_as_it_loads`
 - **Found by:** a tester of the fixes for the stores
 
 **How it showed.** On real stores, twice: after all had stopped, one flipped bit in the length of a lease's key cost 221 and 222 s without a ledger.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_stalled_hosts_need_not_delay_probes_that_their_dead_tor_keeps_from_them`
+- **Test:** `tests/lab/checks/test_checks.py::test_stalled_hosts_need_not_delay_probes_that_their_dead_tor_keeps_from_them`
 
 **How it showed.** `noise_bit` failed `production:700006` and `:700009`. Each stalls a rack while its ToR drops everything.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/ledger/test_hung_archive.py::test_a_file_that_is_in_memory_is_still_given_meanwhile`
+- **Test:** `tests/ledger/archive/test_hung_archive.py::test_a_file_that_is_in_memory_is_still_given_meanwhile`
 - **Found by:** reading the archive's reader
 
 **Cause.** While a read is overdue no other is begun, and the files in memory were behind that rule. A reader half way through one got 503.

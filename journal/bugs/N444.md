@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/test_plan.py::test_a_plan_from_before_the_upgrade_names_the_hosts_that_were_probed_then`
+- **Test:** `tests/plan/test_rounds.py::test_a_plan_from_before_the_upgrade_names_the_hosts_that_were_probed_then`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** Under `89bdff4`, `query` put 1,547 timeouts on the one host that had stalled. After the upgrade it put 1,488 of them on the 79 others, and so did `trace`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_failing_disk.py::test_a_store_whose_disk_hangs_reads_as_down_until_it_answers`
+- **Test:** `tests/ledger/store/test_failing_disk.py::test_a_store_whose_disk_hangs_reads_as_down_until_it_answers`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With one store's file system frozen, all three read as up. Another was then restarted, and hopsight was blind for as long as the disk hung. No command was named,

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_failing_disk.py`
+- **Test:** `tests/ledger/store/test_failing_disk.py`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With one log's inode spoilt on ext4, its guard crashed about 20 times in 40 s. With a quorum it never rejoined, and after a stop of all stores the other two waited for a person.

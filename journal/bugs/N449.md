@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_damaged_folders.py`
+- **Test:** `tests/ledger/store/test_damaged_folders.py`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With the inode of `etcd/`, `member/` or `wal/` spoilt on ext4, the guard ended about 20 times in 40 s. After a stop of all stores the other two waited; with a quorum it never rejoined.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_failing_disk.py::test_a_backup_is_made_while_the_disk_of_any_one_store_hangs`
+- **Test:** `tests/ledger/store/test_failing_disk.py::test_a_backup_is_made_while_the_disk_of_any_one_store_hangs`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With `store-0`'s file system frozen and the other two serving, every `backup-ledger` said "no answer in 1 s".

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_failing_disk.py::test_a_file_that_fails_after_it_was_first_read_sends_no_signal`
+- **Test:** `tests/ledger/store/test_failing_disk.py::test_a_file_that_fails_after_it_was_first_read_sends_no_signal`
 - **Found by:** a reading of the fix of [N448](N448.md)
 
 **How it showed.** A file that was cut off while it was being read ended the reader with SIGBUS. A bad sector does the same; no real one was tried.

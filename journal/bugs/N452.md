@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_given_up_but_running.py::test_a_store_that_wakes_with_a_higher_term_neither_overwrites_the_new_ledger_nor_answers_for_it`
+- **Test:** `tests/ledger/store/test_given_up_but_running.py::test_a_store_that_wakes_with_a_higher_term_neither_overwrites_the_new_ledger_nor_answers_for_it`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** A store that was cut off was given up, and the ledger went on from an older log. When the cut healed, writes confirmed since were gone from all three disks, or mixed with the old ones.

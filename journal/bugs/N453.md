@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_given_up_but_running.py`
+- **Test:** `tests/ledger/store/test_given_up_but_running.py`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** Its guard said `serving` for ever, `hopsight_store_up` was 1, and the next failure of a store stopped the ledger with no advice.

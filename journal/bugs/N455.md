@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/ledger/test_slow_start.py`
+- **Test:** `tests/ledger/store/test_slow_start.py`
 - **Found by:** a test that failed once on a busy machine
 
 **How it showed.** In `test_failures_in_turn.py` a store took 6 s to load and 9 s more to get a leader and write. The other starter had its digest first. The store said "etcd does not work", and a restore was advised.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_archive_loss.py::test_files_that_are_put_back_together_are_forgotten_together`
+- **Test:** `tests/ledger/archive/test_archive_loss.py::test_files_that_are_put_back_together_are_forgotten_together`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** Each check looked at one hole, so `status` went on naming files as lost long after all were back.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_restore_races.py::test_a_restore_waits_for_the_peer_address_if_its_guard_has_just_taken_it`
+- **Test:** `tests/ledger/store/test_restore_races.py::test_a_restore_waits_for_the_peer_address_if_its_guard_has_just_taken_it`
 - **Found by:** a second look at [N286](N286.md)
 
 **How it showed.** With the address held for 3 s, `restore-ledger` ended with "etcd does not start on the backup", after "address already in use".

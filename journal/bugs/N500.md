@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_each_switch_of_one_event_may_fire`
+- **Test:** `tests/lab/checks/test_checks.py::test_each_switch_of_one_event_may_fire`
 - **Found by:** the acceptance drill `congestion`
 
 **How it showed.** One event floods `tor-2-[35]`. Each ToR rightly got its warning, and `link_alerted_once` called the second a repeat of the first.

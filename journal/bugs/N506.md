@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_archive_loss.py::test_a_lost_file_from_between_a_backup_and_its_restore_is_told_too`
+- **Test:** `tests/ledger/archive/test_archive_loss.py::test_a_lost_file_from_between_a_backup_and_its_restore_is_told_too`
 - **Found by:** a tester of the clients and connectors, and one of the operator's tools
 
 **How it showed.** `hopsight query` counted 277 of 292 batches, and exited 0.

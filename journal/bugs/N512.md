@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_strangers.py::test_a_client_that_offers_http_2_has_its_body_read`
+- **Test:** `tests/api/test_strangers.py::test_a_client_that_offers_http_2_has_its_body_read`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** Over plain HTTP, Java's standard client and `curl --http2` got 422 for a valid acknowledgement.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_archive_loss.py::test_a_file_that_the_file_system_has_damaged_is_a_hole_and_holds_up_no_expiry`
+- **Test:** `tests/ledger/archive/test_archive_loss.py::test_a_file_that_the_file_system_has_damaged_is_a_hole_and_holds_up_no_expiry`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** On a real ext4, the outcome feed answered 503 there for good, `query` exited 2, and no later file was dropped.

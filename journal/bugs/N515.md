@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/test_split.py::test_exactly_one_group_goes_on`, `tests/test_split.py::test_a_prober_that_reaches_both_groups_passes_over_the_analyzer_that_stands_aside`
+- **Test:** `tests/cluster/test_split.py::test_exactly_one_group_goes_on`, `tests/cluster/test_split.py::test_a_prober_that_reaches_both_groups_passes_over_the_analyzer_that_stands_aside`
 - **Found by:** a tester of the core
 
 **How it showed.** On real processes, with one analyzer's machine cut off from the other analyzers' only, sound switches stopped reading healthy and

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_sql_answers.py::test_odd_values_are_json_and_no_digit_is_lost`, `tests/console/test_sql_answers.py::test_a_date_beyond_the_calendar_is_bad_input`
+- **Test:** `tests/api/test_sql_answers.py::test_odd_values_are_json_and_no_digit_is_lost`, `tests/api/test_sql_answers.py::test_a_date_beyond_the_calendar_is_bad_input`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** `--json` printed `NaN`, and a probe ID inside a struct as a number. An interval was printed as a Python value, an epoch as

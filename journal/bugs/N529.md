@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_store_rules.py::test_a_history_that_leaves_a_store_out_is_later_than_any_that_this_store_went_on_to`
+- **Test:** `tests/ledger/store/test_store_rules.py::test_a_history_that_leaves_a_store_out_is_later_than_any_that_this_store_went_on_to`
 - **Found by:** a tester of the fix for N452
 
 **How it showed.** One store was given up, and the others went on. Later those two were given up, and the ledger went on from the first. When one of

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_lost_ledger.py`
+- **Test:** `tests/api/test_lost_ledger.py`
 - **Found by:** the test suite
 
 **How it showed.** `test_a_node_without_a_ledger_marks_every_view_stale_and_judges_no_cursor` failed once: after 4.3 s without a ledger, one round of views was not all stale.

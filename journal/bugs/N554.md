@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/console/test_terminal.py::test_a_probe_that_its_prober_did_not_report_is_not_said_to_be_unsent`
+- **Test:** `tests/api/test_terminal.py::test_a_probe_that_its_prober_did_not_report_is_not_said_to_be_unsent`
 - **Found by:** a tester of the clients
 
 **How it showed.** After a prober was killed, probes of its last batches that were on the wire read `never sent, or planned under another topology`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/console/test_terminal.py::test_a_user_without_a_name_can_acknowledge_and_begin_work`
+- **Test:** `tests/api/test_terminal.py::test_a_user_without_a_name_can_acknowledge_and_begin_work`
 - **Found by:** a tester of the clients
 
 **How it showed.** As in many containers, both ended in a `KeyError`, and nothing was acknowledged (P42).

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_far_and_refusing_nodes.py::test_the_commands_work_over_a_slow_path_and_a_change_is_made_once`
+- **Test:** `tests/api/test_far_and_refusing_nodes.py::test_the_commands_work_over_a_slow_path_and_a_change_is_made_once`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With every answer 1.2 s late, `alerts` said "no API node can answer", though both nodes were well.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_far_and_refusing_nodes.py::test_a_node_that_refuses_the_token_is_passed_over`, `::test_a_follower_goes_on_while_any_node_takes_its_token`
+- **Test:** `tests/api/test_far_and_refusing_nodes.py::test_a_node_that_refuses_the_token_is_passed_over`, `::test_a_follower_goes_on_while_any_node_takes_its_token`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With one node answering 401, as it does while its tokens file is broken or behind, `ack` exited 2 and a follower of alerts ended.

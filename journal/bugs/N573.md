@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_restores_file.py`
+- **Test:** `tests/ledger/store/test_restores_file.py`
 - **Found by:** a tester of the operator's tools
 
 **Cause.** Every line was taken for a number. And after a last line with no end, the next epoch was written on to it, which made one huge number of the two.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_given_up_but_running.py::test_a_proxy_in_the_environment_is_not_used`
+- **Test:** `tests/ledger/store/test_given_up_but_running.py::test_a_proxy_in_the_environment_is_not_used`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With `https_proxy` or `http_proxy` in the operator's shell, it waited for 60 s and said that etcd does not start on the backup.

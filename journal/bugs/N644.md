@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_given_up_but_running.py::test_a_store_that_was_given_up_gets_a_new_address_by_a_restore_though_the_others_start_first`
+- **Test:** `tests/ledger/store/test_given_up_but_running.py::test_a_store_that_was_given_up_gets_a_new_address_by_a_restore_though_the_others_start_first`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** After the documented backup, change and restore, the other two served their old copy. So the restore was not used, and the store at

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_silent_archive.py`
+- **Test:** `tests/ledger/archive/test_silent_archive.py`
 - **Found by:** a tester, by reading
 
 **Cause.** It first looks in the archive for the last probe IDs, as does `note-restore`. S3's client gives up only after about 110 s.

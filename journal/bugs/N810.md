@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** `tests/console/notify/test_awkward_receivers.py::test_nor_does_it_come_late`
+- **Test:** `tests/api/notify/test_awkward_receivers.py::test_nor_does_it_come_late`
 - **Found by:** the fix of [N519](N519.md), before which that event was lost
 - **Known issue:** A webhook that is down with 500s can get an acknowledgement after its switch's next event; and any event, if it answers repeats with 2xx while it is down, or comes and goes. None is lost, and one whose alert is over comes as `history.*`. Go by `data.seq`, or answer 503 while down.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_operators_slips.py::test_a_probe_id_that_would_leave_none_is_refused_and_changes_nothing`
+- **Test:** `tests/ledger/store/test_operators_slips.py::test_a_probe_id_that_would_leave_none_is_refused_and_changes_nothing`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** `restore-ledger` exited 0 and noted an impossible epoch in `hopsight-restores`. Every prober then died of an `OverflowError`.

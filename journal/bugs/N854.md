@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_operators_slips.py`
+- **Test:** `tests/ledger/store/test_operators_slips.py`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** `backup-ledger .` gave a traceback, as did `/` and an empty name. A backup named `-x.db` was called unsound. With `ETCD_NAME`

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_silent_archive.py`
+- **Test:** `tests/ledger/archive/test_silent_archive.py`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With an S3 store that never answers, `restore-ledger` could not be interrupted for two minutes.

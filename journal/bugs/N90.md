@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/test_rehearsal.py::test_a_run_with_faults_a_shut_link_and_congestion_compiles_nothing_more`
+- **Test:** `tests/cli/test_warm_up.py::test_a_run_with_faults_a_shut_link_and_congestion_compiles_nothing_more`
 
 **How it showed.** On real processes, after a fresh `hopsight compile`: 25 s of blindness. The fix for X4 brought it.
 

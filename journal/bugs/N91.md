@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/console/test_turns.py::test_a_reader_that_keeps_up_with_the_outcomes_waits_for_none_that_reads_their_history`
+- **Test:** `tests/api/test_turns.py::test_a_reader_that_keeps_up_with_the_outcomes_waits_for_none_that_reads_their_history`
 
 **How it showed.** In the audit's run `stutters` (seed 9002, on a machine that was short of CPU), 300 readers asked for the outcome feed from its start and never read.
 The readers that were following it got no page for 10 and 14 s, and 3,986 sampled outcomes reached them late (P7). Alerts were not delayed.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/test_careless_commands.py::test_a_mistake_in_the_arguments_themselves_is_one_line_too`
+- **Test:** `tests/cli/test_careless_commands.py::test_a_mistake_in_the_arguments_themselves_is_one_line_too`
 
 **How it showed.** In the audit's run `stutters`, `hopsight trace probe`, and `restore-ledger` with a file that does not exist, printed their usage and a box.
 P42 promises one line. The exit code was 2, as promised.

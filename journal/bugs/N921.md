@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/test_newcomer.py`
+- **Test:** `tests/cluster/test_newcomer.py`
 - **Found by:** tracing [N920](N920.md)
 
 **How it showed.** In the scenario of `tests/lab/test_fleet.py`, switches read `mirror_lossy`, and two ToRs `not_probed`, up to 4 s after the new machine's nodes had started, and at times until 11 s after the machine had.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_one_damaged_disk.py`
+- **Test:** `tests/ledger/store/test_one_damaged_disk.py`
 - **Found by:** the check of the promises from outside
 
 **How it showed.** In the audit's run `restores`, all stores were killed and `store-0`'s database was damaged. Its log ended at entry 409, and `store-2`'s at 408.

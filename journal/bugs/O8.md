@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/ledger/test_stutter.py`
+- **Test:** `tests/ledger/store/test_stutter.py`
 
 **How it showed.** The leader was paused for 0.4 s of every 0.5. The cluster was blind for 9 to 10 s, and outcomes took up to 11.6 s.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_spreading_damage.py::test_a_store_rejoins_two_that_differ_in_a_value_that_it_never_had`, and the tests on either side of it; `tests/ledger/test_checksums.py`
+- **Test:** `tests/ledger/store/test_spreading_damage.py::test_a_store_rejoins_two_that_differ_in_a_value_that_it_never_had`, and the tests on either side of it; `tests/ledger/store/test_checksums.py`
 
 **How it showed.** A bit flipped in a value with no checksum, and another store restarted before the next comparison. It could not tell
 which of the two was sound, and stayed out.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/console/test_slow_readers.py::test_a_quick_reader_gets_its_page_before_its_client_gives_up`
+- **Test:** `tests/api/test_slow_readers.py::test_a_quick_reader_gets_its_page_before_its_client_gives_up`
 
 **How it showed.** The fix for [C19](C19.md) brought this. Beside six readers at 5 Mbit/s, a quick one waited 30 s for a full
 page. Its client gives up at 8 s.

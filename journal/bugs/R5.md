@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_hanging_etcd.py`, `tests/ledger/test_restore_races.py::test_a_restore_waits_for_a_store_that_is_trying_a_damaged_disk_again`
+- **Test:** `tests/ledger/store/test_hanging_etcd.py`, `tests/ledger/store/test_restore_races.py::test_a_restore_waits_for_a_store_that_is_trying_a_damaged_disk_again`
 
 **How it showed.** The fix for S5 also retried an etcd that hung, each time for twice as long, and meanwhile `restore-ledger` was refused.
 After that was mended, a store on a damaged disk was still "starting" in 12 of 169 samples, and a restore at such a moment was refused too.

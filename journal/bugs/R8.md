@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_archive_loss.py::test_flipped_bits_give_no_wrong_answer_and_no_silent_loss`
+- **Test:** `tests/ledger/archive/test_archive_loss.py::test_flipped_bits_give_no_wrong_answer_and_no_silent_loss`
 
 **How it showed.** `benchmarks/archive_flips.py` no longer ran, so the test that runs it failed.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_spreading_damage.py::test_a_store_whose_damage_made_it_miss_a_write_is_replaced`
+- **Test:** `tests/ledger/store/test_spreading_damage.py::test_a_store_whose_damage_made_it_miss_a_write_is_replaced`
 
 **How it showed.** A flipped bit failed a transaction's condition on one store, so that store missed the write and its revisions
 fell behind for good. After two comparisons it still served, without an acknowledgement that the others had. A write sent through

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_spreading_damage.py::test_a_backup_is_not_made_of_a_damaged_store`, `::test_no_backup_is_made_and_the_last_is_kept_if_no_store_is_sound`
+- **Test:** `tests/ledger/store/test_spreading_damage.py::test_a_backup_is_not_made_of_a_damaged_store`, `::test_no_backup_is_made_and_the_last_is_kept_if_no_store_is_sound`
 
 **How it showed.** One bit was flipped in the first store's database. `backup-ledger` succeeded, and after a restore the alerts could not be
 read.

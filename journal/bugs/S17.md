@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_retention.py::test_a_file_that_was_lost_halfway_through_its_trimming_can_be_put_back`
+- **Test:** `tests/ledger/archive/test_retention.py::test_a_file_that_was_lost_halfway_through_its_trimming_can_be_put_back`
 
 **Cause.** The file's entry was cut short to the seals already trimmed, and its name was worked out from that. So the hole named a file that never existed.
 

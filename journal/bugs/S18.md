@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_restore_races.py::test_a_restore_is_used_although_its_machines_clock_is_behind`
+- **Test:** `tests/ledger/store/test_restore_races.py::test_a_restore_is_used_although_its_machines_clock_is_behind`
 
 **How it showed.** `restore-ledger` reported success, and the stores never used the backup.
 

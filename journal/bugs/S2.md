@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_spreading_damage.py::test_a_store_that_returns_does_not_help_a_damaged_one_to_outvote_the_sound_one`, `::test_a_large_ledger_is_compared_too`
+- **Test:** `tests/ledger/store/test_spreading_damage.py::test_a_store_that_returns_does_not_help_a_damaged_one_to_outvote_the_sound_one`, `::test_a_large_ledger_is_compared_too`
 
 **How it showed.** A returning store copied the leader's database unchecked. If that was the damaged one, the two outvoted the sound store,
 which deleted its copy. The first fix had it compare the other two, but not above 128 MB, nor if a call was slow or failed (R9). The

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_retention.py::test_a_clock_that_jumps_deletes_nothing`
+- **Test:** `tests/ledger/archive/test_retention.py::test_a_clock_that_jumps_deletes_nothing`
 
 **Cause.** A file's age was the archiver's wall clock less the writer's. A clock that was behind also made its own files look old.
 

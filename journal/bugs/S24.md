@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/ledger/test_failures_in_turn.py::test_a_last_read_that_meets_an_election_does_not_cost_the_verdict`
+- **Test:** `tests/ledger/store/test_failures_in_turn.py::test_a_last_read_that_meets_an_election_does_not_cost_the_verdict`
 
 **How it showed.** One plan of `make store-failures` had no verdict, since its last read met an election.
 

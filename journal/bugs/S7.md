@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_restore_races.py::test_a_second_restore_takes_the_place_of_the_first_under_a_waiting_guard`
+- **Test:** `tests/ledger/store/test_restore_races.py::test_a_second_restore_takes_the_place_of_the_first_under_a_waiting_guard`
 
 **How it showed.** The wrong backup was restored, and then the right one, while that store waited for the others. All three
 served. At the next outage they said that two sound disks had no copy, and advised going on from the one that might lag.

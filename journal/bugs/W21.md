@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_an_alert_gives_only_the_direction_class_and_size_of_its_fault`
+- **Test:** `tests/lab/checks/test_checks.py::test_an_alert_gives_only_the_direction_class_and_size_of_its_fault`
 
 **How it showed.** W6 and W7 passed every drill and simulation: the checker's copy of an alert lacked those fields.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_a_broken_record_is_caught`
+- **Test:** `tests/lab/checks/test_checks.py::test_a_broken_record_is_caught`
 
 **How it showed.** W8, W9 and W18 passed every check.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_two_faults_on_one_switch_share_an_alert_that_leaves_out_neither`
+- **Test:** `tests/lab/checks/test_checks.py::test_two_faults_on_one_switch_share_an_alert_that_leaves_out_neither`
 
 **How it showed.** W13 passed: an alert named one host's port while the whole rack lost packets.
 

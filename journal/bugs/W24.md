@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_maintenance_holds_back_a_rise_to_critical_and_an_alert_from_the_far_end`
+- **Test:** `tests/lab/checks/test_checks.py::test_maintenance_holds_back_a_rise_to_critical_and_an_alert_from_the_far_end`
 
 **How it showed.** W5 passed, since only a `firing` on the switch itself was looked for.
 

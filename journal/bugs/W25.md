@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_an_alert_that_comes_late_is_not_one_that_never_came`
+- **Test:** `tests/lab/checks/test_checks.py::test_an_alert_that_comes_late_is_not_one_that_never_came`
 
 **How it showed.** W1 and W3 made no run `wrong` in a sweep's table.
 

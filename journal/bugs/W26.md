@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_an_early_egress_copy_excuses_only_its_own_tors_last_hop_and_only_meanwhile`
+- **Test:** `tests/lab/checks/test_checks.py::test_an_early_egress_copy_excuses_only_its_own_tors_last_hop_and_only_meanwhile`
 
 **How it showed.** By reading. One `early_egress_copy`, `host_firewall` or `mirror_mtu`, anywhere and at any time, switched a rule off for the whole fabric.
 

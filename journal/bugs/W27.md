@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_a_switch_may_be_called_down_only_if_it_passes_and_copies_nothing`
+- **Test:** `tests/lab/checks/test_checks.py::test_a_switch_may_be_called_down_only_if_it_passes_and_copies_nothing`
 
 **How it showed.** In `loud:400002` a black hole for every flow, which ate its copies on a ToR's way in, was called `down` and failed. 100% loss of
 the same packets passed.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/drill/test_checks.py::test_an_all_clear_is_due_while_probes_can_meet_the_fault_and_forbidden_while_they_cannot`
+- **Test:** `tests/lab/checks/test_checks.py::test_an_all_clear_is_due_while_probes_can_meet_the_fault_and_forbidden_while_they_cannot`
 
 **How it showed.** By reading. `alerts_resolve` gave a bad link that is then shut, or a fault that only loopbacks meet at a switch that stops ending
 IP-in-IP, 60 s to resolve. The runbook forbids that.

@@ -8,16 +8,16 @@ import pytest
 from hopsight.analyzer.by_cell import EvidenceByCell
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import Join
-from hopsight.config import Probing, Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario
+from hopsight.base.config import Probing, Promise
+from hopsight.cluster.messages import PROMPT, Evidence, Heard, MirrorHealth
 from hopsight.localizer.cell import site_of
 from hopsight.localizer.evidence.places import add_crossings, build_places
-from hopsight.messages import PROMPT, Evidence, Heard, MirrorHealth
-from hopsight.plan import BASELINE, FOLLOW_UP, REPEAT, SWITCHES, Plan, segment
-from hopsight.site import Site
+from hopsight.plan.rounds import BASELINE, FOLLOW_UP, REPEAT, SWITCHES, Plan, segment
+from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
 
 SHAPE = {"pods": 9, "tors_per_pod": 6, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 2}
 ABOVE, FIRST_PODS, MIDDLE_PODS, LAST_PODS = range(4)

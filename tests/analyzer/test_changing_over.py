@@ -6,12 +6,12 @@ from random import Random
 import numpy as np
 
 from hopsight.analyzer.analyzer import Analyzer
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
-from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
-from hopsight.messages import ANALYZER, Report, RoundReport
-from hopsight.plan import NICS, Plan, segment
-from hopsight.records import Intent, Outcome, batch_id
+from hopsight.base.records import Intent, Outcome, batch_id
+from hopsight.cluster.messages import ANALYZER, Report, RoundReport
+from hopsight.plan.rounds import NICS, Plan, segment
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
+from hopsight_lab.sim.nodes import SimulatedLedgerClient, SimulatedNode
 
 CHANGED_AT = 101
 
@@ -27,16 +27,16 @@ def test_one_analyzer_stays_to_seal_it_and_the_others_go_ahead_once_their_own_se
     report = Report(reported, [RoundReport(reported, plan.encode(), none, none, True, True)], False)
     unread = {"c": [("prober", report)]}
 
-    def tick(node: SimulatedNode, analyzer: Analyzer, letters: list) -> float:
+    def tick(node: SimulatedNode, analyzer: Analyzer, received: list) -> float:
         if agenda.now < CHANGED_AT:
-            return analyzer.tick(letters, agenda.now)
-        due = analyzer.tick(letters + unread.pop(node.name, []), agenda.now)
+            return analyzer.tick(received, agenda.now)
+        due = analyzer.tick(received + unread.pop(node.name, []), agenda.now)
         if analyzer.has_finished(agenda.now):
             node.killed, left_at[node.name] = True, agenda.now - CHANGED_AT
         return due
 
     for node in [SimulatedNode(agenda, roster, ANALYZER, name) for name in "abc"]:
-        analyzer = Analyzer(site, lambda: None, node, SimulatedClerk(agenda, ledger, node, Random(0)))
+        analyzer = Analyzer(site, lambda: None, node, SimulatedLedgerClient(agenda, ledger, node, Random(0)))
         node.serve(partial(tick, node, analyzer))
     agenda.run_until(110)
     assert sealed == {orphan: Outcome.insufficient_evidence, reported: Outcome.answered}

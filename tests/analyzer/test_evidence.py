@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from hopsight.analyzer.evidence import MOST_LOSSES, OUT_COUNTED, SPRAYED_S, Summarizer
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.runs import NEARBY
-from hopsight.messages import (
+from hopsight.cluster.messages import (
     DEAD_FLOW,
     DELIVERED,
     FOR_LARGE,
@@ -34,7 +34,7 @@ from hopsight.messages import (
     cell_of,
     crossing_key,
 )  # fmt: skip
-from hopsight.plan import BASELINE, NICS, REPEAT, Plan, segment
+from hopsight.plan.rounds import BASELINE, NICS, REPEAT, Plan, segment
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
 
 FIRST = 1 << 40

@@ -7,9 +7,9 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from hopsight.config import split_address
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.network.anycast import CHECK_EVERY_S
+from hopsight.base.config import split_address
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.network.anycast import CHECK_EVERY_S
 
 JUNK_PER_S, CHECKS = 10_000, 30
 

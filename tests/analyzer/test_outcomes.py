@@ -11,11 +11,11 @@ from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import Join, beat_at
 from hopsight.analyzer.mirrors import Mirrors
 from hopsight.analyzer.verdict import Round, judge
-from hopsight.lab.network.model import Network
-from hopsight.messages import CORRUPTED, PROMPT, Heard
-from hopsight.plan import NICS, Plan, segment
-from hopsight.records import Outcome, batch_id
+from hopsight.base.records import Outcome, batch_id
+from hopsight.cluster.messages import CORRUPTED, PROMPT, Heard
+from hopsight.plan.rounds import NICS, Plan, segment
 from hopsight.wire.trains import pack, unpack
+from hopsight_lab.network.model import Network
 
 BATCH, PROBES, VICTIM, PAYLOAD = batch_id(2, 5), 40, 17, 1460
 ROWS = [segment(NICS, 3, PROBES, large=True, port=20000)]

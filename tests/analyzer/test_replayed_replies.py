@@ -4,10 +4,10 @@ from collections import Counter
 
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
-from hopsight.lab.network.model import Network
-from hopsight.plan import NICS, Plan, segment
-from hopsight.records import batch_id
+from hopsight.base.records import batch_id
+from hopsight.plan.rounds import NICS, Plan, segment
 from hopsight.wire.trains import pack, unpack
+from hopsight_lab.network.model import Network
 
 BATCH, ROWS = batch_id(2, 5), [segment(NICS, 3, 1, port=20000)]
 

@@ -7,14 +7,14 @@ import numpy as np
 import pytest
 
 from hopsight.analyzer.sealer import Sealer
-from hopsight.console.client import OUTCOME_REST_S
-from hopsight.deadlines import REPORT_AFTER_S, SEND_WITHIN_S
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
-from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
-from hopsight.lab.sim.quorum import Quorum
-from hopsight.messages import ANALYZER
-from hopsight.records import Intent, Outcome, Seal, batch_id
+from hopsight.api.client import OUTCOME_REST_S
+from hopsight.base.records import Intent, Outcome, Seal, batch_id
+from hopsight.cluster.messages import ANALYZER
+from hopsight.plan.deadlines import REPORT_AFTER_S, SEND_WITHIN_S
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
+from hopsight_lab.sim.nodes import SimulatedLedgerClient, SimulatedNode
+from hopsight_lab.sim.quorum import Quorum
 
 FAILOVER_S = 1.75  # the longest measured: journal/ledger.md
 LATEST_SEAL_S = 8 - OUTCOME_REST_S  # for a client to have it with 2 s to spare
@@ -31,8 +31,8 @@ class Timeline:
         self.at(failover_at, lambda: quorum.stall(FAILOVER_S))
         for name in "abc":
             node = SimulatedNode(self.agenda, roster, ANALYZER, name)
-            clerk = SimulatedClerk(self.agenda, self.ledger, node, Random(0), quorum)
-            self.sealers.append(sealer := Sealer(node, clerk, Counter()))
+            ledger_client = SimulatedLedgerClient(self.agenda, self.ledger, node, Random(0), quorum)
+            self.sealers.append(sealer := Sealer(node, ledger_client, Counter()))
             self.at(start, lambda node=node, sealer=sealer: node.serve(lambda _: self._tick(sealer)))
 
     def _tick(self, sealer):

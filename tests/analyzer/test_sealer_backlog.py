@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 
 from hopsight.analyzer import sealer
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
-from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
-from hopsight.lab.sim.quorum import Quorum
-from hopsight.messages import ANALYZER
-from hopsight.records import Intent, Outcome, Seal, batch_id
+from hopsight.base.records import Intent, Outcome, Seal, batch_id
+from hopsight.cluster.messages import ANALYZER
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
+from hopsight_lab.sim.nodes import SimulatedLedgerClient, SimulatedNode
+from hopsight_lab.sim.quorum import Quorum
 
 BATCHES_A_SECOND, PROMISED_S, REPORTED_AFTER_S = 20, 10, 3  # from six probers
 
@@ -23,8 +23,8 @@ class Timeline:
         self.ledger = MemoryLedger(self.agenda, lambda at, seal: self.sealed_at.update({seal.intent.batch: at}))
         self._epoch, self._quorum = self.ledger.new_epoch("prober"), Quorum(self.agenda, ["store-0"], Random(0))
         node = SimulatedNode(self.agenda, {}, ANALYZER, "a")
-        clerk = SimulatedClerk(self.agenda, self.ledger, node, Random(0), self._quorum)
-        self.sealer = sealer.Sealer(node, clerk, Counter())
+        ledger_client = SimulatedLedgerClient(self.agenda, self.ledger, node, Random(0), self._quorum)
+        self.sealer = sealer.Sealer(node, ledger_client, Counter())
         node.serve(lambda _: self.sealer.tick(self.agenda.now) or self.agenda.now + 0.015)
 
     def run_for(self, seconds: float) -> None:

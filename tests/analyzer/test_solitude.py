@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from hopsight.analyzer.process import Solitude
-from hopsight.messages import ANALYZER, PROBER
+from hopsight.cluster.messages import ANALYZER, PROBER
 
 
 def solitude(configured: int, analyzers: int, probers: int, has_ledger: bool) -> Solitude:

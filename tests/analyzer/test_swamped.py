@@ -6,8 +6,8 @@ from collections.abc import Callable
 
 import pytest
 
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.scenario import Scenario
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.scenario.schema import Scenario
 
 FABRIC = {"pods": 4, "tors_per_pod": 25, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 200}
 CLUSTER = {"probers": 1, "analyzers": 2, "stores": 1, "apis": 1}

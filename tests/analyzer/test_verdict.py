@@ -6,8 +6,8 @@ import pytest
 from hopsight.analyzer.join import TRACE
 from hopsight.analyzer.mirrors import Mirrors
 from hopsight.analyzer.verdict import Round, judge
-from hopsight.plan import NICS, Plan, segment
-from hopsight.records import Outcome
+from hopsight.base.records import Outcome
+from hopsight.plan.rounds import NICS, Plan, segment
 
 HOST, NETWORK, UNKNOWN = Outcome.host_timeout, Outcome.network_timeout, Outcome.insufficient_evidence
 # The copies that came, from the border's ingress on: border, spine, leaf and ToR, and then the reply's way back.

@@ -5,14 +5,14 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from hopsight import messages
 from hopsight.analyzer.analyzer import NO_COPIES, Analyzer
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.captures import HANDOVER_S
-from hopsight.lab.network.model import Network
-from hopsight.plan import NICS, Plan, segment
-from hopsight.records import Outcome, batch_id
+from hopsight.base.records import Outcome, batch_id
+from hopsight.cluster import messages
+from hopsight.plan.rounds import NICS, Plan, segment
 from hopsight.wire.trains import pack, unpack
+from hopsight_lab.network.model import Network
 
 FIRST, PROBES, VICTIM = batch_id(2, 5), 20, 7
 ROWS = [segment(NICS, 3, PROBES, port=20000)]
@@ -30,7 +30,7 @@ def records(site, small_scenario, write) -> np.ndarray:
 
 
 class Owner:
-    """The analyzer, with its post, its ledger and its peer. That has all the copies, from second 10 on."""
+    """The analyzer, with its messages, its ledger and its peer. That has all the copies, from second 10 on."""
 
     name = "owner"
 
@@ -52,11 +52,11 @@ class Owner:
 
     def run_until(self, second: float, *then: tuple) -> None:
         while self.now < second:
-            self.now, letters = round(self.now + 0.01, 2), []
+            self.now, received = round(self.now + 0.01, 2), []
             if not self._paused[0] <= self.now < self._paused[1]:
                 records, self.number = self._records if self.now >= 10 else NO_COPIES, self.number + 1
-                letters = [("peer", messages.Copies(records, 0.0, self.number, self.overflows["peer"]))]
-            self.analyzer.tick(letters, self.now)
+                received = [("peer", messages.Copies(records, 0.0, self.number, self.overflows["peer"]))]
+            self.analyzer.tick(received, self.now)
         self.analyzer.tick([("prober", message) for message in then], self.now)
 
     def first(self, kind: str) -> tuple:

@@ -12,13 +12,13 @@ import pyarrow.parquet as pq
 import pytest
 import yaml
 
-from hopsight.inputs import BadInput, validate
-from hopsight.lab.drill.reading import read_rows
-from hopsight.lab.fleet.growth import grown_scenario
-from hopsight.lab.fleet.packing import TICK_S, pack, unpack
-from hopsight.lab.fleet.plan import FleetPlan
-from hopsight.lab.network.clos import topology_of
+from hopsight.base.inputs import BadInput, validate
 from hopsight.topology.load import build_fabric
+from hopsight_lab.fleet.growth import grown_scenario
+from hopsight_lab.fleet.packing import TICK_S, pack, unpack
+from hopsight_lab.fleet.plan import FleetPlan
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.record.reading import read_rows
 
 FIRST = Path(__file__).parents[2] / "drills" / "first.yaml"
 HOPSIGHT = [sys.executable, "-m", "hopsight", "fleet"]

@@ -10,9 +10,9 @@ from contextlib import closing
 
 import pytest
 
-from hopsight.lab.ports import Ports
-from hopsight.lab.relay import LOOPBACK, Relay
-from hopsight.supervisor import ProcessGroup
+from hopsight.cluster.supervisor import ProcessGroup
+from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.cluster.relay import LOOPBACK, Relay
 
 pytestmark = pytest.mark.cluster
 

@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 import yaml
 
-from hopsight.inputs import BadInput
-from hopsight.lab.network.clos import topology_as_told, topology_of
-from hopsight.lab.scenario import load_scenario
+from hopsight.base.inputs import BadInput
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_as_told, topology_of
+from hopsight_lab.scenario.schema import load_scenario
 
 SHAPE = {"pods": 8, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 3, "hosts_per_tor": 4}
 

@@ -8,14 +8,14 @@ from itertools import pairwise
 import pytest
 from typer.testing import CliRunner
 
+from hopsight.base.inputs import BadInput
 from hopsight.cli.sweep import app
-from hopsight.inputs import BadInput
-from hopsight.lab.drill.checks.catalogue import Problem
-from hopsight.lab.scenario import SwitchFault, load_scenario
-from hopsight.lab.sim import pool, report
-from hopsight.lab.sim.findings import Findings, Timing
-from hopsight.lab.sweep import results
-from hopsight.lab.sweep.jobs import Job, parse_jobs, scenario_of, share_of
+from hopsight_lab.checks.catalogue import Problem
+from hopsight_lab.scenario.schema import SwitchFault, load_scenario
+from hopsight_lab.sim import pool, report
+from hopsight_lab.sim.findings import Findings, Timing
+from hopsight_lab.sweep import results
+from hopsight_lab.sweep.jobs import Job, parse_jobs, scenario_of, share_of
 
 
 def kinds(name: str) -> set[str]:

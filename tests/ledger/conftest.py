@@ -13,23 +13,23 @@ import psutil
 import pytest
 import yaml
 
-from hopsight.config import load_config
-from hopsight.lab.ports import Ports
-from hopsight.lab.relay import Relay
+from hopsight.base.config import load_config
+from hopsight.base.records import AlertEvent, Intent, Outcome, Seal, batch_id
+from hopsight.cluster.supervisor import ProcessGroup, Supervisor
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.ledger.etcd import Member, Message, rpc
+from hopsight.ledger.etcd.calls import Member, Message, rpc
+from hopsight.ledger.etcd.channels import CallFailed
 from hopsight.ledger.history import History
 from hopsight.ledger.outcomes import Selection
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.reports import ask
-from hopsight.ledger.transport import CallFailed
-from hopsight.records import AlertEvent, Intent, Outcome, Seal, batch_id
-from hopsight.supervisor import ProcessGroup, Supervisor
+from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.cluster.relay import Relay
 
 PATIENCE_S = 30
 WITHOUT_GUARD = """
 import pathlib, signal, sys
-from hopsight.config import load_config
+from hopsight.base.config import load_config
 from hopsight.ledger.store.node import Node
 config = load_config(pathlib.Path(sys.argv[1]))
 Node(config, sys.argv[2]).start()
@@ -60,8 +60,8 @@ class Stores:
         settings = {
             "topology": "unused",
             "secret_file": "unused",
-            "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
-            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
+            "probers": {"prober-0": {"transport": 1, "replies": 1, "gateway": 1}},
+            "analyzers": {"analyzer-0": {"transport": 1, "localizer": 1, "capture": 1, "health": 1}},
             "apis": {"api-0": {"http": 1}},
             "stores": {name: {use: service(name) for use in ("client", "peer", "guard")} for name in self.names},
             "archive": {"min_free_mb": 0} | archive,

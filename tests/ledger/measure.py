@@ -11,12 +11,12 @@ from contextlib import suppress
 
 import numpy as np
 
-from hopsight.ledger import archiver
+from hopsight.base.records import Intent, Outcome, Seal, batch_id
+from hopsight.cluster.supervisor import group_members
+from hopsight.ledger.archive import archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.codec import encode_seal
 from hopsight.ledger.outcomes import Selection
-from hopsight.records import Intent, Outcome, Seal, batch_id
-from hopsight.supervisor import group_members
 
 BIG_BATCH = 1_700_000
 

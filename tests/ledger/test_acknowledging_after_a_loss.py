@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.history import NotOpen
 

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import get
+from hopsight.ledger.etcd.calls import get
 from hopsight.ledger.history import NotOpen
 from hopsight.ledger.store import backup
 

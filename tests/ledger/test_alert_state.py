@@ -1,9 +1,9 @@
 import pytest
 import zstandard
 
-from hopsight.ledger.alert_state import AlertState
+from hopsight.base.records import AlertEvent
+from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.codec import decode_alert
-from hopsight.records import AlertEvent
 
 
 def events_of(*steps: str, switch: str = "tor-0-0") -> list[AlertEvent]:

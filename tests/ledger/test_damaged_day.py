@@ -9,12 +9,12 @@ from types import SimpleNamespace
 import pyarrow.fs
 import pytest
 
-from hopsight.console.sql import Query
-from hopsight.inputs import BadInput
-from hopsight.ledger import archive
-from hopsight.ledger.archive import SECONDS_PER_DAY, Archive, Hole
-from hopsight.ledger.archive_index import ArchiveIndex
-from hopsight.ledger.archiver import Archiver
+from hopsight.api.sql import Query
+from hopsight.base.inputs import BadInput
+from hopsight.ledger.archive import files as archive
+from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, Hole
+from hopsight.ledger.archive.index import ArchiveIndex
 
 pytestmark = pytest.mark.cluster
 

@@ -7,11 +7,11 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from hopsight.base.records import MAX_BATCH, Intent, Outcome, Seal, batch_id, epoch_of
 from hopsight.ledger import keys
-from hopsight.ledger.archiver import Archiver
-from hopsight.ledger.etcd import get, put
+from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.etcd.calls import get, put
 from hopsight.localizer.alerts import AlertWriter
-from hopsight.records import MAX_BATCH, Intent, Outcome, Seal, batch_id, epoch_of
 
 pytestmark = pytest.mark.cluster
 
@@ -108,12 +108,12 @@ def test_a_query_keeps_the_true_outcomes_of_a_batch_that_was_open_in_the_backup(
 def test_a_running_localizer_alerts_a_switch_that_had_events_after_the_backup(stores, written_since):
     """Another may have written as many events by then as were lost, so that the feed is no shorter."""
 
-    class Clerk:
+    class LedgerClient:
         @staticmethod
         def ask(method, *arguments, then, by=None):
             then(getattr(stores.ledger, method)(*arguments))
 
-    writer = AlertWriter(Clerk, Counter())
+    writer = AlertWriter(LedgerClient, Counter())
 
     def write(switch: str, state: str) -> None:
         writer.tick(now := time.monotonic())

@@ -11,10 +11,10 @@ from contextlib import closing, contextmanager, suppress
 import grpc
 import pytest
 
-from hopsight.lab.linux import namespaces
-from hopsight.ledger import etcd
-from hopsight.ledger.etcd import Member, rpc
-from hopsight.ledger.transport import UNACKNOWLEDGED_MS, CallFailed, CallTimedOut
+from hopsight.ledger.etcd import calls as etcd
+from hopsight.ledger.etcd.calls import Member, rpc
+from hopsight.ledger.etcd.channels import UNACKNOWLEDGED_MS, CallFailed, CallTimedOut
+from hopsight_lab.linux import namespaces
 
 OBSTACLE = namespaces.missing(["tc"])
 PATIENCE_S = 20

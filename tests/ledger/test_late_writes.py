@@ -6,11 +6,11 @@ from contextlib import contextmanager, suppress
 
 import pytest
 
+from hopsight.base.records import Maintenance
+from hopsight.ledger.alerts.deliveries import Deliveries
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.ledger.deliveries import Deliveries
-from hopsight.ledger.etcd import Member, Message
-from hopsight.ledger.transport import CallFailed
-from hopsight.records import Maintenance
+from hopsight.ledger.etcd.calls import Member, Message
+from hopsight.ledger.etcd.channels import CallFailed
 
 pytestmark = pytest.mark.cluster
 

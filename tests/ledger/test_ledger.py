@@ -8,12 +8,12 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from hopsight.ledger.archiver import Archiver
+from hopsight.base.records import Coverage, Intent, Notice, OpenBatch, Outcome, batch_id
+from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.client import POSITIONS_TRIED, LedgerUnavailable
-from hopsight.ledger.etcd import Member, rpc
+from hopsight.ledger.etcd.calls import Member, rpc
 from hopsight.ledger.history import NotOpen
 from hopsight.ledger.keys import HINT_SLACK
-from hopsight.records import Coverage, Intent, Notice, OpenBatch, Outcome, batch_id
 
 pytestmark = pytest.mark.cluster
 

@@ -6,9 +6,9 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from hopsight.base.records import Intent, Outcome, Seal, batch_id
 from hopsight.ledger.codec import decode_seal, encode_seal
 from hopsight.ledger.outcomes import Selection, outcome_of
-from hopsight.records import Intent, Outcome, Seal, batch_id
 
 
 @st.composite

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.base.records import AlertEvent, Coverage, Fenced, LostWrites, Owner
 from hopsight.ledger.rollback import note_loss
-from hopsight.records import AlertEvent, Coverage, Fenced, LostWrites, Owner
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
 
 pytestmark = pytest.mark.cluster
 

@@ -6,11 +6,11 @@ from contextlib import closing
 
 import pytest
 
+from hopsight.base.records import LONG_EPOCHS, MAX_BATCH, Intent, batch_id, epoch_of
 from hopsight.ledger import epochs, keys
 from hopsight.ledger.client import Ledger
-from hopsight.ledger.etcd import delete, put
+from hopsight.ledger.etcd.calls import delete, put
 from hopsight.ledger.store.founding import allow_first_start
-from hopsight.records import LONG_EPOCHS, MAX_BATCH, Intent, batch_id, epoch_of
 
 pytestmark = pytest.mark.cluster
 

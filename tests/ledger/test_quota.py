@@ -6,9 +6,9 @@ from functools import partial
 import pytest
 from pydantic import ValidationError
 
-from hopsight.config import Archive
+from hopsight.base.config import Archive
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import put
+from hopsight.ledger.etcd.calls import put
 from hopsight.ledger.store.node import FLAGS
 
 

@@ -2,11 +2,11 @@
 
 import numpy as np
 
+from hopsight.base.records import Coverage, LostWrites, Publication, Reason
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd import get, put
+from hopsight.ledger.etcd.calls import get, put
 from hopsight.ledger.remembered import Fact, Memory
 from hopsight.ledger.rollback import note_loss
-from hopsight.records import Coverage, LostWrites, Publication, Reason
 
 KEY = keys.named(keys.MEMORY, "")
 

@@ -6,8 +6,8 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from hopsight.ledger.etcd import ATTEMPT_S, Etcd, LedgerUnavailable, Member, rpc
-from hopsight.ledger.transport import CallFailed, CallTimedOut
+from hopsight.ledger.etcd.calls import ATTEMPT_S, Etcd, LedgerUnavailable, Member, rpc
+from hopsight.ledger.etcd.channels import CallFailed, CallTimedOut
 
 ADDRESSES = ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"]
 

@@ -14,8 +14,8 @@ from contextlib import closing, suppress
 import psutil
 import pytest
 
-from hopsight.lab.relay import Relay
-from hopsight.ledger.etcd import LedgerUnavailable, Member, get, put, rpc
+from hopsight.ledger.etcd.calls import LedgerUnavailable, Member, get, put, rpc
+from hopsight_lab.cluster.relay import Relay
 
 pytestmark = pytest.mark.cluster
 KEY = b"a test's key"

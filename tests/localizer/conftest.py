@@ -9,22 +9,22 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
-from hopsight import messages
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import TRACE
-from hopsight.config import Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario
+from hopsight.base.config import Promise
+from hopsight.base.records import Reason, Wait
+from hopsight.cluster import messages
 from hopsight.localizer.inference.nearby import rows_near
-from hopsight.localizer.inference.proof import Proof, Wait, check
+from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.watch import Watch
-from hopsight.plan import FOLLOW_UP, NICS, REPEAT, RUN, STEP_S, SWITCHES, Avoided, Plan, segment
-from hopsight.records import Reason
-from hopsight.site import Site
+from hopsight.plan.rounds import FOLLOW_UP, NICS, REPEAT, RUN, STEP_S, SWITCHES, Avoided, Plan, segment
+from hopsight.plan.site import Site
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import LOWER, NONE, WAYS, ports_of
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
 
 SHAPE = {"pods": 4, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 4}
 ROUND_S, HOST = 0.125, "host"

@@ -5,11 +5,11 @@ from collections import Counter, deque
 
 import pytest
 
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.base.records import AlertEvent, Maintenance
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.localizer.alerts import AlertWriter
-from hopsight.records import AlertEvent, Maintenance
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
 
 
 def event(state="firing", kind="loss", seq=0, switch="tor", **more) -> AlertEvent:

@@ -6,7 +6,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import BACKGROUND
-from hopsight.plan import RUN
+from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import DOWN, NONE
 
 TOR, LEAF, SPINE = "tor-3-3", "leaf-3-0", "spine-0-0"

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from hopsight.base.records import AlertEvent, Loss
 from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
-from hopsight.records import AlertEvent, Loss
 
 TOR = "tor-3-3"
 

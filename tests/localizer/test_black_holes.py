@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
+from hopsight.cluster.messages import SCATTERED
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.inference.proof import Proof
-from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE
 
 LEAF, BORDERS = "leaf-1-1", ("border-0", "border-1")

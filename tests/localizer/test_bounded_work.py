@@ -2,13 +2,14 @@
 
 import numpy as np
 
+from hopsight.base.records import Wait
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.mirrors import RUN_END
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference import weigh
 from hopsight.localizer.inference.explain import compare
 from hopsight.localizer.inference.nearby import samples_near
-from hopsight.localizer.inference.proof import Proof, Wait, check
+from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS, MOST_WORK, allowance
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN, NONE

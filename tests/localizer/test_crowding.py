@@ -3,15 +3,15 @@
 import numpy as np
 import pytest
 
-from hopsight import messages
+from hopsight.cluster import messages
+from hopsight.cluster.messages import CROSSING, CUT_SHORT, DELIVERED, DUE, LOSS, MISSED, TALLIES, UNDELIVERED
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.places import Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.explain import Mixture, settle
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import FULL_RATE, LIMIT_GROWTH, LIMIT_SHARE, QUIET_S
-from hopsight.messages import CROSSING, CUT_SHORT, DELIVERED, DUE, LOSS, MISSED, TALLIES, UNDELIVERED
-from hopsight.plan import RACKS, Avoided
+from hopsight.plan.rounds import RACKS, Avoided
 from hopsight.topology.graph import BOUNCE, DOWN
 
 LARGE = {"pods": 26, "tors_per_pod": 40}

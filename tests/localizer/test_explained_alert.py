@@ -6,13 +6,13 @@ from dataclasses import replace
 
 import pytest
 
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
 
 LEAF, TOR = "leaf-0-0", "tor-0-0"
 

@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from numba import njit
 from scipy.optimize import minimize_scalar
 
+from hopsight.cluster.messages import CROSSING, crossing_key
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import ROW, SHOWN
 from hopsight.localizer.evidence.places import (
@@ -28,7 +29,6 @@ from hopsight.localizer.evidence.places import (
 )
 from hopsight.localizer.inference import fit
 from hopsight.localizer.tuning import BACKGROUND, NARROW_COST
-from hopsight.messages import CROSSING, crossing_key
 from hopsight.topology.graph import NONE, Graph, ports_of, side_of
 
 SPINE = "spine-0-0"  # it has two borders above, and four leaves on two chips below

@@ -2,9 +2,9 @@
 
 import pytest
 
-from hopsight.ledger.alert_state import Alert
+from hopsight.base.records import AlertEvent, Loss, Part
+from hopsight.ledger.alerts.state import Alert
 from hopsight.localizer.growth import Pages
-from hopsight.records import AlertEvent, Loss, Part
 
 ACK = "acknowledged"
 

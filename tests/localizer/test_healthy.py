@@ -5,14 +5,14 @@ import math
 import numpy as np
 import pytest
 
+from hopsight.base.records import Reason
+from hopsight.cluster.messages import LARGE
 from hopsight.localizer.coverage.healthy import SHARPNESS, is_bounded
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
-from hopsight.messages import LARGE
-from hopsight.records import Reason
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP
 
 LEAF, SPINE, TOR = "leaf-0-0", "spine-0-0", "tor-0-0"

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
+from hopsight.base.records import AlertEvent
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.records import AlertEvent
 from hopsight.topology.graph import DOWN
 from tests.localizer.test_rise_to_critical import Desk
 

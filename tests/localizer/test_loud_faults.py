@@ -14,7 +14,7 @@ from hopsight.localizer.inference.patterns import QUEUE, RANDOM
 from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import LOUD, PRECISE_ODDS
-from hopsight.plan import Avoided
+from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import DOWN, LOWER, NONE, ports_of
 
 SPINE, LEAF, TOR = "spine-0-0", "leaf-1-0", "tor-1-1"

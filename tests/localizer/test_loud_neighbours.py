@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
@@ -17,7 +18,6 @@ from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.weigh import _count_own, _dead_way_out, weigh
 from hopsight.localizer.tuning import DEAD_ODDS
-from hopsight.messages import PINNED
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, ports_of
 
 LEAF, TWIN, SPINE, TOR = "leaf-0-0", "leaf-0-1", "spine-0-0", "tor-0-0"

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 from numba import njit
 
+from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import BY_LAYER, BY_PORT, place_of
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.weigh import weigh
-from hopsight.messages import PINNED
 from hopsight.topology.graph import NONE, WAYS, ports_of, side_of
 
 LEAF, SPINE, TOR = "leaf-0-0", "spine-0-0", "tor-0-0"

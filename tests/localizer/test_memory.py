@@ -2,10 +2,10 @@
 
 import gc
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.tuning import ACTIVE_S
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 FAULT = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.01, "direction": "down"}

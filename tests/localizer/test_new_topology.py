@@ -7,7 +7,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from hopsight.config import Promise
+from hopsight.base.config import Promise
+from hopsight.base.records import AlertEvent
+from hopsight.cluster.messages import LARGE, SORTS
 from hopsight.ledger.remembered import Fact, Memory
 from hopsight.localizer.events import SIGNED, Events
 from hopsight.localizer.evidence.evidence import Evidence
@@ -15,9 +17,7 @@ from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, SIDE
 from hopsight.localizer.keeper import Keeper
 from hopsight.localizer.search.trial import Aim
-from hopsight.messages import LARGE, SORTS
-from hopsight.records import AlertEvent
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, LOWER, NONE, ports_of
 
 GROWN = {"borders": 3}

@@ -4,19 +4,19 @@ import math
 from collections import Counter
 from random import Random
 
-from hopsight.config import Probing, Promise
-from hopsight.holders import Holders
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, Shape
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
-from hopsight.lab.sim.nodes import Roster, SimulatedClerk, SimulatedNode
+from hopsight.base.config import Probing, Promise
+from hopsight.cluster.holders import Holders
+from hopsight.cluster.messages import LOCALIZER, PROBER, Resting
 from hopsight.localizer.localizer import PASS_S
 from hopsight.localizer.node import LocalizerNode
 from hopsight.localizer.tuning import WINDOW_S
-from hopsight.messages import LOCALIZER, PROBER, Resting
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario, Shape
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
+from hopsight_lab.sim.nodes import Roster, SimulatedLedgerClient, SimulatedNode
 
 SHAPE = Shape(pods=5, tors_per_pod=2, leaves_per_pod=2, spines_per_plane=2, borders=2, hosts_per_tor=1)
 SITE = Site.of(build_fabric(topology_of(Scenario(duration=1, fabric=SHAPE))), Promise(), Probing(cell_size=1), b"key")
@@ -37,33 +37,35 @@ class Fleet:
         for name in names:
             self.start(name)
 
-    def _report(self, letters: list[tuple[str, tuple]]) -> float:
-        for letter in letters:
+    def _report(self, received: list[tuple[str, tuple]]) -> float:
+        for letter in received:
             self.holders.open(*letter)
-        self.holders.send(dict.fromkeys(() if letters else CELLS, Resting(0)))
+        self.holders.send(dict.fromkeys(() if received else CELLS, Resting(0)))
         return math.inf
 
     def start(self, name: str) -> None:
         fleet = self
 
         class Decider:
-            def __init__(self, site, post, *_) -> None:
-                self._cell, self._began, self.in_charge, self.is_warm = post.cell, fleet.agenda.now, False, False
-                fleet.starts[post.cell] += 1
+            def __init__(self, site, peers, *_) -> None:
+                self._cell, self._began, self.in_charge, self.is_warm = peers.cell, fleet.agenda.now, False, False
+                fleet.starts[peers.cell] += 1
 
-            def tick(self, letters, now) -> float:
+            def tick(self, received, now) -> float:
                 if self._cell in fleet.failing:
                     raise ZeroDivisionError
                 fleet.ticks.append(self._cell)
-                fleet.heard[self._cell] += len(letters)
+                fleet.heard[self._cell] += len(received)
                 fleet._spent_s += fleet.costs_s.get(self._cell, 0)
                 self.is_warm = now - self._began > WINDOW_S
                 return now + PASS_S
 
-        post = SimulatedNode(self.agenda, self.roster, LOCALIZER, name)
-        clerk = SimulatedClerk(self.agenda, MemoryLedger(self.agenda, print), post, Random(0))
-        node = self.nodes[name] = LocalizerNode(SITE, post, clerk, clerk, Decider, lambda: self._spent_s, True)
-        post.serve(lambda letters: node.tick(letters, self.agenda.now))
+        peers = SimulatedNode(self.agenda, self.roster, LOCALIZER, name)
+        ledger_client = SimulatedLedgerClient(self.agenda, MemoryLedger(self.agenda, print), peers, Random(0))
+        node = self.nodes[name] = LocalizerNode(
+            SITE, peers, ledger_client, ledger_client, Decider, lambda: self._spent_s, True
+        )
+        peers.serve(lambda received: node.tick(received, self.agenda.now))
 
     def kill(self, name: str) -> None:
         self.roster[LOCALIZER][name].killed = True

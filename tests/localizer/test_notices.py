@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from hopsight import messages
+from hopsight.base.records import Wait
+from hopsight.cluster import messages
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.plan import Avoided
+from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import DOWN, LOWER
 
 TOR = "tor-1-1"

@@ -5,8 +5,8 @@ from itertools import chain
 
 import pytest
 
-from hopsight.config import localizer_name
-from hopsight.holders import machine_of
+from hopsight.base.config import localizer_name
+from hopsight.cluster.holders import machine_of
 from hopsight.localizer.placement import Placement, filled, homes
 
 SIZES = [(5, 3, 1), (7, 2, 2), (17, 6, 2), (25, 8, 2), (13, 4, 3), (90, 30, 2)]  # cells, machines, localizers on each

@@ -1,6 +1,6 @@
 """A probe in the end of a run that a policer cut would have been lost there, wherever its last copy came from."""
 
-from hopsight.messages import TAIL
+from hopsight.cluster.messages import TAIL
 
 TOR = "tor-0-0"
 

@@ -2,10 +2,10 @@
 
 import numpy as np
 
+from hopsight.cluster.messages import DUE, HEALTH_S, MISSED
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.messages import DUE, HEALTH_S, MISSED
-from hopsight.plan import RUN, SWITCHES
+from hopsight.plan.rounds import RUN, SWITCHES
 from hopsight.topology.graph import DOWN
 
 LEAF = "leaf-0-0"

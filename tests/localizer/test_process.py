@@ -8,15 +8,15 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from hopsight.console.coverage import Picture, Reading
-from hopsight.lab.fleet.growth import grown_scenario
-from hopsight.lab.fleet.plan import FleetPlan
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.ports import Ports
+from hopsight.api.coverage import Picture, Reading
+from hopsight.base.records import Coverage
 from hopsight.localizer import process
 from hopsight.localizer.localizer import Localizer
-from hopsight.records import Coverage
 from hopsight.topology.reload import TopologyWatch
+from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.fleet.growth import grown_scenario
+from hopsight_lab.fleet.plan import FleetPlan
+from hopsight_lab.network.clos import topology_of
 
 
 @pytest.fixture(autouse=True)
@@ -31,8 +31,8 @@ def test_an_error_in_the_inference_starts_it_afresh(tmp_path: Path, monkeypatch:
     started: list[Localizer] = []
 
     class Unlucky(Localizer):
-        def tick(self, letters, now):
-            due = super().tick(letters, now)
+        def tick(self, received, now):
+            due = super().tick(received, now)
             started.append(self)
             if len(started) < 3:
                 raise ZeroDivisionError

@@ -5,15 +5,15 @@ import numpy as np
 import pytest
 from false_alarm_budget import Thresholds, probes_allowed
 
+from hopsight.base.records import AlertEvent, Wait
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
-from hopsight.localizer.inference.proof import Proof, Wait, _spares_few_links, _were_bound_for_the_dead, check
+from hopsight.localizer.inference.proof import Proof, _spares_few_links, _were_bound_for_the_dead, check
 from hopsight.localizer.inference.weigh import best_weighing, weigh
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, SILENT_S
-from hopsight.records import AlertEvent
 from hopsight.topology.graph import LOWER, NONE, UP, ports_of
 
 HOST, LEAF, TWIN, SPINE, TOR = "host", "leaf-0-0", "leaf-0-1", "spine-0-0", "tor-0-0"

@@ -5,18 +5,18 @@ from random import Random
 
 import numpy as np
 
-from hopsight.config import Probing, Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, Shape
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
-from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
+from hopsight.base.config import Probing, Promise
+from hopsight.base.records import AlertEvent, Coverage, Notice
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.publisher import Publisher
-from hopsight.messages import ANALYZER, LOCALIZER, PROBER
-from hopsight.records import AlertEvent, Coverage, Notice
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario, Shape
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
+from hopsight_lab.sim.nodes import SimulatedLedgerClient, SimulatedNode
 
 
 def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_its_standbys():
@@ -27,7 +27,7 @@ def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_it
     nodes = [SimulatedNode(agenda, roster, LOCALIZER, name) for name in "ab"]
     for node in nodes:
         node.serve(lambda _: np.inf)
-    first, standby = (Publisher(node, SimulatedClerk(agenda, ledger, node, Random(0))) for node in nodes)
+    first, standby = (Publisher(node, SimulatedLedgerClient(agenda, ledger, node, Random(0))) for node in nodes)
 
     def publish(publisher, wakeups, started_at=1):
         """Whether it was refused, and the count that the ledger then has."""
@@ -59,9 +59,9 @@ def restart_after(pause: tuple[float, float] = (0, 0), **said: object) -> tuple[
     ledger = MemoryLedger(agenda, lambda at, seal: None)
     ledger.publish_coverage(Coverage(*np.zeros((2, len(FABRIC))), topology=FABRIC.fingerprint, **said))
     node = SimulatedNode(agenda, roster, LOCALIZER, "a")
-    clerk = SimulatedClerk(agenda, ledger, node, Random(0))
-    localizer = Localizer(Site.of(FABRIC, Promise(), Probing(), b"secret"), node, clerk, clerk)
-    node.serve(lambda letters: np.inf if pause[0] < agenda.now < pause[1] else localizer.tick(letters, agenda.now))
+    ledger_client = SimulatedLedgerClient(agenda, ledger, node, Random(0))
+    localizer = Localizer(Site.of(FABRIC, Promise(), Probing(), b"secret"), node, ledger_client, ledger_client)
+    node.serve(lambda received: np.inf if pause[0] < agenda.now < pause[1] else localizer.tick(received, agenda.now))
     return agenda, ledger
 
 
@@ -86,9 +86,9 @@ def test_one_that_reaches_no_prober_does_not_soon_replace_a_view_that_has_one():
     """As with a wrong secret, while the localizer in charge is held up for two seconds."""
     agenda = Agenda(100)
     ledger, node = MemoryLedger(agenda, lambda at, seal: None), SimulatedNode(agenda, {}, LOCALIZER, "a")
-    clerk = SimulatedClerk(agenda, ledger, node, Random(0))
-    localizer = Localizer(Site.of(FABRIC, Promise(), Probing(), b"secret"), node, clerk, clerk)
-    node.serve(lambda letters: localizer.tick(letters, agenda.now))
+    ledger_client = SimulatedLedgerClient(agenda, ledger, node, Random(0))
+    localizer = Localizer(Site.of(FABRIC, Promise(), Probing(), b"secret"), node, ledger_client, ledger_client)
+    node.serve(lambda received: localizer.tick(received, agenda.now))
     seeing = Coverage(*np.zeros((2, len(FABRIC))), topology=FABRIC.fingerprint, nodes={"prober-0": {}})
     for second in range(100, 120, 2):
         assert ledger.publish_coverage(replace(seeing, after_revision=ledger.read_coverage()[0].revision)).view is None

@@ -7,8 +7,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.base.records import AlertEvent, Loss
+from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
@@ -17,10 +17,10 @@ from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.recount import Recount
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS
-from hopsight.messages import CORRUPTED
-from hopsight.plan import RACKS, RUN
-from hopsight.records import AlertEvent, Loss
+from hopsight.plan.rounds import RACKS, RUN
 from hopsight.topology.graph import DOWN, LOWER, ports_of
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
 
 TOR = "tor-3-3"
 

@@ -2,10 +2,10 @@
 
 import pytest
 
+from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import FULL_RATE
-from hopsight.messages import LARGE, PINNED
-from hopsight.plan import RACKS
+from hopsight.plan.rounds import RACKS
 from hopsight.topology.graph import BOUNCE, DOWN, UP
 
 NEW = "tor-3-3"

@@ -2,11 +2,11 @@
 
 import numpy as np
 
+from hopsight.base.records import AlertEvent
 from hopsight.cli import display
+from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.events import Events
 from hopsight.localizer.search.trial import Aim
-from hopsight.messages import CORRUPTED
-from hopsight.records import AlertEvent
 from hopsight.topology.graph import DOWN
 
 TOR, LEAF = "tor-1-1", "leaf-1-1"

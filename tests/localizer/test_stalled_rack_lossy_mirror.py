@@ -4,8 +4,8 @@ a probe is told of a second late, when the mirror may be sound again."""
 import numpy as np
 import pytest
 
+from hopsight.cluster.messages import SLOW
 from hopsight.localizer.evidence.losses import HOST, SHOWN
-from hopsight.messages import SLOW
 
 TOR = "tor-0-0"
 

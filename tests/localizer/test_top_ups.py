@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from hopsight import messages
+from hopsight.cluster import messages
+from hopsight.cluster.messages import LARGE
 from hopsight.localizer.coverage.healthy import is_bounded
-from hopsight.messages import LARGE
-from hopsight.plan import BOOST, SEGMENT, SWITCHES, segment
+from hopsight.plan.rounds import BOOST, SEGMENT, SWITCHES, segment
 from hopsight.prober.boosts import crossings_of
 from hopsight.topology.graph import BOUNCE
 

@@ -2,9 +2,9 @@
 
 import pytest
 
+from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.weigh import best_weighing
-from hopsight.messages import CORRUPTED
 from hopsight.topology.graph import ACROSS, DOWN
 
 

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from hopsight.analyzer import evidence as summaries
+from hopsight.base.records import AlertEvent
+from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.links import State
@@ -15,9 +17,7 @@ from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
-from hopsight.messages import CORRUPTED
-from hopsight.plan import Plan
-from hopsight.records import AlertEvent
+from hopsight.plan.rounds import Plan
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
 SEEDS = range(20)

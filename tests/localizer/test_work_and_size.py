@@ -12,8 +12,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from hopsight import messages
-from hopsight.plan import Avoided
+from hopsight.cluster import messages
+from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import DOWN, WAYS
 
 PODS = 26, 104  # both are large fleets, so the same rules apply

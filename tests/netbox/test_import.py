@@ -6,13 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.console.client import ApiUnavailable, Refused
-from hopsight.inputs import read_model
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.fabric_file import FabricFile
-from hopsight.lab.scenario import Scenario, SwitchFault
+from hopsight.api.client import ApiUnavailable, Refused
+from hopsight.base.inputs import read_model
 from hopsight.topology.netbox import EXCLUDE_TAG, NO_MIRROR_TAG
 from hopsight.topology.schema import TopologyFile
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.scenario.fabric_file import FabricFile
+from hopsight_lab.scenario.schema import Scenario, SwitchFault
 
 TOPOLOGIES = Path(__file__).parents[2] / "drills" / "topologies"
 COMMAND = [sys.executable, "-m", "hopsight", "import-netbox", "--erspan", "2", "--egress", "edge"]

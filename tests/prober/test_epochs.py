@@ -4,13 +4,13 @@ from collections import Counter
 from itertools import pairwise
 from random import Random
 
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
-from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
-from hopsight.messages import ANALYZER, PROBER
-from hopsight.plan import Plan
+from hopsight.base.records import LONG_EPOCHS, MAX_BATCH, batch_id, epoch_of
+from hopsight.cluster.messages import ANALYZER, PROBER
+from hopsight.plan.rounds import Plan
 from hopsight.prober.batches import Batch, Batches
-from hopsight.records import LONG_EPOCHS, MAX_BATCH, batch_id, epoch_of
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
+from hopsight_lab.sim.nodes import SimulatedLedgerClient, SimulatedNode
 
 
 class Timeline:
@@ -23,7 +23,7 @@ class Timeline:
         agenda, roster, committed = self.agenda, {}, []
         SimulatedNode(agenda, roster, ANALYZER, "analyzer-0")
         node = SimulatedNode(agenda, roster, PROBER, "prober-0")
-        batches = Batches(0, node, SimulatedClerk(agenda, self.ledger, node, Random(0)), 10, Counter())
+        batches = Batches(0, node, SimulatedLedgerClient(agenda, self.ledger, node, Random(0)), 10, Counter())
 
         def tick(_: list) -> float:
             if (not committed or agenda.now > committed[-1].asked_at + 0.3) and batches.ready(agenda.now):

@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 from scapy.layers.inet import IP, TCP
 
-from hopsight.messages import CHANGED, LATE, PROMPT, SLOW
-from hopsight.plan import EVERY_MS, NICS, RACKS, STEP_S, SWITCHES, Plan, segment
+from hopsight.base.records import batch_id
+from hopsight.cluster.messages import CHANGED, LATE, PROMPT, SLOW
+from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, STEP_S, SWITCHES, Plan, segment
 from hopsight.prober.rows import SLICE_S, unanswered
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
-from hopsight.records import batch_id
 from hopsight.wire.trains import pack
 
 SIX = [segment(NICS, 1, 6, port=20000)]

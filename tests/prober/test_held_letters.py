@@ -2,9 +2,9 @@
 
 from unittest.mock import MagicMock
 
-from hopsight.messages import Sent, Traced
+from hopsight.cluster.messages import Sent, Traced
 from hopsight.prober import process
-from hopsight.prober.process import HeldLetters, InterfaceWire
+from hopsight.prober.process import HeldMessages, InterfaceWire
 
 
 def test_a_look_waits_for_the_replies_that_came_before_it_and_nothing_else_does() -> None:
@@ -14,7 +14,7 @@ def test_a_look_waits_for_the_replies_that_came_before_it_and_nothing_else_does(
         flushes.append(is_over := [False])
         return lambda: is_over[0]
 
-    held, other = HeldLetters(begin_flush), ("analyzer-0", Sent(9))
+    held, other = HeldMessages(begin_flush), ("analyzer-0", Sent(9))
     first, second = (("analyzer-0", Traced(number)) for number in (1, 2))
     assert held.release([first, other]) == [other]
     assert held.release([second]) == held.release([]) == [] and len(flushes) == 2
@@ -37,6 +37,6 @@ def test_the_prober_has_its_ticks_while_the_kernel_takes_its_time(monkeypatch) -
         monkeypatch.setattr(process, name, MagicMock(return_value=result))
     process.run(MagicMock(), "prober-0")
     tick, traced = node.serve.call_args.args[0], ("analyzer-0", Traced(1))
-    for letters in ([traced], [], []):
-        tick(letters)
+    for received in ([traced], [], []):
+        tick(received)
     assert [call.args[0] for call in prober.tick.call_args_list] == [[], [], [traced]]

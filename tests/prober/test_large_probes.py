@@ -10,9 +10,8 @@ from threading import Event
 import numpy as np
 import pytest
 
-from hopsight.lab.ports import Ports
-from hopsight.messages import PROMPT
-from hopsight.plan import BASELINE, RACKS, SWITCHES, THRIFTY, Plan, segment
+from hopsight.cluster.messages import PROMPT
+from hopsight.plan.rounds import BASELINE, RACKS, SWITCHES, THRIFTY, Plan, segment
 from hopsight.prober.blanks import BLANKS_AT, LENT_FROM, SAFE_SLICES, Blanks
 from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet
@@ -23,6 +22,7 @@ from hopsight.prober.writer import Share, Writer
 from hopsight.wire.lending import LendingSender, can_lend
 from hopsight.wire.octets import word_sum
 from hopsight.wire.trains import Packets, TrainReceiver, pack, unpack
+from hopsight_lab.cluster.ports import Ports
 
 STEADY = {"purpose": BASELINE, "marked": False, "every": THRIFTY}
 ROWS = [

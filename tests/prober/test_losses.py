@@ -5,8 +5,8 @@ from collections.abc import Callable
 import numpy as np
 import pytest
 
-from hopsight.messages import LOST
-from hopsight.plan import BASELINE, NICS, RACKS, SWITCHES, Avoided, Plan, segment
+from hopsight.cluster.messages import LOST
+from hopsight.plan.rounds import BASELINE, NICS, RACKS, SWITCHES, Avoided, Plan, segment
 from hopsight.prober.losses import LossDetector
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import SILENT_S

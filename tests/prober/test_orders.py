@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from hopsight.messages import Orders
-from hopsight.plan import RACKS, SEGMENT, Avoided, segment
+from hopsight.cluster.messages import Orders
+from hopsight.plan.rounds import RACKS, SEGMENT, Avoided, segment
 from hopsight.prober.orders import ORDERS_LIFE_S, OrderBook
 
 

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from hopsight.plan import SWITCHES, Plan, segment
+from hopsight.plan.rounds import SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet
 from hopsight.prober.pacer import Pacer

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from hopsight.messages import LOST
-from hopsight.plan import BASELINE, RACKS, SWITCHES, Avoided, segment
+from hopsight.cluster.messages import LOST
+from hopsight.plan.rounds import BASELINE, RACKS, SWITCHES, Avoided, segment
 from hopsight.prober.losses import LossDetector
 from hopsight.prober.rows import SLICE_S
 from hopsight.wire.trains import pack

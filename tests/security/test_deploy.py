@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from hopsight.base.config import Config, load_config, split_address
 from hopsight.cli.roles import ROLES
-from hopsight.config import Config, load_config, split_address
 from hopsight.security import keys, tls
 
 DEPLOY = Path(__file__).parents[2] / "deploy"

@@ -9,14 +9,14 @@ from random import Random
 
 import pytest
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim import simulation
-from hopsight.lab.sim.nodes import SimulatedNode
-from hopsight.lab.sim.ports import Ports
-from hopsight.messages import Copies
-from hopsight.records import Outcome
+from hopsight.base.records import Outcome
+from hopsight.cluster.messages import Copies
 from hopsight.wire.probe import ACK, IP_BYTES, RST, SYN, TCP_BYTES
 from hopsight.wire.trains import Packets, pack, unpack
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim import simulation
+from hopsight_lab.sim.nodes import SimulatedNode
+from hopsight_lab.sim.ports import Ports
 
 OVERHEARD, FORGED = 4, 12  # for each delivery
 SCENARIO = {
@@ -90,7 +90,7 @@ class SteadyNode(SimulatedNode):
 
     def _receive(self, sender: str, message: tuple) -> None:
         if isinstance(message, Copies):
-            self._letters.append((sender, message))
+            self._received.append((sender, message))
         else:
             super()._receive(sender, message)
 

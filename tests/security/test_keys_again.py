@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.config import load_config
-from hopsight.inputs import BadInput
+from hopsight.base.config import load_config
+from hopsight.base.inputs import BadInput
 from hopsight.security import keys
 
 CONFIG = Path(__file__).parents[2] / "deploy" / "hopsight.yaml"

@@ -6,12 +6,12 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.config import Config
-from hopsight.console import tracker
-from hopsight.console.metrics import Scrape
+from hopsight.api import tracker
+from hopsight.api.metrics import Scrape
+from hopsight.base.config import Config
+from hopsight.ledger.etcd.channels import CallFailed
 from hopsight.ledger.store import comparison
 from hopsight.ledger.store.node import Node
-from hopsight.ledger.transport import CallFailed
 from hopsight.security import keys, tokens
 
 
@@ -22,8 +22,8 @@ def config(tmp_path: Path) -> Config:
         "topology": "unused",
         "secret_file": "unused",
         "state_dir": tmp_path,
-        "probers": {"p": {"mailbox": 1, "replies": 2, "gateway": 3}},
-        "analyzers": {"a": {"mailbox": 4, "localizer": 5, "capture": 6, "health": 7}},
+        "probers": {"p": {"transport": 1, "replies": 2, "gateway": 3}},
+        "analyzers": {"a": {"transport": 4, "localizer": 5, "capture": 6, "health": 7}},
         "stores": {"store-0": {"client": 8, "peer": 10, "guard": 12}},
         "apis": {"api": {"http": 14}},
     }

@@ -19,18 +19,18 @@ import pytest
 import zmq
 from zmq.utils.monitor import recv_monitor_message
 
-from hopsight.config import LOOPBACK, Tls, split_address
-from hopsight.console.client import ApiUnavailable, Client, Refused
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.objects import BUCKET
-from hopsight.lab.scenario import Scenario, SwitchFault
-from hopsight.ledger.etcd import Member, rpc
+from hopsight.api.client import ApiUnavailable, Client, Refused
+from hopsight.base.config import LOOPBACK, Tls, split_address
+from hopsight.cluster.supervisor import group_members
+from hopsight.cluster.transport import configured_transports
+from hopsight.ledger.etcd.calls import Member, rpc
+from hopsight.ledger.etcd.channels import CallFailed, Credentials, credentials
 from hopsight.ledger.store.reports import ask
-from hopsight.ledger.transport import CallFailed, Credentials, credentials
-from hopsight.mailbox import configured_mailboxes
 from hopsight.security import keys, tls, tokens
 from hopsight.security.curve import key_pair
-from hopsight.supervisor import group_members
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.cluster.objects import BUCKET
+from hopsight_lab.scenario.schema import Scenario, SwitchFault
 
 pytestmark = pytest.mark.cluster
 
@@ -169,9 +169,9 @@ def admitted(address: str, inbox_key: bytes | None = None, own_keys: tuple[bytes
     return event == zmq.EVENT_HANDSHAKE_SUCCEEDED
 
 
-def test_a_mailbox_admits_only_holders_of_the_secret(cluster: Cluster):
+def test_a_transport_admits_only_holders_of_the_secret(cluster: Cluster):
     secret, other = cluster.config.secret(), b"another cluster's secret"
-    for node, service in configured_mailboxes(cluster.config).items():
+    for node, service in configured_transports(cluster.config).items():
         inbox_key, sender_keys = key_pair(secret, node)[0], key_pair(secret, "sender")
         assert admitted(service.reach, inbox_key, sender_keys)
         assert not admitted(service.reach)

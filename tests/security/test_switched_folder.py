@@ -5,14 +5,14 @@ import shutil
 import subprocess
 import sys
 
-from hopsight.config import load_config
+from hopsight.base.config import load_config
 
 SETTINGS = {
     "topology": "topology.json",
     "secret_file": "secret",
     "security": {"tokens_file": "tokens.yaml"},
-    "probers": {"p": {"mailbox": 1, "replies": 2, "gateway": 3}},
-    "analyzers": {"a": {"mailbox": 4, "localizer": 5, "capture": 6, "health": 7}},
+    "probers": {"p": {"transport": 1, "replies": 2, "gateway": 3}},
+    "analyzers": {"a": {"transport": 4, "localizer": 5, "capture": 6, "health": 7}},
     "etcd": [8],
     "apis": {"api": {"http": 9}},
 }
@@ -30,7 +30,7 @@ def test_a_running_node_reads_the_new_tokens_and_topology_and_keeps_its_disk(tmp
 
 NODE = """
 import pathlib, sys
-from hopsight.config import load_config
+from hopsight.base.config import load_config
 from hopsight.topology import reload
 link = pathlib.Path(sys.argv[1])
 config = load_config(link / "hopsight.json")

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from hopsight.config import Probing, Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario
-from hopsight.site import Site
+from hopsight.base.config import Probing, Promise
+from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
 
 
 def site_with(pods: int, size: int | None) -> Site:

@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from hopsight.config import Probing, Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario
-from hopsight.site import Site
+from hopsight.base.config import Probing, Promise
+from hopsight.plan.site import Site
 from hopsight.topology.folding import Folding, foldings_of
 from hopsight.topology.graph import LOWER, NONE, Graph, ports_of
 from hopsight.topology.load import build_fabric
 from hopsight.topology.multipath import Multipath
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
 
 
 def foldings(pods: int, size: int, cables_missing: int = 0) -> list[Folding]:

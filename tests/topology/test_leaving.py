@@ -10,13 +10,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from hopsight import runtime
-from hopsight.console import tracker as tracking
-from hopsight.console.coverage import STALE_AFTER_S
+from hopsight.api import tracker as tracking
+from hopsight.api.coverage import STALE_AFTER_S
+from hopsight.base.records import Coverage, Publication
+from hopsight.cluster import node as runtime
+from hopsight.cluster.liveness import AWAITED_S, HEARTBEAT_S, Liveness
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.liveness import AWAITED_S, HEARTBEAT_S, Liveness
-from hopsight.messages import ANALYZER, LOCALIZER, PROBER
-from hopsight.records import Coverage, Publication
 
 STEP_S, AT, END = 0.125, 20.0, 60.0
 
@@ -53,7 +53,7 @@ def node_leaves_at(monkeypatch, role: str, trouble: str, for_s: float) -> float:
         return []
 
     node = object.__new__(runtime.Node)
-    node.mailbox = SimpleNamespace(label=own.label, live=own.live, awaits=lambda role: own.awaits(role, now))
+    node.transport = SimpleNamespace(label=own.label, live=own.live, awaits=lambda role: own.awaits(role, now))
     node.topology, node.running = SimpleNamespace(outdated=False, filed=0), True
     vars(node).update(_role=role, _served=True, _wait=wait, _wind_up=leave)
     monkeypatch.setattr(runtime, "log", SimpleNamespace(info=lambda *_, **__: None))

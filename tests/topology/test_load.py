@@ -1,8 +1,8 @@
 import pytest
 
-from hopsight.inputs import BadInput
-from hopsight.lab.network.clos import topology_of
+from hopsight.base.inputs import BadInput
 from hopsight.topology.load import load_fabric
+from hopsight_lab.network.clos import topology_of
 
 MISTAKES = {
     "ports: nowhere is no switch": lambda file: file.switches[0].ports.append("nowhere"),

@@ -7,12 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.inputs import read_model
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.fabric_file import FabricFile
-from hopsight.lab.scenario import Machines, Scenario
-from hopsight.supervisor import ProcessGroup
+from hopsight.base.inputs import read_model
+from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.topology.schema import TopologyFile
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.scenario.fabric_file import FabricFile
+from hopsight_lab.scenario.schema import Machines, Scenario
 
 TOPOLOGY = Path(__file__).parents[2] / "drills" / "topologies" / "two-nics-two-ips.yaml"
 START_S, SETTLE_S, WATCH_S = 60, 10, 5

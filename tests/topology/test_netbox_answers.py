@@ -11,7 +11,7 @@ from urllib.parse import parse_qsl, urlencode, urlsplit
 
 import pytest
 
-from hopsight.inputs import BadInput, read_model
+from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.netbox import PROBER_TAG, Selection, import_netbox
 from hopsight.topology.replace import replace_topology
 from hopsight.topology.schema import Mirror, TopologyFile

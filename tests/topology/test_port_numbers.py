@@ -1,6 +1,6 @@
 from pathlib import Path
 
-from hopsight.inputs import read_model
+from hopsight.base.inputs import read_model
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import TopologyFile
 

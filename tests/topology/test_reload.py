@@ -8,11 +8,11 @@ from contextlib import suppress
 import httpx
 import pytest
 
-from hopsight.console.client import ApiUnavailable, Refused
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, Shape, SwitchFault
-from hopsight.records import AlertEvent
+from hopsight.api.client import ApiUnavailable, Refused
+from hopsight.base.records import AlertEvent
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario, Shape, SwitchFault
 
 pytestmark = pytest.mark.cluster
 

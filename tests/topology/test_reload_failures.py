@@ -8,16 +8,16 @@ from contextlib import closing
 
 import pytest
 
-from hopsight.config import Config, load_config
-from hopsight.inputs import BadInput
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, Shape
+from hopsight.base.config import Config, load_config
+from hopsight.base.inputs import BadInput
 from hopsight.ledger.client import Ledger
 from hopsight.topology import reload
 from hopsight.topology.load import build_fabric
 from hopsight.topology.outline import Outline
 from hopsight.topology.replace import replace_topology
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario, Shape
 
 SHAPE = Shape(pods=2, tors_per_pod=3, leaves_per_pod=2, spines_per_plane=2, borders=2, hosts_per_tor=(4, 4))
 SCENARIO = Scenario(duration=1, fabric=SHAPE, cluster={"probers": 1, "analyzers": 1, "stores": 1, "apis": 1})
@@ -64,9 +64,9 @@ def test_a_check_that_could_not_be_started_is_tried_again(tmp_path, monkeypatch)
 def test_running_nodes_take_up_a_topology_that_has_lost_a_prober_as_one_that_starts_would(tmp_path):
     """Or the next node to be restarted would be alone on it."""
     (tmp_path / "topology.json").write_text(topology_of(SCENARIO).model_dump_json())
-    probers = {f"prober-{n}": {"mailbox": 10 + n, "replies": 20 + n, "gateway": 1} for n in range(2)}
-    probers["prober-0"] = {"mailbox": 10, "uplinks": {"border-0": "eth0", "border-1": "eth1", "gone": "eth2"}}
-    analyzer = {"mailbox": 2, "localizer": 3, "capture": 4, "health": 5}
+    probers = {f"prober-{n}": {"transport": 10 + n, "replies": 20 + n, "gateway": 1} for n in range(2)}
+    probers["prober-0"] = {"transport": 10, "uplinks": {"border-0": "eth0", "border-1": "eth1", "gone": "eth2"}}
+    analyzer = {"transport": 2, "localizer": 3, "capture": 4, "health": 5}
     settings = {"topology": "topology.json", "secret_file": "secret", "etcd": [6], "apis": {"api": {"http": 7}}}
     (file := tmp_path / "c.json").write_text(json.dumps(settings | {"probers": probers, "analyzers": {"a": analyzer}}))
     watch, deadline = reload.TopologyWatch(load_config(file)), time.monotonic() + 60

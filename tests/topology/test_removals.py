@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.inputs import BadInput, read_model
+from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.replace import replace_topology
 from hopsight.topology.schema import TopologyFile
 

@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hopsight.plan import SWITCHES, Avoided, Plan, segment
+from hopsight.plan.rounds import SWITCHES, Avoided, Plan, segment
 from hopsight.topology.graph import LOWER, ports_of
 from hopsight.topology.routes import DETOUR_VISITS, most_visits
 

@@ -6,8 +6,8 @@ import pytest
 import yaml
 from typer.testing import CliRunner
 
+from hopsight.base.inputs import BadInput
 from hopsight.cli.main import app
-from hopsight.inputs import BadInput
 
 
 def commands(folder: Path, prober: str = "10.0.0.1", **fields: object) -> str:

@@ -1,4 +1,4 @@
-"""Machines with a prober and an analyzer each, whose topology files differ. Real mailboxes."""
+"""Machines with a prober and an analyzer each, whose topology files differ. Real transports."""
 
 import time
 from contextlib import ExitStack, closing
@@ -6,10 +6,10 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.config import Config
-from hopsight.lab.ports import Ports
-from hopsight.mailbox import Mailbox
-from hopsight.messages import ANALYZER, LOCALIZER, PROBER
+from hopsight.base.config import Config
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
+from hopsight.cluster.transport import Transport
+from hopsight_lab.cluster.ports import Ports
 
 OLD, NEW = (7, 100.0), (5, 200.0)  # a topology's fingerprint, and its file's date
 
@@ -20,8 +20,8 @@ def machines_in(tmp_path: Path, stack: ExitStack, count: int) -> Config:
     settings = {
         "topology": "unused",
         "secret_file": tmp_path / "secret",
-        "probers": {f"p{n}": {"mailbox": port(), "replies": 1, "gateway": 1} for n in machines},
-        "analyzers": {f"a{n}": {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1} for n in machines},
+        "probers": {f"p{n}": {"transport": port(), "replies": 1, "gateway": 1} for n in machines},
+        "analyzers": {f"a{n}": {"transport": port(), "localizer": port(), "capture": 1, "health": 1} for n in machines},
         "etcd": [1],
         "apis": {"api": {"http": 1}},
     }
@@ -37,7 +37,7 @@ def test_all_nodes_agree_on_which_stand_aside(tmp_path: Path, files: list[tuple]
     with ExitStack() as stack:
         config = machines_in(tmp_path, stack, len(files))
         nodes = {
-            stack.enter_context(closing(Mailbox(config, role, name, *file))): file != goes_on
+            stack.enter_context(closing(Transport(config, role, name, *file))): file != goes_on
             for n, file in enumerate(files)
             for role, name in ((PROBER, f"p{n}"), (ANALYZER, f"a{n}"), (LOCALIZER, f"a{n}"))
         }
@@ -63,7 +63,7 @@ def test_a_prober_with_a_new_file_waits_for_the_other_probers_and_half_of_the_an
     with ExitStack() as stack:
         config = machines_in(tmp_path, stack, 3)
         nodes = [
-            stack.enter_context(closing(Mailbox(config, role, name, *OLD)))
+            stack.enter_context(closing(Transport(config, role, name, *OLD)))
             for n in range(3)
             for role, name in ((PROBER, f"p{n}"), (ANALYZER, f"a{n}"), (LOCALIZER, f"a{n}"))
         ]

@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from scapy.layers.inet import IP, TCP
 
-from hopsight.lab.linux import namespaces
 from hopsight.wire.tap import BLOCK_BYTES, ONLY_GRE, Tap, only_tcp_port
 from hopsight.wire.trains import Refused, pack, unpack
 from hopsight.wire.uplinks import LINK_CHECK_S, Uplink, UplinkSender
+from hopsight_lab.linux import namespaces
 
 OBSTACLE = namespaces.missing([])
 pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=str(OBSTACLE))

@@ -8,13 +8,13 @@ from contextlib import closing
 import pytest
 
 from hopsight.analyzer import analyzer
-from hopsight.config import LOOPBACK
-from hopsight.lab.ports import Ports
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ledger import MemoryLedger
-from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
-from hopsight.messages import ANALYZER
+from hopsight.base.config import LOOPBACK
+from hopsight.cluster.messages import ANALYZER
 from hopsight.wire.trains import TrainReceiver
+from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ledger import MemoryLedger
+from hopsight_lab.sim.nodes import SimulatedLedgerClient, SimulatedNode
 
 
 @pytest.fixture
@@ -45,5 +45,5 @@ def test_an_analyzer_outlives_a_flood_of_empty_datagrams(site, ends, monkeypatch
     for _ in range(20):
         sender.send(b"")
     node = SimulatedNode(agenda, {}, ANALYZER, "analyzer-0")
-    clerk = SimulatedClerk(agenda, MemoryLedger(agenda, lambda at, seal: None), node, node.links.random)
-    analyzer.Analyzer(site, receiver.receive, node, clerk).tick([], 100.0)
+    ledger_client = SimulatedLedgerClient(agenda, MemoryLedger(agenda, lambda at, seal: None), node, node.links.random)
+    analyzer.Analyzer(site, receiver.receive, node, ledger_client).tick([], 100.0)

@@ -7,9 +7,9 @@ from contextlib import closing
 import pytest
 
 from hopsight.analyzer.process import BUFFER_BYTES
-from hopsight.lab.ports import Ports
 from hopsight.wire import trains
 from hopsight.wire.spool import with_room
+from hopsight_lab.cluster.ports import Ports
 
 ROOM_BYTES, SMALL_BYTES, BURST = 4 << 20, 100_000, 400
 

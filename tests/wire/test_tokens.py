@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hopsight.records import MAX_BATCH, batch_id
+from hopsight.base.records import MAX_BATCH, batch_id
 from hopsight.wire.tokens import SLOTS, Tokens, decipher, encipher, round_keys, slot_of
 
 

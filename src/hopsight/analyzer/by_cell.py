@@ -12,10 +12,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from hopsight.analyzer.evidence import Summarizer
-from hopsight.jit import inner, kernel, signed
-from hopsight.messages import CROSSING, SORTS, TALLIES, Evidence, MirrorHealth
-from hopsight.plan import REPEAT, SWITCHES, Plan, join
-from hopsight.site import Site
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import CROSSING, SORTS, TALLIES, Evidence, MirrorHealth
+from hopsight.plan.rounds import REPEAT, SWITCHES, Plan, join
+from hopsight.plan.site import Site
 from hopsight.topology.folding import Folding, foldings_of
 from hopsight.topology.graph import LOWER, NONE, Graph, port_towards, side_of
 

@@ -8,8 +8,8 @@ import math
 from collections import Counter
 from dataclasses import dataclass
 
-from hopsight.liveness import LIVE_S
-from hopsight.messages import Copies
+from hopsight.cluster.liveness import LIVE_S
+from hopsight.cluster.messages import Copies
 
 HANDOVER_S = LIVE_S  # chosen: about as long as the network takes to send a lost analyzer's copies to the others
 

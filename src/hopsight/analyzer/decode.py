@@ -8,7 +8,7 @@ from typing import Literal
 import numpy as np
 from pydantic import BaseModel
 
-from hopsight.jit import hot
+from hopsight.base.jit import hot
 from hopsight.wire.erspan import read_erspan, read_frame, source_mac
 from hopsight.wire.octets import get8, get32, get64
 from hopsight.wire.probe import IP_BYTES, SYN, read_segment

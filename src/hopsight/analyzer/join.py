@@ -9,12 +9,12 @@ from collections import Counter
 
 import numpy as np
 
-from hopsight.jit import hot, signed, step
-from hopsight.memory import claim
-from hopsight.messages import BAD_CHECKSUM, EGRESS, LAYERS, REPLY, WHOLE
-from hopsight.plan import Plan, aim, key_of, payload_of, port_of
-from hopsight.ring import Ring, find_row
-from hopsight.site import Site
+from hopsight.base.jit import hot, signed, step
+from hopsight.base.memory import claim
+from hopsight.cluster.messages import BAD_CHECKSUM, EGRESS, LAYERS, REPLY, WHOLE
+from hopsight.plan.ring import Ring, find_row
+from hopsight.plan.rounds import Plan, aim, key_of, payload_of, port_of
+from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.probe import digest_as_sent, flow_check

@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.analyzer.join import BEATS, is_planned, last_point
-from hopsight.jit import hot, signed, step
-from hopsight.plan import Plan
+from hopsight.base.jit import hot, signed, step
+from hopsight.plan.rounds import Plan
 from hopsight.topology.fabric import Fabric, mirrors_egress
 
 # The kinds of copy: the first four are sums of these two. Those of large routed probes are counted again by themselves.

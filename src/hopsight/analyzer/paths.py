@@ -4,8 +4,8 @@ import ipaddress
 
 import numpy as np
 
-from hopsight.plan import Plan, routing_of
-from hopsight.records import Seal
+from hopsight.base.records import Seal
+from hopsight.plan.rounds import Plan, routing_of
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import MAX_HOPS
 

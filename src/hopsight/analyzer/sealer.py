@@ -9,9 +9,9 @@ from functools import partial
 
 import numpy as np
 
-from hopsight.deadlines import ABANDONED_S, ORPHAN_S, STAGGER_S, STANDBY_S, SURVEY_S
-from hopsight.messages import ANALYZER, Clerk, Post
-from hopsight.records import Intent, OpenBatch, Outcome, Seal
+from hopsight.base.records import Intent, OpenBatch, Outcome, Seal
+from hopsight.cluster.messages import ANALYZER, LedgerClient, Peers
+from hopsight.plan.deadlines import ABANDONED_S, ORPHAN_S, STAGGER_S, STANDBY_S, SURVEY_S
 
 MOST_WAITING = 20_000  # and as many in reserve; a batch whose seal is dropped is given up like any other
 LONG_QUEUE = 256  # chosen: a second's writes. Beyond it the newest go first, since they can still be in time
@@ -19,8 +19,8 @@ _NONE = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
 
 
 class Sealer:
-    def __init__(self, post: Post, clerk: Clerk, counters: Counter[str]) -> None:
-        self._post, self._clerk, self._counters = post, clerk, counters
+    def __init__(self, peers: Peers, ledger_client: LedgerClient, counters: Counter[str]) -> None:
+        self._peers, self._ledger_client, self._counters = peers, ledger_client, counters
         self._waiting: deque[Seal] = deque()
         self._in_reserve: dict[int, tuple[float, Seal]] = {}
         self._open_since: dict[int, float] = {}
@@ -59,15 +59,15 @@ class Sealer:
         while self._waiting and self._writing < 4:
             seal = self._waiting.pop() if len(self._waiting) > LONG_QUEUE else self._waiting.popleft()
             self._writing += 1
-            self._clerk.ask("seal", seal, then=partial(self._written, seal))
+            self._ledger_client.ask("seal", seal, then=partial(self._written, seal))
         if now >= self._survey_at:
             self._survey_at = np.inf
-            self._clerk.ask("open_batches", then=partial(self._surveyed, now))
+            self._ledger_client.ask("open_batches", then=partial(self._surveyed, now))
 
     @property
     def _turn(self) -> int:
-        analyzers = self._post.live(ANALYZER)[:2]
-        return analyzers.index(self._post.name) if self._post.name in analyzers else len(analyzers)
+        analyzers = self._peers.live(ANALYZER)[:2]
+        return analyzers.index(self._peers.name) if self._peers.name in analyzers else len(analyzers)
 
     def _written(self, seal: Seal, won: bool | Exception) -> None:
         self._writing -= 1
@@ -102,7 +102,7 @@ class Sealer:
         elif batch not in self._adopted:
             self._adopted.add(batch)
             self._reading += 1
-            self._clerk.ask("read_intent", batch, then=partial(self._adopt, batch))
+            self._ledger_client.ask("read_intent", batch, then=partial(self._adopt, batch))
 
     def _adopt(self, batch: int, intent: Intent | Exception | None) -> None:
         self._reading -= 1

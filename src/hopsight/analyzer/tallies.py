@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.analyzer.join import is_planned
-from hopsight.jit import inner, kernel, signed
-from hopsight.messages import (
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import (
     CROSSING,
     CUT,
     CUT_SHORT,
@@ -22,8 +22,8 @@ from hopsight.messages import (
     cell_of,
     crossing_key,
 )
-from hopsight.plan import BASELINE, RUN
-from hopsight.site import Site
+from hopsight.plan.rounds import BASELINE, RUN
+from hopsight.plan.site import Site
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
 from hopsight.topology.routes import ports_of_hop, way_of_hop

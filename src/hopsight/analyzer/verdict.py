@@ -11,8 +11,8 @@ import numpy as np
 from hopsight.analyzer.join import BEATS, last_point
 from hopsight.analyzer.mirrors import LEAVES, Counts, copies_large, is_lossy, is_on, is_unmeasured
 from hopsight.analyzer.runs import never_got_to_tor, stopped_at_tor
-from hopsight.jit import hot, signed, step
-from hopsight.records import Outcome
+from hopsight.base.jit import hot, signed, step
+from hopsight.base.records import Outcome
 from hopsight.topology.fabric import EGRESS_NONE
 
 # Where the trace of an unanswered, marked probe ends.

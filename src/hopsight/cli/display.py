@@ -10,9 +10,8 @@ from rich.console import Console
 from rich.status import Status as Spinner
 from rich.text import Text
 
-from hopsight.cli.tables import printable
-from hopsight.console.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
-from hopsight.console.wording import (
+from hopsight.api.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
+from hopsight.api.wording import (
     STALE,
     describe_congestion,
     describe_event,
@@ -21,8 +20,9 @@ from hopsight.console.wording import (
     describe_place,
     describe_servers,
 )
-from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
-from hopsight.records import AlertEvent, Maintenance, Notice, Part
+from hopsight.base.records import AlertEvent, Maintenance, Notice, Part
+from hopsight.cli.tables import printable
+from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 
 if TYPE_CHECKING:
     from hopsight.analyzer.decode import Copy, HopPath

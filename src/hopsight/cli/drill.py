@@ -9,10 +9,10 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
-from hopsight.inputs import BadInput
+from hopsight.base.inputs import BadInput
 
 if TYPE_CHECKING:
-    from hopsight.lab.drill.suite import Result
+    from hopsight_lab.drill.suite import Result
 
 app = typer.Typer()
 
@@ -41,10 +41,10 @@ def drill(
     from rich import progress
     from rich.console import Console
 
-    from hopsight.lab.cluster import NotReady
-    from hopsight.lab.drill.runner import length_s, run_drill
-    from hopsight.lab.scenario import load_scenario
-    from hopsight.lab_socket import LabError
+    from hopsight.base.lab_socket import LabError
+    from hopsight_lab.cluster.local import NotReady
+    from hopsight_lab.drill.runner import length_s, run_drill
+    from hopsight_lab.scenario.schema import load_scenario
 
     scenario = load_scenario(scenario_file)
     scenario.seed = scenario.seed if seed is None else seed
@@ -79,9 +79,9 @@ def drill(
 @app.command(rich_help_panel=PANEL)
 def verdict(record: Annotated[Path, typer.Argument(help="The folder of a drill's record.")]) -> None:
     """Check a drill's record against every promise."""
-    from hopsight.lab.drill import files
-    from hopsight.lab.drill.reading import read_record
-    from hopsight.lab.drill.verdict import verdict_on
+    from hopsight_lab.drill.verdict import verdict_on
+    from hopsight_lab.record import files
+    from hopsight_lab.record.reading import read_record
 
     found = verdict_on(read_record(record))
     (record / files.VERDICT).write_text(found.model_dump_json(indent=2))
@@ -109,8 +109,8 @@ def drills(
     secure: Secure = False,
 ) -> None:
     """Run several scenarios and seeds side by side, and print a line for each."""
-    from hopsight.lab.drill.suite import Job, Suite
-    from hopsight.lab.scenario import load_scenario
+    from hopsight_lab.drill.suite import Job, Suite
+    from hopsight_lab.scenario.schema import load_scenario
 
     scenarios = {path: load_scenario(path) for path in scenario_files}
     jobs = [
@@ -136,8 +136,8 @@ def chaos(
     """Kill, pause and cut off nodes at random, amid faults and surges, and check every promise."""
     import yaml
 
-    from hopsight.lab.drill.chaos import draw_scenario
-    from hopsight.lab.drill.suite import Job, Suite
+    from hopsight_lab.drill.chaos import draw_scenario
+    from hopsight_lab.drill.suite import Job, Suite
 
     out.mkdir(parents=True, exist_ok=True)
     jobs = [Job(out / f"chaos-{each}.yaml", each, out / f"chaos-{each}") for each in range(seed, seed + clusters)]

@@ -11,11 +11,11 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from hopsight.base.inputs import read_model, validate
 from hopsight.cli.drill import give_up, verdict
-from hopsight.inputs import read_model, validate
 
 if TYPE_CHECKING:
-    from hopsight.lab.fleet.plan import FleetPlan
+    from hopsight_lab.fleet.plan import FleetPlan
 
 app = typer.Typer(help="Run a drill on separate machines.", no_args_is_help=True)
 
@@ -36,7 +36,7 @@ def scenario(
     """Print a scenario whose fabric and faults grow in step with the machines."""
     import yaml
 
-    from hopsight.lab.fleet.growth import grown_scenario
+    from hopsight_lab.fleet.growth import grown_scenario
 
     fields = grown_scenario(edges, pods_each, hosts_per_tor, duration, faults_each, fault_lasts, seed)
     typer.echo(yaml.safe_dump(fields, sort_keys=False, default_flow_style=None, width=200), nl=False)
@@ -56,10 +56,10 @@ def plan(
     ] = None,
 ) -> None:
     """Share a scenario's nodes out among machines, and fix the moment at which it starts."""
-    from hopsight.lab.fleet.plan import FleetPlan
-    from hopsight.lab.scenario import load_scenario
     from hopsight.security.files import PRIVATE, write_whole
     from hopsight.security.tokens import new_token
+    from hopsight_lab.fleet.plan import FleetPlan
+    from hopsight_lab.scenario.schema import load_scenario
 
     machines = {"edges": edges.split(","), "stores": stores.split(","), "api": api, "first_port": first_port}
     times = {"zero": time.time() + starts_in, "last_edge_joins_at": last_edge_joins_at}
@@ -78,7 +78,7 @@ def run(
     linger: Annotated[float, typer.Option(help="Seconds to stay up for the second reading.")] = 90,
 ) -> None:
     """Play this machine's part. Run it on every machine, and again on a store that has lost power."""
-    from hopsight.lab.fleet.machine import Machine
+    from hopsight_lab.fleet.machine import Machine
 
     with _running():
         Machine(_read(plan_file), address, state, out).run(linger)
@@ -87,7 +87,7 @@ def run(
 @app.command()
 def watch(plan_file: PlanFile, out: Out) -> None:
     """Be the drill's clients. Run it once, on a machine that is left alone."""
-    from hopsight.lab.fleet import clients
+    from hopsight_lab.fleet import clients
 
     with _running():
         clients.watch(_read(plan_file), out)
@@ -103,7 +103,7 @@ def gather(
     """Join the machines' parts into one record, and check every promise."""
     from pydantic import RootModel
 
-    from hopsight.lab.fleet import gather as gathering
+    from hopsight_lab.fleet import gather as gathering
 
     done = read_model(outages, RootModel[list[gathering.Outage]]).root if outages else []
     made = _read(plan_file)
@@ -113,15 +113,15 @@ def gather(
 
 
 def _read(plan_file: Path) -> "FleetPlan":
-    from hopsight.lab.fleet.plan import FleetPlan
+    from hopsight_lab.fleet.plan import FleetPlan
 
     return read_model(plan_file, FleetPlan)
 
 
 @contextmanager
 def _running() -> Iterator[None]:
-    from hopsight.lab.cluster import NotReady
-    from hopsight.lab_socket import LabError
+    from hopsight.base.lab_socket import LabError
+    from hopsight_lab.cluster.local import NotReady
 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:

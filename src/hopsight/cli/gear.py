@@ -6,8 +6,8 @@ from typing import Annotated
 import typer
 import yaml
 
+from hopsight.base.config import Probing, load_config
 from hopsight.cli.queries import AsJson
-from hopsight.config import Probing, load_config
 
 app = typer.Typer()
 

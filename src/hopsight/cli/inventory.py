@@ -9,8 +9,8 @@ from typing import Annotated
 
 import typer
 
+from hopsight.base.inputs import BadInput
 from hopsight.cli.gear import PANEL
-from hopsight.inputs import BadInput
 
 app = typer.Typer()
 

@@ -5,8 +5,8 @@ from typing import Annotated
 
 import typer
 
-from hopsight.config import load_config
-from hopsight.inputs import BadInput
+from hopsight.base.config import load_config
+from hopsight.base.inputs import BadInput
 
 app = typer.Typer(help="Make the secret, the certificates and the API's tokens.", no_args_is_help=True)
 

@@ -10,11 +10,11 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 import yaml
 
+from hopsight.base.inputs import BadInput, blaming
 from hopsight.cli.queries import LOCAL_CONFIG, connect
-from hopsight.inputs import BadInput, blaming
 
 if TYPE_CHECKING:
-    from hopsight.lab.network.control import LabClient
+    from hopsight_lab.network.control import LabClient
 
 app = typer.Typer(help="Break things in the stand-in network, while it runs.", no_args_is_help=True)
 
@@ -24,8 +24,8 @@ LOCAL_LAB = LOCAL_CONFIG.parent
 
 @contextmanager
 def _lab(folder: Path) -> Iterator["LabClient"]:
-    from hopsight.lab.network.control import LabClient
-    from hopsight.lab_socket import LabError
+    from hopsight.base.lab_socket import LabError
+    from hopsight_lab.network.control import LabClient
 
     try:
         yield LabClient(folder)
@@ -62,9 +62,9 @@ def inject(
     host_off 'rack=tor-*' share=0.02
     congestion switch=tor-1-0 direction=down rate=0.01
     """
-    from hopsight.lab.conditions import PlannedWork
-    from hopsight.lab.scenario import ProcessFailure, parse_event
-    from hopsight.records import MAINTENANCE_S
+    from hopsight.base.records import MAINTENANCE_S
+    from hopsight_lab.scenario.conditions import PlannedWork
+    from hopsight_lab.scenario.schema import ProcessFailure, parse_event
 
     event = parse_event({"at": 0, "for": seconds, "kind": kind} | dict(map(_field, fields)), "event")
     if isinstance(event, ProcessFailure):
@@ -110,9 +110,9 @@ def linux(
 ) -> None:
     """As root: run hopsight on a Clos of network namespaces, and break it. Exits 1 if a promise is not kept."""
     from hopsight.cli import display
-    from hopsight.lab.cluster import NotReady
-    from hopsight.lab.linux import clos, namespaces, site, trial
-    from hopsight.rehearsal import compile_kernels
+    from hopsight.cli.warm_up import compile_kernels
+    from hopsight_lab.cluster.local import NotReady
+    from hopsight_lab.linux import clos, namespaces, site, trial
 
     if reason := namespaces.missing(clos.PROGRAMS):
         raise BadInput(f"no Linux Clos here: {reason}")

@@ -8,8 +8,8 @@ from typing import Annotated
 
 import typer
 
+from hopsight.base.inputs import BadInput
 from hopsight.cli.queries import TOKEN_VARIABLE
-from hopsight.inputs import BadInput
 
 app = typer.Typer()
 
@@ -46,12 +46,12 @@ def up(
     first_start: Annotated[bool, typer.Option("--first-start", help="With --config: found a new ledger.")] = False,
 ) -> None:
     """Start every node, by default beside a small lab, and print alerts as they happen."""
+    from hopsight.api.client import Client
+    from hopsight.base.config import load_config
     from hopsight.cli import sandbox
-    from hopsight.config import load_config
-    from hopsight.console.client import Client
-    from hopsight.lab.scenario import load_scenario
+    from hopsight.cluster.supervisor import Supervisor
     from hopsight.ledger.store.founding import allow_first_start
-    from hopsight.supervisor import Supervisor
+    from hopsight_lab.scenario.schema import load_scenario
 
     if sum(file is not None for file in (config_file, scenario_file, topology)) > 1:
         raise BadInput("give only one of --config, --scenario and --topology")

@@ -5,6 +5,7 @@ import sys
 
 import typer
 
+from hopsight.base.inputs import BadInput
 from hopsight.cli import (
     drill,
     fleet,
@@ -22,7 +23,6 @@ from hopsight.cli import (
     sweep,
     switches,
 )
-from hopsight.inputs import BadInput
 
 app = typer.Typer(
     help="Names the datacenter switch that is dropping packets, within seconds.",

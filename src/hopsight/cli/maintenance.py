@@ -4,8 +4,8 @@ from typing import Annotated
 
 import typer
 
+from hopsight.base.inputs import validate
 from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, SwitchName, connect, login_name
-from hopsight.inputs import validate
 
 app = typer.Typer(help="Keep a switch from raising alerts while it is worked on.", no_args_is_help=True)
 
@@ -20,8 +20,8 @@ def start(
     config_file: ConfigFile = LOCAL_CONFIG,
 ) -> None:
     """Put a switch in maintenance. Its loss is still located, so that no neighbour is blamed for it."""
+    from hopsight.api.schema import MaintenanceRequest
     from hopsight.cli import display
-    from hopsight.console.schema import MaintenanceRequest
 
     fields = {"by": by or login_name(), "note": note, "for_s": hours * 3600}
     asked = validate(fields, MaintenanceRequest, "maintenance")

@@ -7,8 +7,8 @@ from typing import Annotated
 
 import typer
 
-from hopsight.config import Probing, Promise
-from hopsight.inputs import validate
+from hopsight.base.config import Probing, Promise
+from hopsight.base.inputs import validate
 
 app = typer.Typer()
 
@@ -39,8 +39,8 @@ def plan(
     as_json: Annotated[bool, typer.Option("--json")] = False,
 ) -> None:
     """Print the probes, copies, bandwidth and machines that a promise costs."""
+    from hopsight.plan.site import Site
     from hopsight.prober.costs import costs_of
-    from hopsight.site import Site
     from hopsight.topology.load import load_fabric
 
     promise = validate({"loss": loss, "seconds": seconds, "miss_chance": miss_chance}, Promise, "options")

@@ -12,12 +12,12 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hopsight.config import load_config
-from hopsight.inputs import BadInput, validate
+from hopsight.base.config import load_config
+from hopsight.base.inputs import BadInput, validate
 
 if TYPE_CHECKING:
-    from hopsight.console.client import Client
-    from hopsight.records import AlertEvent, Notice
+    from hopsight.api.client import Client
+    from hopsight.base.records import AlertEvent, Notice
 
 app = typer.Typer()
 
@@ -53,7 +53,7 @@ def login_name() -> str:
 @contextmanager
 def connect(apis: list[str] | None, config_file: Path) -> Iterator["Client"]:
     """Exits 1 if no API node answers, and 2 if the question is refused."""
-    from hopsight.console.client import ApiUnavailable, Client, Refused
+    from hopsight.api.client import ApiUnavailable, Client, Refused
 
     if not apis and config_file == LOCAL_CONFIG and not config_file.exists():
         raise BadInput("no cluster was started here: run `hopsight up`, or give --api or --config")
@@ -116,8 +116,8 @@ def _show_listing(events: list["AlertEvent"], as_json: bool) -> None:
 
 def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
     """If the ledger goes back it says so, and lists the open alerts afresh."""
+    from hopsight.api.client import RETRY_PAUSE_S, ApiUnavailable, WentBack
     from hopsight.cli import display
-    from hopsight.console.client import RETRY_PAUSE_S, ApiUnavailable, WentBack
 
     while True:
         with suppress(WentBack):
@@ -134,8 +134,8 @@ def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
 
 
 def _follow_notices(client: "Client", shown: list["Notice"], as_json: bool) -> None:
+    from hopsight.api.client import ApiUnavailable, Refused
     from hopsight.cli import display
-    from hopsight.console.client import ApiUnavailable, Refused
 
     changes = display.NoticeChanges(shown, as_json)
     while True:
@@ -156,8 +156,8 @@ def ack(
     as_json: AsJson = False,
 ) -> None:
     """Acknowledge a switch's open alert."""
+    from hopsight.api.schema import Signature
     from hopsight.cli import display
-    from hopsight.console.schema import Signature
 
     asked = validate({"by": by or login_name(), "note": note}, Signature, "ack")
     with connect(apis, config_file) as client:
@@ -203,8 +203,8 @@ def query(
 
     If outcomes that it needs are lost from the archive, it answers from the rest, says which are lost, and exits 3.
     """
+    from hopsight.api.sql import Query
     from hopsight.cli import tables
-    from hopsight.console.sql import Query
     from hopsight.ledger.topologies import NOT_STORED
 
     def alert_feed() -> Iterator["AlertEvent"]:

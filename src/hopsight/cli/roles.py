@@ -7,9 +7,9 @@ from typing import Annotated
 
 import typer
 
-from hopsight.config import Config, load_config, localizer_name
-from hopsight.inputs import BadInput
-from hopsight.logs import prepare_process
+from hopsight.base.config import Config, load_config, localizer_name
+from hopsight.base.inputs import BadInput
+from hopsight.base.logs import prepare_process
 
 app = typer.Typer()
 
@@ -20,7 +20,7 @@ ROLES = {
     "prober": ("probers", "hopsight.prober.process", "Send probes and hear their replies."),
     "analyzer": ("analyzers", "hopsight.analyzer.process", "Capture mirror copies and seal outcomes."),
     "store": ("stores", "hopsight.ledger.store.guard", "Run and guard one etcd node."),
-    "api": ("apis", "hopsight.console.process", "Serve the HTTP API and archive the ledger."),
+    "api": ("apis", "hopsight.api.process", "Serve the HTTP API and archive the ledger."),
 }
 
 
@@ -35,7 +35,7 @@ def _configuration(config_file: Path, section: str, name: str) -> Config:
 def _run(role: str, module: str, config: Config, name: str) -> None:
     gc.disable()  # loading leaves little garbage, and looking for it would slow every restart
     if role in ("prober", "analyzer", "localizer"):
-        getattr(importlib.import_module("hopsight.rehearsal"), f"rehearse_{role}")()
+        getattr(importlib.import_module("hopsight.cli.warm_up"), f"warm_up_{role}")()
     run = importlib.import_module(module).run
     gc.freeze()
     gc.enable()

@@ -12,16 +12,16 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from hopsight.api.client import ApiUnavailable, Client, Refused, WentBack
+from hopsight.base.lab_socket import LabError
 from hopsight.cli import display
 from hopsight.cli.kernels import compile_all
 from hopsight.cli.queries import LOCAL_CONFIG
-from hopsight.console.client import ApiUnavailable, Client, Refused, WentBack
-from hopsight.lab.cluster import Cluster, NotReady
-from hopsight.lab.fabric_file import FabricFile
-from hopsight.lab.scenario import HostTrouble, Noise, Scenario, Shape, SwitchFault
-from hopsight.lab_socket import LabError
+from hopsight.cluster.supervisor import Supervisor
 from hopsight.ledger.store.node import find_program
-from hopsight.supervisor import Supervisor
+from hopsight_lab.cluster.local import Cluster, NotReady
+from hopsight_lab.scenario.fabric_file import FabricFile
+from hopsight_lab.scenario.schema import HostTrouble, Noise, Scenario, Shape, SwitchFault
 
 SMALL_FABRIC = Scenario(
     duration=1,  # only a drill reads it

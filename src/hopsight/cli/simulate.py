@@ -7,12 +7,12 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
+from hopsight.base.inputs import BadInput
 from hopsight.cli.drill import PANEL
 from hopsight.cli.sweep import CPU_LIMIT_S, CpuLimit
-from hopsight.inputs import BadInput
 
 if TYPE_CHECKING:
-    from hopsight.lab.sim.findings import Findings
+    from hopsight_lab.sim.findings import Findings
 
 app = typer.Typer()
 
@@ -25,9 +25,9 @@ def simulate(
     seed: Annotated[int | None, typer.Option(min=0, help="In place of the scenario's.")] = None,
 ) -> None:
     """Run a scenario in virtual time, in one process. The same seed always gives the same run."""
-    from hopsight.lab.scenario import load_scenario
-    from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, findings_of
-    from hopsight.lab.sim.simulation import Simulation
+    from hopsight_lab.scenario.schema import load_scenario
+    from hopsight_lab.sim.findings import CAMPAIGN_CHECKS, findings_of
+    from hopsight_lab.sim.simulation import Simulation
 
     scenario = load_scenario(scenario_file)
     scenario.seed = scenario.seed if seed is None else seed
@@ -54,8 +54,8 @@ def campaign(
     cpu_limit: CpuLimit = CPU_LIMIT_S,
 ) -> None:
     """Simulate random scenarios on every core. A failure replays from its seed, or from its file."""
-    from hopsight.lab.sim import pool, report
-    from hopsight.lab.sim.campaigns import CAMPAIGNS
+    from hopsight_lab.sim import pool, report
+    from hopsight_lab.sim.campaigns import CAMPAIGNS
 
     if name not in CAMPAIGNS:
         raise BadInput(f"no campaign {name}: there are {', '.join(CAMPAIGNS)}")
@@ -80,7 +80,7 @@ def campaign_report(
     check: Annotated[list[str] | None, typer.Option(help="Also list every problem of this check.")] = None,
 ) -> None:
     """Add up campaigns that were run apart, such as on several machines."""
-    from hopsight.lab.sim import report
+    from hopsight_lab.sim import report
 
     results = report.load(saved)
     for findings in results:
@@ -100,7 +100,7 @@ def _problems(findings: "Findings", most_per_check: int) -> Iterator[str]:
 
 
 def _conclude(results: list["Findings"]) -> NoReturn:
-    from hopsight.lab.sim.report import summary
+    from hopsight_lab.sim.report import summary
 
     print(*summary(results), sep="\n")
     raise typer.Exit(any(findings.problems for findings in results))

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from hopsight.config import Config, load_config
+from hopsight.base.config import Config, load_config
 
 app = typer.Typer()
 
@@ -35,7 +35,7 @@ def found_ledger(name: OwnStore, config_file: ConfigFile) -> None:
 @app.command(rich_help_panel=PANEL)
 def backup_ledger(file: Annotated[Path, typer.Argument(help="Where to write it.")], config_file: ConfigFile) -> None:
     """Save every alert and acknowledgement, the archive's index, and the outcomes that are not archived yet."""
-    from hopsight.ledger.etcd import LedgerUnavailable
+    from hopsight.ledger.etcd.calls import LedgerUnavailable
     from hopsight.ledger.store.backup import back_up
 
     try:
@@ -76,10 +76,10 @@ def note_restore(config_file: ConfigFile) -> None:
     """
     from contextlib import closing
 
+    from hopsight.base.records import LostWrites, epoch_of
     from hopsight.ledger.client import Ledger, LedgerUnavailable
     from hopsight.ledger.rollback import note_loss
     from hopsight.ledger.store.backup import RESTORED
-    from hopsight.records import LostWrites, epoch_of
 
     config = load_config(config_file)
     archived = epoch_of(_last_archived_probe(config) or 0)
@@ -117,7 +117,7 @@ def give_up_archive(
     """
     from contextlib import closing
 
-    from hopsight.ledger.archive_index import ArchiveIndex
+    from hopsight.ledger.archive.index import ArchiveIndex
     from hopsight.ledger.client import Ledger, LedgerUnavailable
 
     config = load_config(config_file)

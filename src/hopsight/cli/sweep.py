@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
-    from hopsight.lab.sweep.tables import Groups
+    from hopsight_lab.sweep.tables import Groups
 
 app = typer.Typer(help="Run campaigns in the simulator, whole or in parts, and compare commits.", no_args_is_help=True)
 
@@ -27,7 +27,7 @@ def run(
     cpu_limit: CpuLimit = CPU_LIMIT_S,
 ) -> None:
     """Simulate the jobs on every core."""
-    from hopsight.lab.sweep import jobs, results
+    from hopsight_lab.sweep import jobs, results
 
     results.run(jobs.share_of(jobs.parse_jobs(specs), shard), out, cpu_limit)
     if not quiet:
@@ -41,7 +41,7 @@ def report(
     check: Annotated[list[str] | None, typer.Option(help="List the problems of this check; or of all `wrong`.")] = None,
 ) -> None:
     """Add up sweeps, finished or not."""
-    from hopsight.lab.sweep import results, tables
+    from hopsight_lab.sweep import results, tables
 
     found = results.load(files)
     for line in tables.problems(found, check or []):
@@ -55,7 +55,7 @@ def replay(
     yaml: Annotated[Path | None, typer.Option(help="Write its scenario to this file, and do not run it.")] = None,
 ) -> None:
     """Run one of a sweep's scenarios again: each fault's time to alert, and every problem."""
-    from hopsight.lab.sweep import jobs, results
+    from hopsight_lab.sweep import jobs, results
 
     job = jobs.parse_jobs([spec])[0]
     if yaml:
@@ -77,15 +77,15 @@ def score(
     cpu_limit: CpuLimit = CPU_LIMIT_S,
 ) -> None:
     """Run the same new scenarios on two commits, and print their figures side by side."""
-    from hopsight.lab.sweep import results, tables
-    from hopsight.lab.sweep import score as scoring
+    from hopsight_lab.sweep import results, tables
+    from hopsight_lab.sweep import score as scoring
 
     seed = 10**6 * (1 + secrets.randbelow(10**4)) if seed is None else seed
     commits = {"old": scoring.short_hash(old)} | ({"new": scoring.short_hash(new)} if new else {})
     print(f"old is {commits['old']}, new is {commits.get('new', 'the working tree')}; seeds from {seed}", flush=True)
 
     def run_side(side: str) -> "Groups":
-        source = scoring.check_out(commits[side], out / side) if side in commits else scoring.PACKAGE.parent
+        source = scoring.check_out(commits[side], out / side) if side in commits else scoring.SOURCE
         scoring.sweep(source, scoring.job_specs(seed, scale), file := out / f"{seed}-{side}.jsonl", cpu_limit)
         return tables.by_job(results.load([file]))
 
@@ -95,7 +95,7 @@ def score(
 
 
 def _show(groups: "Groups", shapes: bool) -> None:
-    from hopsight.lab.sweep import tables
+    from hopsight_lab.sweep import tables
 
     parts = [tables.overview, tables.goals, *[tables.by_shape] * shapes, tables.failed_checks]
     print("\n\n".join("\n".join(part(groups)) for part in parts).rstrip())

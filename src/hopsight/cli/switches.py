@@ -10,10 +10,10 @@ from typing import Annotated
 
 import typer
 
+from hopsight.base.config import Probing
+from hopsight.base.inputs import BadInput
 from hopsight.cli.gear import PANEL, ConfigFile, TopologyPath, probing_and_topology
 from hopsight.cli.queries import SwitchName
-from hopsight.config import Probing
-from hopsight.inputs import BadInput
 
 app = typer.Typer()
 

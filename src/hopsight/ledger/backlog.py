@@ -5,9 +5,9 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import zip_longest
 
+from hopsight.base.records import Seal
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd import Etcd, LedgerUnavailable, Message, end_of, found, get, times_written
-from hopsight.records import Seal
+from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, end_of, found, get, times_written
 
 # While much is being lost, a seal has hundreds of kilobytes. A read that is too long for one call fails every time.
 FIRST_SEALS, MOST_SEALS, FEWEST_SEALS, BYTES_PER_READ = 8, 64, 2, 1 << 20

@@ -12,9 +12,21 @@ from dataclasses import dataclass, field
 
 import structlog
 
-from hopsight.config import Config
+from hopsight.base.config import Config
+from hopsight.base.records import (
+    AlertEvent,
+    Coverage,
+    Fenced,
+    Intent,
+    Maintenance,
+    OpenBatch,
+    Owner,
+    Publication,
+    Seal,
+    epoch_of,
+)
 from hopsight.ledger import codec, epochs, keys
-from hopsight.ledger.etcd import (
+from hopsight.ledger.etcd.calls import (
     Choice,
     Etcd,
     LedgerUnavailable,
@@ -31,24 +43,12 @@ from hopsight.ledger.etcd import (
     written,
     written_less_than,
 )
+from hopsight.ledger.etcd.channels import credentials
 from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.ledger.owners import write_as
 from hopsight.ledger.remembered import Memory, MemoryWrites, read_memories
 from hopsight.ledger.rollback import Rollbacks, in_generation
 from hopsight.ledger.room import Room, measure_room
-from hopsight.ledger.transport import credentials
-from hopsight.records import (
-    AlertEvent,
-    Coverage,
-    Fenced,
-    Intent,
-    Maintenance,
-    OpenBatch,
-    Owner,
-    Publication,
-    Seal,
-    epoch_of,
-)
 
 __all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
 

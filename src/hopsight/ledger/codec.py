@@ -6,8 +6,8 @@ import msgpack
 import numpy as np
 import zstandard
 
-from hopsight.ledger.etcd import LedgerUnavailable
-from hopsight.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Suspect, Tally
+from hopsight.base.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Suspect, Tally
+from hopsight.ledger.etcd.calls import LedgerUnavailable
 
 _ZSTD_LEVEL = 1
 _OFF_AT = 16  # a field of a view that is now left empty

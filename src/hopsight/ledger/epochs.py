@@ -9,9 +9,9 @@ import random
 import time
 from typing import NamedTuple
 
+from hopsight.base.records import EPOCHS, INDEX_BITS, LONG_EPOCHS, LONG_NUMBER_BITS, epoch_of
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Etcd, LedgerUnavailable, Message, get, holds, put, times_written, written
-from hopsight.records import EPOCHS, INDEX_BITS, LONG_EPOCHS, LONG_NUMBER_BITS, epoch_of
+from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, get, holds, put, times_written, written
 
 FIRST_SECOND = 1_767_225_600  # 1 January 2026
 LAST_BY_CALENDAR = EPOCHS * 9 // 10  # in 2079. A later clock is wrong, and must not use up what is left

@@ -13,20 +13,21 @@ from typing import TypeVar
 
 import pyarrow as pa
 
-from hopsight.config import Config
-from hopsight.ledger import archive_format, codec, keys
-from hopsight.ledger.alert_reader import AlertReader
-from hopsight.ledger.alert_state import AlertState
-from hopsight.ledger.archive import Hole
-from hopsight.ledger.archive_index import ArchiveIndex, Expired
+from hopsight.base.config import Config
+from hopsight.base.records import AlertEvent, Seal, batch_of
+from hopsight.ledger import codec, keys
+from hopsight.ledger.alerts.reader import AlertReader
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.archive import parquet
+from hopsight.ledger.archive.files import Hole
+from hopsight.ledger.archive.index import ArchiveIndex, Expired
+from hopsight.ledger.archive.timed_reads import TimedReads
 from hopsight.ledger.backlog import Backlog, Order, Trimmed
-from hopsight.ledger.bell import Bell
 from hopsight.ledger.client import ALERTS_PER_READ, Ledger
-from hopsight.ledger.etcd import get, times_written
+from hopsight.ledger.etcd.calls import get, times_written
+from hopsight.ledger.etcd.watch import KeyWatch
 from hopsight.ledger.lineage import BadCursor, Lineage
 from hopsight.ledger.outcomes import Selection
-from hopsight.ledger.timed_reads import TimedReads
-from hopsight.records import AlertEvent, Seal, batch_of
 
 ALERT_RECHECK_S = 1.0  # in case no watch is working
 PAGE_ROWS = 2_000_000
@@ -64,10 +65,10 @@ class History:
         self._file = TimedReads(self._index.read, CACHED_FILES)
         self.alert_reader = AlertReader(ledger)
         self._backlog = Backlog(ledger.etcd)
-        self._bell = Bell(ledger.etcd, keys.ALERT)
+        self._watch = KeyWatch(ledger.etcd, keys.ALERT)
 
     def close(self) -> None:
-        self._bell.close()
+        self._watch.close()
 
     def lineage(self) -> Lineage:
         return self._ledger.rollbacks.check()
@@ -93,13 +94,13 @@ class History:
         while True:
             events = self._ledger.alerts_after(cursor, limit)
             left_s = give_up_at - time.monotonic()
-            if events or left_s <= 0 or self._bell.closed:
+            if events or left_s <= 0 or self._watch.closed:
                 return AlertPage(events, cursor + len(events))
             self.await_alerts(cursor, min(left_s, ALERT_RECHECK_S), limit=1)
 
     def await_alerts(self, cursor: int, wait_s: float, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
         """The next events, straight from a watch. Only a cue to read: it may miss some, or tell of ones since lost."""
-        heard = self._bell.wait(keys.numbered(keys.ALERT, cursor + 1), wait_s)
+        heard = self._watch.wait(keys.numbered(keys.ALERT, cursor + 1), wait_s)
         wanted = (keys.numbered(keys.ALERT, cursor + 1 + offset) for offset in range(limit))
         events = [codec.decode_alert(heard[key]) for key in takewhile(heard.__contains__, wanted)]
         return events if events or not heard else self._ledger.alerts_after(cursor, limit)
@@ -203,7 +204,7 @@ class History:
             yield _past_retention(cursor, last_gone), None
             return
         try:
-            seals = archive_format.seals_from(self._file(segment), cursor + 1 - segment.first)
+            seals = parquet.seals_from(self._file(segment), cursor + 1 - segment.first)
         except Expired:
             yield _past_retention(cursor, min(segment.last, order.trimmed)), None
             return
@@ -216,7 +217,7 @@ class History:
         holes = []
         for segment in self._index.segments():
             try:
-                if segment.may_hold(batch) and (seal := archive_format.find(self._file(segment), batch)):
+                if segment.may_hold(batch) and (seal := parquet.find(self._file(segment), batch)):
                     return seal
             except Hole as hole:
                 holes.append(hole)

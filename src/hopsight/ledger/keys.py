@@ -5,7 +5,7 @@ A counter has no value: its count is the number of times that it was put, which 
 
 from collections.abc import Sequence
 
-from hopsight.ledger.etcd import ABSENT_KEY, CHECKED, GENERATION_KEY, Message, with_checksum, without_checksum
+from hopsight.ledger.etcd.calls import ABSENT_KEY, CHECKED, GENERATION_KEY, Message, with_checksum, without_checksum
 
 LAST_EPOCH = CHECKED + b"last-epoch"  # that was given or skipped
 EPOCH_COUNTER = b"hopsight/epochs"  # this and the next are only read: their sum was the last while all were long
@@ -40,7 +40,7 @@ TOPOLOGY_PART = b"hopsight/topology-part/"  # fingerprint/checksum/offset -> byt
 MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON; it stays after its expiry
 MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # switch -> nothing; put at each start and end
 
-MEMBER = b"hopsight/member/"  # name -> mailbox address
+MEMBER = b"hopsight/member/"  # name -> transport address
 COVERAGE = b"hopsight/coverage"  # the newest Coverage of the first cell
 CELL_COVERAGE = COVERAGE + b"/"  # cell -> that of each of the others
 OWNER = CHECKED + b"owner/"  # cell -> the term and the name of its last writer: see owners.py

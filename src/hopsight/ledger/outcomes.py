@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
-from hopsight.records import INDEX_BITS, Outcome, Seal, epoch_of
+from hopsight.base.records import INDEX_BITS, Outcome, Seal, epoch_of
 
 PROBES_PER_RANGE = 8  # the most that a row counts for in filling a page, since the reader may spell it out
 _OUTCOME_NAMES = pa.array([outcome.name for outcome in Outcome])

@@ -6,9 +6,9 @@ its own, and no lease has to run out first.
 
 from collections.abc import Sequence
 
+from hopsight.base.records import Fenced, Owner
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Choice, Etcd, Message, found, get, holds_more_than, put, with_checksum
-from hopsight.records import Fenced, Owner
+from hopsight.ledger.etcd.calls import Choice, Etcd, Message, found, get, holds_more_than, put, with_checksum
 
 
 def write_as(

@@ -12,9 +12,9 @@ from enum import IntFlag
 
 import numpy as np
 
+from hopsight.base.records import Reason
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd import Etcd, Message, get, get_under, put
-from hopsight.records import Reason
+from hopsight.ledger.etcd.calls import Etcd, Message, get, get_under, put
 
 VERSION = 1
 REWRITE_S = 5.0  # chosen: an unchanged record is written again so often, since the ledger may have gone back

@@ -10,8 +10,9 @@ from collections.abc import Sequence
 
 import structlog
 
+from hopsight.base.records import LostWrites
 from hopsight.ledger import epochs, keys
-from hopsight.ledger.etcd import (
+from hopsight.ledger.etcd.calls import (
     Etcd,
     LedgerUnavailable,
     Message,
@@ -27,7 +28,6 @@ from hopsight.ledger.etcd import (
     written,
 )
 from hopsight.ledger.lineage import Generation, Lineage
-from hopsight.records import LostWrites
 
 ID_SPREAD = 1_000_000  # if the clock is behind the last generation, chance keeps two that follow it apart
 

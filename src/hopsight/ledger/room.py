@@ -5,10 +5,10 @@ import random
 import time
 from dataclasses import dataclass
 
-from hopsight.config import Archive
+from hopsight.base.config import Archive
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Etcd, get, rpc, times_written
-from hopsight.ledger.transport import CallFailed
+from hopsight.ledger.etcd.calls import Etcd, get, rpc, times_written
+from hopsight.ledger.etcd.channels import CallFailed
 
 MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
 ALERTS_SAMPLED = 32

@@ -14,9 +14,9 @@ from typing import Any, NoReturn
 import numpy as np
 
 from hopsight.ledger import codec, keys
-from hopsight.ledger.archive import Archive, ArchiveUnavailable
-from hopsight.ledger.archive_index import ArchiveIndex, as_read
-from hopsight.ledger.etcd import Etcd, LedgerUnavailable, delete, delete_under, get, get_under, put, rpc, written
+from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
+from hopsight.ledger.archive.index import ArchiveIndex, as_read
+from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, delete, delete_under, get, get_under, put, rpc, written
 from hopsight.topology.fabric import Fabric
 
 PART_BYTES = 256 << 10  # well under etcd's default limit on a request

@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from hopsight.messages import Clerk
-from hopsight.records import AlertEvent, Maintenance
+from hopsight.base.records import AlertEvent, Maintenance
+from hopsight.cluster.messages import LedgerClient
 
 REFRESH_S = 1.0
 RETRY_S = 0.1  # after a reading that failed
@@ -22,14 +22,14 @@ SEND_WITHIN_S = 1.0  # a decision that other calls, or a pause, have held up for
 class AlertWriter:
     def __init__(
         self,
-        clerk: Clerk,
+        ledger_client: LedgerClient,
         counters: Counter[str],
         changed: Callable[[AlertEvent], None] = lambda event: None,
         owns: Callable[[str], bool] = lambda switch: True,
     ) -> None:
         """`changed` is told of each switch's last event when it is learnt, whoever wrote it. It knows the whole fleet's
         alerts, but lists and writes only those of the switches that its cell `owns`."""
-        self._clerk, self._counters, self._changed, self._owns = clerk, counters, changed, owns
+        self._ledger_client, self._counters, self._changed, self._owns = ledger_client, counters, changed, owns
         self._own_open: set[str] = set()
         self.latest: dict[str, AlertEvent] = {}
         self.maintenance: set[str] = set()
@@ -81,7 +81,7 @@ class AlertWriter:
         event = event.model_copy(update={"seq": last.seq + 1 if last else 1})
         self._writing.add(event.switch)
         is_rise = bool(last and event.calls_anew(last))
-        self._clerk.ask(
+        self._ledger_client.ask(
             "append_alert", event, None, is_rise, then=partial(self._written, event), by=now + SEND_WITHIN_S
         )
         return True
@@ -116,8 +116,8 @@ class AlertWriter:
         """Calls are made in order, so a reading that is still to be answered also comes after any answered write."""
         if not self._reading:
             self._reading = True
-            self._clerk.ask("maintenance", then=self._note_maintenance)
-            self._clerk.ask("latest_alerts", then=partial(self._refreshed, self._now))
+            self._ledger_client.ask("maintenance", then=self._note_maintenance)
+            self._ledger_client.ask("latest_alerts", then=partial(self._refreshed, self._now))
 
     def _note_maintenance(self, works: list[Maintenance] | Exception) -> None:
         """If this fails, the ledger itself still refuses a new alert for a switch in maintenance."""

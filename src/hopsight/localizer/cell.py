@@ -6,15 +6,15 @@ from dataclasses import replace
 
 import numpy as np
 
+from hopsight.base.records import Coverage
+from hopsight.cluster.messages import Evidence, MirrorHealth, Orders
+from hopsight.cluster.shared import Shared
 from hopsight.localizer.sharing import Sharing
 from hopsight.localizer.true_paths import TruePaths
 from hopsight.localizer.tuning import FULL_RATE, LARGE_FLEET
 from hopsight.localizer.watch import Watch
-from hopsight.messages import Evidence, MirrorHealth, Orders
-from hopsight.plan import BOOST, NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
-from hopsight.records import Coverage
-from hopsight.shared import Shared
-from hopsight.site import Site
+from hopsight.plan.rounds import BOOST, NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
+from hopsight.plan.site import Site
 from hopsight.topology.folding import Folding
 from hopsight.topology.graph import NONE, UPPER, build_graph
 from hopsight.topology.scope import Scope
@@ -50,9 +50,9 @@ class Edge:
     def begin(self, watch: Watch) -> None:
         """Call it whenever the core starts afresh."""
 
-    def read(self, letters: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
+    def read(self, received: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
         """Call it at every tick. Returns the messages as the core is to read them."""
-        return letters
+        return received
 
     def news(self, now: float) -> list[tuple[Shared, range]]:
         """Messages, each with the cells that it is for."""
@@ -104,9 +104,9 @@ class CellEdge(Edge):
     def begin(self, watch: Watch) -> None:
         self._watch, self._sharing = watch, Sharing(watch, self._folding, self._paths.faults)
 
-    def read(self, letters: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
+    def read(self, received: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
         found = []
-        for sender, message in letters:
+        for sender, message in received:
             match message:
                 case Evidence(losses) if len(losses):
                     message = Evidence(self._paths.fold(losses), *message[1:])

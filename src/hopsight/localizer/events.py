@@ -7,6 +7,9 @@ from typing import Any
 
 import numpy as np
 
+from hopsight.base.records import AlertEvent, Kind, Loss, Part
+from hopsight.base.records import Evidence as LostProbe
+from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, WHOLE_RUN
 from hopsight.localizer.cell import Edge
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
@@ -32,9 +35,6 @@ from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, odds_against
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, FEW, FULL_SHARE, LOUD, PRECISE_ODDS, RECENT_S, SILENT_S
-from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, WHOLE_RUN
-from hopsight.records import AlertEvent, Kind, Loss, Part
-from hopsight.records import Evidence as LostProbe
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 

@@ -10,8 +10,8 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
-from hopsight.messages import Clerk
-from hopsight.records import Fenced, Owner, Publication
+from hopsight.base.records import Fenced, Owner, Publication
+from hopsight.cluster.messages import LedgerClient
 
 Deliver = Callable[[Callable[[], None]], None]
 
@@ -31,10 +31,10 @@ class Tenure:
             self.owner = self.owner._replace(term=self._latest + 1)
 
 
-class CellClerk:
-    def __init__(self, clerk: Clerk, tenure: Tenure, cell_size: int, deliver: Deliver) -> None:
+class CellLedgerClient:
+    def __init__(self, ledger_client: LedgerClient, tenure: Tenure, cell_size: int, deliver: Deliver) -> None:
         """`cell_size` is as in `Coverage`. Each answer is handed over through `deliver`."""
-        self._clerk, self._tenure, self._cell_size, self._deliver = clerk, tenure, cell_size, deliver
+        self._ledger_client, self._tenure, self._cell_size, self._deliver = ledger_client, tenure, cell_size, deliver
 
     def ask(self, method: str, *args: Any, then: Callable[[Any], None], by: float = math.inf) -> None:
         owner = self._tenure.owner
@@ -43,7 +43,7 @@ class CellClerk:
                 args = (*args, owner)
             case "publish_coverage":
                 args = (replace(args[0], cell_size=self._cell_size), owner)
-        self._clerk.ask(method, *args, then=partial(self._answered, then), by=by)
+        self._ledger_client.ask(method, *args, then=partial(self._answered, then), by=by)
 
     def _answered(self, then: Callable[[Any], None], answer: object) -> None:
         match answer:

@@ -9,12 +9,12 @@ import time
 
 import structlog
 
+from hopsight.base.records import AlertEvent
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.inference.either import Group, groups
 from hopsight.localizer.tuning import ACTIVE_S, QUIET_S, RECENT_S, SILENT_S
-from hopsight.records import AlertEvent
 
 LASTING_S = 1.0  # chosen: a loud fault nearby, which could take the same probes, is proved in less
 LEAST_LISTED = 3  # given: an alert rests on several probes

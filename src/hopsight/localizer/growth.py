@@ -14,8 +14,8 @@ journal/growing-alerts.md has the reasons.
 import math
 from typing import get_args
 
+from hopsight.base.records import AlertEvent, Growth, Part
 from hopsight.localizer.tuning import QUIET_S
-from hopsight.records import AlertEvent, Growth, Part
 
 LOSS_GROWTH = 10  # chosen: an estimate may be out by a factor of 4, so a smaller rise may be only a correction
 NARROWING_GROWTH = 100  # chosen: the same losses are a far larger share of one link's packets than of its switch's

@@ -9,20 +9,20 @@ from functools import partial
 
 import numpy as np
 
+from hopsight.cluster.messages import LedgerClient
 from hopsight.ledger.remembered import Fact, Memory
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.tuning import SILENT_S
-from hopsight.messages import Clerk
-from hopsight.site import Site
+from hopsight.plan.site import Site
 
 NOTE_S = 0.5  # chosen: as often as views are published. A reading that failed is tried again as soon
 LASTING = Fact.mirrored | Fact.reached  # true of the past, so a backup's word for them is good
 
 
 class Keeper:
-    def __init__(self, site: Site, clerk: Clerk, switches: np.ndarray | None = None) -> None:
+    def __init__(self, site: Site, ledger_client: LedgerClient, switches: np.ndarray | None = None) -> None:
         """It takes in the facts of all the site's switches, and hands out those of `switches`; by default of all."""
-        self._fabric, self._clerk = (fabric := site.fabric), clerk
+        self._fabric, self._ledger_client = (fabric := site.fabric), ledger_client
         self._own = np.arange(len(fabric)) if switches is None else switches
         self._names = [fabric.names[switch] for switch in self._own.tolist()]
         self._racks = np.tile(np.array([2**32 - 1, 0], np.uint32), (len(fabric), 1))
@@ -44,7 +44,7 @@ class Keeper:
             self._note(now)
         else:
             self._due_at = math.inf
-            self._clerk.ask("read_memories", then=partial(self._answered, now))
+            self._ledger_client.ask("read_memories", then=partial(self._answered, now))
 
     def _answered(self, asked_at: float, answer: list[Memory] | Exception) -> None:
         if asked_at >= self._began_at:

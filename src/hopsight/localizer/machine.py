@@ -8,7 +8,7 @@ import time
 
 import structlog
 
-from hopsight.config import Config
+from hopsight.base.config import Config
 
 POLL_S = 0.5
 PR_SET_PDEATHSIG, BAD_INPUT = 1, 2

@@ -12,15 +12,15 @@ from functools import partial
 
 import structlog
 
-from hopsight.holders import Holders
-from hopsight.liveness import STALE_S
+from hopsight.cluster.holders import Holders
+from hopsight.cluster.liveness import STALE_S
+from hopsight.cluster.messages import LedgerClient, Peers, aged
 from hopsight.localizer.cell import site_of
-from hopsight.localizer.cell_post import CellPost
-from hopsight.localizer.fence import CellClerk, Tenure
+from hopsight.localizer.cell_peers import CellPeers
+from hopsight.localizer.fence import CellLedgerClient, Tenure
 from hopsight.localizer.localizer import PASS_S, PUBLISH_S, Localizer
 from hopsight.localizer.placement import Share
-from hopsight.messages import Clerk, Post, aged
-from hopsight.site import Site
+from hopsight.plan.site import Site
 
 FIRST_REST_S, LONGEST_REST_S = 0.05, 5.0  # from the sixth error in a row, long enough for a standby to take over
 SOUND_AFTER_S = 30.0
@@ -36,7 +36,7 @@ class HeldCell:
     def __init__(self, site: Site, tenure: Tenure) -> None:
         self.number, self.site, self.tenure = tenure.owner.cell, site, tenure
         self.decider: Localizer | None = None
-        self.letters: list[tuple[str, tuple, float]] = []  # each with the time at which it came
+        self.received: list[tuple[str, tuple, float]] = []  # each with the time at which it came
         self.due_at = self.started_at = self.rests_until = self._charged_at = -math.inf
         self._rest_s, self._spent_s = FIRST_REST_S, 0.0
 
@@ -49,7 +49,7 @@ class HeldCell:
     def rest(self, now: float) -> None:
         """Drops the decider after an error. Each error in a row doubles the wait for the next decider."""
         rest_s = FIRST_REST_S if now - self.started_at > SOUND_AFTER_S else self._rest_s
-        self.decider, self.letters, self._rest_s = None, [], min(2 * rest_s, LONGEST_REST_S)
+        self.decider, self.received, self._rest_s = None, [], min(2 * rest_s, LONGEST_REST_S)
         self.due_at = self.rests_until = now + rest_s
 
 
@@ -57,39 +57,39 @@ class LocalizerNode:
     def __init__(
         self,
         site: Site,
-        post: Post,
-        clerk: Clerk,
-        alerts_clerk: Clerk,
+        peers: Peers,
+        ledger_client: LedgerClient,
+        alerts_client: LedgerClient,
         decider: Callable[..., Localizer] = Localizer,
         stopwatch: Callable[[], float] = float,
         survives_errors: bool = False,
     ) -> None:
-        """`alerts_clerk` is kept for alerts, so that they never queue behind coverage. The defaults are a simulation's:
+        """`alerts_client` keeps alerts from queueing behind coverage. The defaults are a simulation's:
         computing takes no time, and an exception ends the run."""
-        self._site, self._post, self._clerks = site, post, (clerk, alerts_clerk)
+        self._site, self._peers, self._ledger_clients = site, peers, (ledger_client, alerts_client)
         self._new_decider, self._stopwatch, self._survives_errors = decider, stopwatch, survives_errors
-        self._holders = Holders(post, len(site.cells))
-        self._share = Share(post, self._holders, len(site.cells))
+        self._holders = Holders(peers, len(site.cells))
+        self._share = Share(peers, self._holders, len(site.cells))
         self._gather_s = PASS_S if len(site.cells) > 1 else 0.0  # for how long a cell's messages wait for company
         self._now = -math.inf
         self.counters: Counter[str] = Counter()
         self.cells: dict[int, HeldCell] = {}
 
-    def wakes_for_letters(self) -> bool:
+    def wakes_for_messages(self) -> bool:
         """Waking is much of a quiet node's cost. With several cells it is enough to read the messages at each pass."""
         return bool(self.cells) and not self._gather_s
 
     def owned(self) -> list[int]:
         return [number for number, cell in self.cells.items() if cell.decider and cell.decider.in_charge]
 
-    def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
+    def tick(self, received: list[tuple[str, tuple]], now: float) -> float:
         """Returns when it next has something to do."""
         self._now, turn_ends = now, self._stopwatch() + TURN_S
-        parts = [(sender, *part) for sender, message in letters for part in self._holders.open(sender, message)]
+        parts = [(sender, *part) for sender, message in received for part in self._holders.open(sender, message)]
         has_all = self._take_share(now)
         for sender, number, message in parts:
             if (cell := self.cells.get(number)) and now >= cell.rests_until:
-                cell.letters.append((sender, message, now))
+                cell.received.append((sender, message, now))
                 cell.due_at = min(cell.due_at, now + self._gather_s)
         due = [cell for cell in self.cells.values() if now >= (cell.due_at if self._gather_s else cell.rests_until)]
         for cell in sorted(due, key=lambda cell: cell.spent_s(now)):
@@ -109,17 +109,17 @@ class LocalizerNode:
         self.cells = {number: self.cells[number] for number in wanted if number in self.cells}
         if missing := [number for number in wanted if number not in self.cells]:
             site, number = self._site, missing[0]
-            self.cells[number] = HeldCell(site_of(site, number), Tenure(number, len(site.cells), self._post.name))
+            self.cells[number] = HeldCell(site_of(site, number), Tenure(number, len(site.cells), self._peers.name))
         self._share.announce(self.cells, warm.intersection(self.cells), now)
         return len(missing) <= 1
 
     def _run(self, cell: HeldCell, now: float) -> None:
-        waiting, cell.letters = cell.letters, []
+        waiting, cell.received = cell.received, []
         if waiting and now - waiting[0][2] > STALE_S:  # as the transport does with what a pause has held up
             waiting = [letter for letter in waiting if now - letter[2] <= STALE_S]
         decider = cell.decider or self._start(cell, now)
-        letters = [(sender, aged(message, now - at) if at < now else message) for sender, message, at in waiting]
-        cell.due_at = decider.tick(letters, now)
+        received = [(sender, aged(message, now - at) if at < now else message) for sender, message, at in waiting]
+        cell.due_at = decider.tick(received, now)
 
     def _start(self, cell: HeldCell, now: float) -> Localizer:
         def deliver(answer: Callable[[], None]) -> None:
@@ -127,11 +127,15 @@ class LocalizerNode:
                 self._guarded(cell, answer)
 
         cell.started_at, site = now, self._site
-        post = CellPost(self._post, self._holders, cell.number, self._share.holders)
+        peers = CellPeers(self._peers, self._holders, cell.number, self._share.holders)
         cell_size = (site.probing.cell_size or 0) * (len(site.cells) > 1)
-        clerks = [CellClerk(clerk, cell.tenure, cell_size, deliver) for clerk in self._clerks]
+        ledger_clients = [
+            CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver) for ledger_client in self._ledger_clients
+        ]
         owns = partial(self._owns, cell.number)
-        decider: Localizer = self._new_decider(cell.site, post, *clerks, self.counters, owns, cell.tenure.renew)
+        decider: Localizer = self._new_decider(
+            cell.site, peers, *ledger_clients, self.counters, owns, cell.tenure.renew
+        )
         cell.decider = decider
         return decider
 

@@ -1,11 +1,11 @@
 """One alert for a switch with several faults. A proof is of one part; the others stay as they were last told."""
 
+from hopsight.base.records import AlertEvent, Part
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.other_links import CHANGE, OtherLink
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S
-from hopsight.records import AlertEvent, Part
 from hopsight.topology.graph import NONE
 
 

@@ -8,9 +8,9 @@ import math
 from collections import Counter
 from collections.abc import Collection, Sequence
 
-from hopsight.holders import Holders, Holding, across_machines, machine_of
-from hopsight.liveness import HEARTBEAT_S, LIVE_S
-from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Post
+from hopsight.cluster.holders import Holders, Holding, across_machines, machine_of
+from hopsight.cluster.liveness import HEARTBEAT_S, LIVE_S
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER, Peers
 
 HOLDERS_OF_A_CELL = 2  # given: an owner and a warm standby
 ANNOUNCE_S = 0.5  # chosen: how soon a lost announcement is made good
@@ -56,8 +56,8 @@ def _fit_to_join(holders: Sequence[str], localizers: Sequence[str]) -> list[str]
 class Share:
     """The cells that one localizer should hold."""
 
-    def __init__(self, post: Post, holders: Holders, cells: int) -> None:
-        self._post, self._holders, self._cells = post, holders, cells
+    def __init__(self, peers: Peers, holders: Holders, cells: int) -> None:
+        self._peers, self._holders, self._cells = peers, holders, cells
         self._known: set[str] = set()
         self._live: list[str] = []
         self._homes: Placement = [[]] * cells
@@ -75,7 +75,7 @@ class Share:
         """The cells to hold now, the most urgent first. Call it at every tick. Those that are warm here, or are owned
         here, are `prized`."""
         if self._cells == 1:
-            return [0] if self._post.name in self._holders.of(0) else []
+            return [0] if self._peers.name in self._holders.of(0) else []
         if now - self._now > PAUSED_S:
             self._running_since = now
         self._now = now
@@ -84,19 +84,19 @@ class Share:
         return placed + [cell for cell in held if cell not in placed and not self._is_relieved(cell, cell in prized)]
 
     def _place(self) -> None:
-        live, said = self._post.live(LOCALIZER), self._holders.said
+        live, said = self._peers.live(LOCALIZER), self._holders.said
         known = self._known.union(live, *(holding.absent for holding in said.values()))
         if known != self._known:
             self._known, self._homes, self._live = known, homes(self._cells, known), []
         if live != self._live:
-            self._live, self._placement, own = live, filled(self._homes, live), self._post.name
+            self._live, self._placement, own = live, filled(self._homes, live), self._peers.name
             ranks = {cell: holders.index(own) for cell, holders in enumerate(self._placement) if own in holders}
             self._placed_here = sorted(ranks, key=ranks.__getitem__)
 
     def _may_take(self, cell: int, now: float) -> bool:
         """To a localizer that has just woken, or is cut off, all the others seem dead and every cell its own."""
-        is_in_touch = bool(self._post.live(PROBER))
-        return now - self._running_since > MEETING_S and (is_in_touch or self._post.name in self._homes[cell])
+        is_in_touch = bool(self._peers.live(PROBER))
+        return now - self._running_since > MEETING_S and (is_in_touch or self._peers.name in self._homes[cell])
 
     def _is_relieved(self, cell: int, is_prized: bool) -> bool:
         """A prized cell is given up only once all who are to have it are warm."""
@@ -108,11 +108,11 @@ class Share:
         if self._cells == 1:
             return
         holding = Holding(sorted(held), sorted(warm), sorted(self._known.difference(self._live)))
-        listeners = {role: self._post.live(role) for role in (PROBER, ANALYZER, LOCALIZER)}
+        listeners = {role: self._peers.live(role) for role in (PROBER, ANALYZER, LOCALIZER)}
         if (holding, listeners) != self._announced or now >= self._announced_at + ANNOUNCE_S:
             self._announced, self._announced_at = (holding, listeners), now
-            self._holders.open(self._post.name, holding)
+            self._holders.open(self._peers.name, holding)
             for role, names in listeners.items():
                 for name in names:
-                    if (role, name) != (LOCALIZER, self._post.name):
-                        self._post.send(role, name, holding)
+                    if (role, name) != (LOCALIZER, self._peers.name):
+                        self._peers.send(role, name, holding)

@@ -4,11 +4,11 @@ import math
 import sys
 import time
 
-from hopsight.config import Config
+from hopsight.base.config import Config
+from hopsight.cluster.messages import LOCALIZER
+from hopsight.cluster.node import Node
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.node import LocalizerNode
-from hopsight.messages import LOCALIZER
-from hopsight.runtime import Node
 
 SWITCH_INTERVAL_S = 0.0005
 
@@ -18,11 +18,17 @@ def run(config: Config, name: str) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     node = Node(config, LOCALIZER, name)
     cells = LocalizerNode(
-        node.site, node.mailbox, node.clerk(), node.clerk(), Localizer, time.monotonic, survives_errors=True
+        node.site,
+        node.transport,
+        node.ledger_client(),
+        node.ledger_client(),
+        Localizer,
+        time.monotonic,
+        survives_errors=True,
     )
 
-    def tick(letters: list[tuple[str, tuple]]) -> float:
+    def tick(received: list[tuple[str, tuple]]) -> float:
         """One that is astray would take itself to be in charge, and replace the others' views with its blind ones."""
-        return math.inf if node.stands_aside() else cells.tick(letters, time.monotonic())
+        return math.inf if node.stands_aside() else cells.tick(received, time.monotonic())
 
-    node.serve(tick, cells.counters, cells.wakes_for_letters)
+    node.serve(tick, cells.counters, cells.wakes_for_messages)

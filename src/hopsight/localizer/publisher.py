@@ -6,22 +6,22 @@ So a view that a cut or a pause held up replaces no later one, and a reader can 
 
 from dataclasses import replace
 
-from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
-from hopsight.records import Coverage, Publication
+from hopsight.base.records import Coverage, Publication
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER, LedgerClient, Peers
 
 Counters = dict[str, float]
 
 
 class Publisher:
-    def __init__(self, post: Post, clerk: Clerk) -> None:
-        self._post, self._clerk = post, clerk
+    def __init__(self, peers: Peers, ledger_client: LedgerClient) -> None:
+        self._peers, self._ledger_client = peers, ledger_client
         self._counters: dict[str, Counters] = {}
         self._revision, self._seen_at = 0, 0.0
         self._answer: Publication | None = None  # it waits for a tick's `now`
         self.busy = False
 
     def hear(self, node: str, counters: Counters) -> None:
-        """Letters may be seconds old, and so older than what another localizer has already published."""
+        """Messages may be seconds old, and so older than what another localizer has already published."""
         known = self._counters.get(node, {})
         restarted = known.get("started_at") != counters.get("started_at")
         if restarted or counters.get("wakeups", 0) >= known.get("wakeups", 0):
@@ -29,16 +29,16 @@ class Publisher:
 
     def nodes(self, own: Counters) -> dict[str, Counters]:
         """The counters of each live node."""
-        live = {*self._post.live(PROBER), *self._post.live(ANALYZER)}
+        live = {*self._peers.live(PROBER), *self._peers.live(ANALYZER)}
         nodes = {name: counters for name, counters in self._counters.items() if name in live}
-        nodes |= {f"{LOCALIZER}/{name}": {} for name in self._post.live(LOCALIZER)}  # a standby is only alive
-        return nodes | {f"{LOCALIZER}/{self._post.name}": own}
+        nodes |= {f"{LOCALIZER}/{name}": {} for name in self._peers.live(LOCALIZER)}  # a standby is only alive
+        return nodes | {f"{LOCALIZER}/{self._peers.name}": own}
 
     def publish(self, view: Coverage, now: float) -> None:
         """Only when not `busy`."""
         self.busy = True
         dated = replace(view, after_revision=self._revision, after_s=now - self._seen_at)
-        self._clerk.ask("publish_coverage", dated, then=self._answered)
+        self._ledger_client.ask("publish_coverage", dated, then=self._answered)
 
     def refused_for(self, now: float) -> Coverage | None:
         """Call it at every tick. If the last view was refused, it gives the one that came first, once."""

@@ -4,9 +4,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from hopsight.base.records import Loss
 from hopsight.localizer.inference.proof import odds_against
 from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, FEW
-from hopsight.records import Loss
 
 LEAST_LOSSES = 1.5 * FEW  # derived: so many seem four times too frequent once in 200
 

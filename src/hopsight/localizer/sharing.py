@@ -9,6 +9,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from hopsight.cluster.messages import SORTS
+from hopsight.cluster.shared import Referral, Shared, SharedFault
 from hopsight.localizer.evidence.known import FAULT, is_hit
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, SIDE, WAY, side_at
@@ -16,9 +18,7 @@ from hopsight.localizer.inference.elsewhere import is_narrow
 from hopsight.localizer.search.streams import SHORT_RUN
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.watch import Watch
-from hopsight.messages import SORTS
-from hopsight.plan import SEGMENT, SWITCHES, segment
-from hopsight.shared import Referral, Shared, SharedFault
+from hopsight.plan.rounds import SEGMENT, SWITCHES, segment
 from hopsight.topology.folding import Folding
 from hopsight.topology.graph import NONE, UPPER, WAYS, ports_of, side_of
 

@@ -8,9 +8,9 @@ import math
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import DEAD_FLOW, UNMARKED, cell_of
 from hopsight.localizer.tuning import KNOWN_MARGIN, QUIET_SHARE
-from hopsight.messages import DEAD_FLOW, UNMARKED, cell_of
 from hopsight.topology.folding import Folding
 from hopsight.topology.graph import NONE
 from hopsight.topology.routes import MAX_HOPS, way_of_hop

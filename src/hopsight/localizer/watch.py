@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight import messages
+from hopsight.cluster import messages
 from hopsight.localizer.coverage.healthy import LossBounds
 from hopsight.localizer.coverage.survey import Surveyor
 from hopsight.localizer.evidence.evidence import Evidence
@@ -11,8 +11,8 @@ from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.top_ups import TopUps
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import RECENT_S, WINDOW_S
-from hopsight.plan import join
-from hopsight.site import Site
+from hopsight.plan.rounds import join
+from hopsight.plan.site import Site
 from hopsight.topology.graph import WAYS
 
 REVIEW_S = 0.15  # of links, policers and the trials that are in no hurry

@@ -10,12 +10,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from hopsight.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
-from hopsight.messages import ANALYZER, Clerk, Post, Report, RoundReport
-from hopsight.plan import Plan
+from hopsight.base.records import MAX_BATCH, Intent, batch_id, epoch_of
+from hopsight.cluster.messages import ANALYZER, LedgerClient, Peers, Report, RoundReport
+from hopsight.plan.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
+from hopsight.plan.rounds import Plan
+from hopsight.plan.shards import owners
 from hopsight.prober.rows import Round
-from hopsight.records import MAX_BATCH, Intent, batch_id, epoch_of
-from hopsight.shards import owners
 from hopsight.wire.tokens import ROUNDS_PER_BATCH
 
 RENEW_S = 0.9  # after this the next follow-up batch is asked for
@@ -47,8 +47,10 @@ class Batch:
 
 
 class Batches:
-    def __init__(self, prober: int, post: Post, clerk: Clerk, follow_up_capacity: int, counters: Counter[str]) -> None:
-        self._prober, self._post, self._clerk, self._counters = prober, post, clerk, counters
+    def __init__(
+        self, prober: int, peers: Peers, ledger_client: LedgerClient, follow_up_capacity: int, counters: Counter[str]
+    ) -> None:
+        self._prober, self._peers, self._ledger_client, self._counters = prober, peers, ledger_client, counters
         self.follow_up_capacity = follow_up_capacity
         self._committed: list[Batch] = []
         self._for_follow_up: list[Batch] = []
@@ -67,7 +69,7 @@ class Batches:
             return False
         if self._next_id is None:
             self._asking = True
-            self._clerk.ask("new_epoch", self._post.name, self._used_up, then=self._take_epoch)
+            self._ledger_client.ask("new_epoch", self._peers.name, self._used_up, then=self._take_epoch)
         return not self._asking
 
     def _take_epoch(self, epoch: int | Exception) -> None:
@@ -76,12 +78,12 @@ class Batches:
     def commit(self, plan: Plan, capacity: int, now: float, then: Callable[[Batch], None]) -> None:
         """Only when `ready`. `then` is called if the ledger takes it."""
         assert self._next_id is not None
-        live = self._post.live(ANALYZER)
+        live = self._peers.live(ANALYZER)
         batch = Batch(self._next_id, capacity, now, live, owners(live, self._prober, self._next_id))
         self._asking, self._next_id = True, batch.id + MAX_BATCH
         if epoch_of(self._next_id) != epoch_of(batch.id):
             self._next_id, self._used_up = None, epoch_of(batch.id)
-        self._clerk.ask(
+        self._ledger_client.ask(
             "commit_intent", Intent(batch.id, capacity, plan.encode()), then=partial(self._answered, batch, then)
         )
 
@@ -95,7 +97,9 @@ class Batches:
             self._resting_until = batch.asked_at + REST_S
             if accepted is False:  # or the ledger is full, and a new epoch at each try would use them all up
                 self._asking = True
-                self._clerk.ask("is_fenced", epoch_of(batch.id), then=partial(self._leave_epoch, batch.asked_at))
+                self._ledger_client.ask(
+                    "is_fenced", epoch_of(batch.id), then=partial(self._leave_epoch, batch.asked_at)
+                )
 
     def _leave_epoch(self, refused_at: float, fenced: bool | Exception) -> None:
         """Two processes with one name would fence each other for ever, so each time it waits twice as long."""
@@ -108,7 +112,7 @@ class Batches:
 
     def keep_follow_up_room(self, now: float) -> None:
         """Only when `ready`. A batch whose owner has died is no use for follow-up: its probes would never be traced."""
-        live = self._post.live(ANALYZER)
+        live = self._peers.live(ANALYZER)
         self._for_follow_up[:] = [
             batch
             for batch in self._for_follow_up
@@ -132,8 +136,8 @@ class Batches:
             return
         for batch in [batch for batch in self._committed if now >= batch.over_at]:
             self._committed.remove(batch)
-            report, live = Report(batch.id, [sum_up(sent) for sent in batch.rounds], False), self._post.live(ANALYZER)
+            report, live = Report(batch.id, [sum_up(sent) for sent in batch.rounds], False), self._peers.live(ANALYZER)
             heirs = batch.owners + (owners(live, self._prober, batch.id) if live else [])
             for rank, owner in enumerate([owner for owner in dict.fromkeys(heirs) if owner in live][:2]):
-                self._post.send(ANALYZER, owner, report._replace(standby=rank > 0))
+                self._peers.send(ANALYZER, owner, report._replace(standby=rank > 0))
         self._report_at = min([now + OPEN_S, *(batch.over_at for batch in self._committed)])

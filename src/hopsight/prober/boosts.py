@@ -4,11 +4,11 @@ from collections import Counter
 
 import numpy as np
 
-from hopsight.jit import kernel, signed
-from hopsight.messages import COUNT, SORTS, cell_of
-from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
+from hopsight.base.jit import kernel, signed
+from hopsight.cluster.messages import COUNT, SORTS, cell_of
+from hopsight.plan.rounds import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
+from hopsight.plan.site import Site
 from hopsight.prober.tuning import BOOST_DROPS, BUSY_BOOST, FIRST_BOOST_LARGE, NIC_BOOST, SAVED_BOOSTS, TRIED_RATE
-from hopsight.site import Site
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP, WAYS
 
 

@@ -5,10 +5,10 @@ A cell of pods hears of its own racks and switches. The cells above the pods hea
 
 import numpy as np
 
-from hopsight.jit import kernel, signed
-from hopsight.messages import COUNT, SORTS, Baseline, Boosted
-from hopsight.plan import join, pick
-from hopsight.site import Site
+from hopsight.base.jit import kernel, signed
+from hopsight.cluster.messages import COUNT, SORTS, Baseline, Boosted
+from hopsight.plan.rounds import join, pick
+from hopsight.plan.site import Site
 from hopsight.topology.folding import foldings_of
 from hopsight.topology.graph import WAYS
 

@@ -11,8 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, inner, kernel, signed
-from hopsight.plan import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, key_of, nic_of, rack_turn
+from hopsight.base.jit import hot, inner, kernel, signed
+from hopsight.plan.rounds import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, key_of, nic_of, rack_turn
+from hopsight.plan.site import Site
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import (
     FOLLOW_UP_SLICES,
@@ -23,7 +24,6 @@ from hopsight.prober.tuning import (
     REPEAT_AHEAD_S,
     SINGLE_SHARE,
 )
-from hopsight.site import Site
 
 FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
 EDGES_S = 2 * SLICE_S  # a second may take in part of a slice at each end

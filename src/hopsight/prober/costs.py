@@ -6,9 +6,9 @@ from random import Random
 
 import numpy as np
 
-from hopsight.plan import NICS, RACKS, SWITCHES, Avoided, Plan
+from hopsight.plan.rounds import NICS, RACKS, SWITCHES, Avoided, Plan
+from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
-from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_NONE
 from hopsight.wire.probe import IP_BYTES, TCP_BYTES
 

@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hopsight.messages import Orders
-from hopsight.plan import BOOST, SEGMENT, Avoided, Plan, join
-from hopsight.site import Site
+from hopsight.cluster.messages import Orders
+from hopsight.plan.rounds import BOOST, SEGMENT, Avoided, Plan, join
+from hopsight.plan.site import Site
 
 ORDERS_LIFE_S = 1.5
 NO_SEGMENTS = np.zeros(0, SEGMENT)

@@ -7,15 +7,15 @@ does one that reaches no analyzer.
 
 import math
 
-from hopsight.messages import PROBER, Post, Resting
+from hopsight.cluster.messages import PROBER, Peers, Resting
 from hopsight.prober.tuning import DEAF_REST_S, DEAF_ROUNDS, MOST_PAUSED_S, REST_S
 
 TELL_S = 0.05  # well within a heartbeat, so that the others do not hear that it is back before they hear this
 
 
 class Rests:
-    def __init__(self, post: Post) -> None:
-        self._post = post
+    def __init__(self, peers: Peers) -> None:
+        self._peers = peers
         self._until: dict[str, float] = {}  # for each prober, by this one's clock
         self._paused_s, self._woke_at, self._told_at = 0.0, -math.inf, -math.inf
         self._deaf_rounds, self._heard_at = 0, -math.inf
@@ -25,14 +25,14 @@ class Rests:
         self._paused_s = seconds + self._paused_s * (now - seconds - self._woke_at < REST_S)
         self._woke_at = now
         if self._paused_s > MOST_PAUSED_S:
-            self._until[self._post.name] = now + REST_S
+            self._until[self._peers.name] = now + REST_S
 
     def note_round(self, is_deaf: bool, heard_at: float, now: float) -> None:
         """At the start of each round of the baseline."""
         self._deaf_rounds = (self._deaf_rounds * (heard_at == self._heard_at) + 1) * is_deaf
         self._heard_at = heard_at
         if self.is_cut_off:
-            self._until[self._post.name] = max(self._until.get(self._post.name, now), now + DEAF_REST_S)
+            self._until[self._peers.name] = max(self._until.get(self._peers.name, now), now + DEAF_REST_S)
 
     @property
     def is_cut_off(self) -> bool:
@@ -43,11 +43,11 @@ class Rests:
 
     def at_work(self, probers: list[str], now: float) -> list[str]:
         """Those of them that share the racks. If all would rest, none does. It tells the others of its own rest."""
-        self.tell(probers, self._until.get(self._post.name, now) - now, now)
+        self.tell(probers, self._until.get(self._peers.name, now) - now, now)
         return [name for name in probers if self._until.get(name, now) <= now] or probers
 
     def tell(self, probers: list[str], left_s: float, now: float) -> None:
         if left_s > 0 and now >= self._told_at + TELL_S:
             self._told_at = now
-            for name in sorted(set(probers) - {self._post.name}):
-                self._post.send(PROBER, name, Resting(left_s))
+            for name in sorted(set(probers) - {self._peers.name}):
+                self._peers.send(PROBER, name, Resting(left_s))

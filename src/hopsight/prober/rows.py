@@ -6,9 +6,9 @@ from functools import cached_property
 
 import numpy as np
 
-from hopsight.jit import hot
-from hopsight.messages import LATE, OVERDUE, PROMPT, UNSENT
-from hopsight.plan import REPEAT, STEP_S, Plan
+from hopsight.base.jit import hot
+from hopsight.cluster.messages import LATE, OVERDUE, PROMPT, UNSENT
+from hopsight.plan.rounds import REPEAT, STEP_S, Plan
 from hopsight.prober.tuning import SLICE_STEPS
 
 SLICE_S = SLICE_STEPS * STEP_S

@@ -12,8 +12,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from hopsight.config import LOOPBACK, Config, read_secret, split_address
-from hopsight.inputs import BadInput
+from hopsight.base.config import LOOPBACK, Config, read_secret, split_address
+from hopsight.base.inputs import BadInput
 from hopsight.security.files import PRIVATE, PUBLIC, write_whole
 
 SECRET, AUTHORITY, AUTHORITY_KEY = "secret", "authority.pem", "authority.key"

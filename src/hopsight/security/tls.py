@@ -3,8 +3,8 @@
 import ssl
 from pathlib import Path
 
-from hopsight.config import Https, Tls
-from hopsight.inputs import BadInput
+from hopsight.base.config import Https, Tls
+from hopsight.base.inputs import BadInput
 
 
 def trusting(authority: Path | None) -> ssl.SSLContext:

@@ -10,7 +10,7 @@ import structlog
 import yaml
 from pydantic import Field
 
-from hopsight.inputs import BadInput, Strict, read_model, validate
+from hopsight.base.inputs import BadInput, Strict, read_model, validate
 from hopsight.security.files import PUBLIC, changing, write_whole
 
 log = structlog.get_logger()

@@ -6,7 +6,7 @@ from typing import Any, get_type_hints
 
 from pydantic import TypeAdapter, ValidationError
 
-from hopsight.config import (
+from hopsight.base.config import (
     NODES,
     Analyzer,
     Api,
@@ -18,8 +18,8 @@ from hopsight.config import (
     services_of,
     split_address,
 )
-from hopsight.inputs import BadInput, read_data
-from hopsight.mistakes import Mistake, Place, Source, did_you_mean, schema_mistakes
+from hopsight.base.inputs import BadInput, read_data
+from hopsight.base.mistakes import Mistake, Place, Source, did_you_mean, schema_mistakes
 from hopsight.topology.rules import mistakes_in
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import watchable
@@ -126,7 +126,7 @@ def _ports_of(node: Prober | Analyzer | Store | Api) -> Iterator[tuple[str, str,
         yield field, "TCP", split_address(service.reach)[0], service.reach
     for field in ("replies", "capture", "health"):
         if address := getattr(node, field, None):
-            yield field, "UDP", split_address(services["mailbox"].reach)[0], address
+            yield field, "UDP", split_address(services["transport"].reach)[0], address
 
 
 def _misfits(config: Config, described: TopologyFile) -> Iterator[Mistake]:

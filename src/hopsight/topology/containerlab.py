@@ -7,7 +7,7 @@ from pathlib import Path
 
 from pydantic import BaseModel, Field
 
-from hopsight.inputs import BadInput, read_model
+from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 

@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from hopsight.jit import kernel, step
+from hopsight.base.jit import kernel, step
 
 EGRESS_NONE, EGRESS_EDGE, EGRESS_ALL = range(3)
 TO_SWITCH, TO_NIC, TO_PROBER = range(3)

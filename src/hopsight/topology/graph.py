@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import kernel, step
+from hopsight.base.jit import kernel, step
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
 
 NONE = -1

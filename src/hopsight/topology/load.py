@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
-from hopsight.inputs import BadInput, read_model
+from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
 from hopsight.topology.rules import levels_of, mistakes_in
 from hopsight.topology.schema import TopologyFile

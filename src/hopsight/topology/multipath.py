@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.base.jit import hot
 from hopsight.topology.fabric import Fabric
 
 

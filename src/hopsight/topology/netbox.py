@@ -7,7 +7,7 @@ from typing import Any
 import pynetbox
 import requests
 
-from hopsight.inputs import BadInput
+from hopsight.base.inputs import BadInput
 from hopsight.topology.rules import levels_of, mistakes_in
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 

@@ -3,8 +3,8 @@
 import numpy as np
 from pydantic import BaseModel
 
-from hopsight.config import Config
-from hopsight.inputs import BadInput
+from hopsight.base.config import Config
+from hopsight.base.inputs import BadInput
 from hopsight.topology.fabric import EGRESS_NONE, Fabric
 
 

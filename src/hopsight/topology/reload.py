@@ -2,7 +2,7 @@
 
 Every array and message is numbered by the topology, so a process changes over as a whole: it replaces itself
 with a fresh one, as after a crash. It does so only for a file that `hopsight check` has accepted.
-An api node keeps running instead: see `console/tracker.py`.
+An api node keeps running instead: see `api/tracker.py`.
 """
 
 import os
@@ -14,7 +14,7 @@ from typing import NoReturn
 
 import structlog
 
-from hopsight.config import HOME_VARIABLE, Config
+from hopsight.base.config import HOME_VARIABLE, Config
 from hopsight.topology.load import load_fabric
 from hopsight.topology.outline import Outline
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import yaml
 from pydantic import RootModel
 
-from hopsight.inputs import BadInput, blaming, read_model
+from hopsight.base.inputs import BadInput, blaming, read_model
 from hopsight.topology.schema import TopologyFile
 
 MOST_REMOVED = 0.1

@@ -5,7 +5,7 @@ import socket
 from collections import Counter
 from collections.abc import Iterator
 
-from hopsight.mistakes import Mistake, Place, did_you_mean
+from hopsight.base.mistakes import Mistake, Place, did_you_mean
 from hopsight.topology.fabric import MAX_LEVELS
 from hopsight.topology.schema import Switch, TopologyFile
 

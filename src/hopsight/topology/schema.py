@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import Field
 
-from hopsight.inputs import Strict
+from hopsight.base.inputs import Strict
 
 
 class Mirror(Strict):

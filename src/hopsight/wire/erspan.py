@@ -1,6 +1,6 @@
 """Finding the mirrored frame in ERSPAN I, II or III, and the innermost packet in that frame."""
 
-from hopsight.jit import step
+from hopsight.base.jit import step
 from hopsight.wire.octets import get8, get16, get32, get64
 from hopsight.wire.probe import GRE, IP_BYTES, IP_IN_IP
 

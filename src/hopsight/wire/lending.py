@@ -13,7 +13,7 @@ import socket
 import numpy as np
 from numba import types
 
-from hopsight.jit import hot
+from hopsight.base.jit import hot
 from hopsight.wire.pacing import send_on_time, wait_until
 from hopsight.wire.probe import MTU
 from hopsight.wire.trains import UDP_SEGMENT, Packets, TrainSender, message_table
@@ -84,7 +84,7 @@ def _lend_on_time(socket, pipe_out, pipe_in, at_once, lent_from, messages, vecto
     return start
 
 
-def rehearse() -> None:
+def warm_up() -> None:
     """Compiles this file's loop."""
     messages, vectors, _ = message_table(1)
     _lend_on_time(0, 0, 0, 1, 0, messages, vectors, np.zeros(1), 0, 0, np.zeros(2, np.int64))

@@ -8,7 +8,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from hopsight.jit import step
+from hopsight.base.jit import step
 
 INT64, BLOCK_BYTES = ir.IntType(64), 32
 

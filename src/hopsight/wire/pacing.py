@@ -5,7 +5,7 @@ import ctypes
 import numpy as np
 from numba import types
 
-from hopsight.jit import hot, step
+from hopsight.base.jit import hot, step
 
 CLOCK_MONOTONIC, TIMER_ABSTIME, PR_SET_TIMERSLACK = 1, 1, 29
 MESSAGE_BYTES = 64  # an mmsghdr

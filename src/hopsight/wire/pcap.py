@@ -4,7 +4,7 @@ import struct
 from collections.abc import Iterator
 from pathlib import Path
 
-from hopsight.inputs import BadInput, blaming
+from hopsight.base.inputs import BadInput, blaming
 from hopsight.wire.erspan import IPV4, VLAN
 
 FILE_HEADER_BYTES, RECORD_HEADER_BYTES = 24, 16

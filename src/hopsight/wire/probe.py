@@ -4,7 +4,7 @@ import hashlib
 
 import numpy as np
 
-from hopsight.jit import step
+from hopsight.base.jit import step
 from hopsight.wire.octets import copy_bytes, fold, get8, get16, get32, mix, put64, raw32, word_sum
 
 IP_BYTES, TCP_BYTES, ID_BYTES, MTU = 20, 20, 8, 1500

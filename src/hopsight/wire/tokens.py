@@ -9,8 +9,8 @@ import hashlib
 
 import numpy as np
 
-from hopsight.jit import hot
-from hopsight.records import INDEX_BITS, MAX_BATCH
+from hopsight.base.jit import hot
+from hopsight.base.records import INDEX_BITS, MAX_BATCH
 
 SLOTS = 1 << (32 - INDEX_BITS)
 ROUNDS_PER_BATCH = 16

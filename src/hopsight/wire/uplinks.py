@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, signed
+from hopsight.base.jit import hot, signed
 from hopsight.wire.erspan import IPV4
 from hopsight.wire.octets import get8, get32, mix
 from hopsight.wire.pacing import send_on_time
@@ -112,7 +112,7 @@ def _link_address(uplink: Uplink) -> bytes:
     return SOCKADDR_LL.pack(socket.AF_PACKET, IPV4.to_bytes(2), index, 0, 0, 6, uplink.switch_mac.to_bytes(6))
 
 
-def rehearse() -> None:
+def warm_up() -> None:
     """Compiles this file's loop."""
     none, (messages, vectors, _) = np.zeros(0, np.int64), message_table(1)
     _address(np.zeros(0, np.uint8), np.zeros(0, TRAIN), 0, 0, 0, none, none, none, messages, vectors, np.zeros(1))

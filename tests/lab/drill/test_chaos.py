@@ -2,9 +2,9 @@ from itertools import combinations
 
 import pytest
 
-from hopsight.lab.drill.chaos import draw_scenario
-from hopsight.lab.drill.checks.limits import RECOVERY_S
-from hopsight.lab.scenario import ProcessFailure, Scenario
+from hopsight_lab.checks.limits import RECOVERY_S
+from hopsight_lab.drill.chaos import draw_scenario
+from hopsight_lab.scenario.schema import ProcessFailure, Scenario
 
 
 @pytest.mark.parametrize("seed", range(20))

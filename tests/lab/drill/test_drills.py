@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.lab.drill import files
-from hopsight.lab.drill.runner import copies_received
-from hopsight.lab.scenario import load_scenario
+from hopsight_lab.drill.runner import copies_received
+from hopsight_lab.record import files
+from hopsight_lab.scenario.schema import load_scenario
 
 DRILLS = Path(__file__).parents[3] / "drills"
 

@@ -7,9 +7,9 @@ import pytest
 import yaml
 from typer.testing import CliRunner
 
+from hopsight.base.inputs import BadInput
 from hopsight.cli.main import app
-from hopsight.inputs import BadInput
-from hopsight.lab.drill import runner
+from hopsight_lab.drill import runner
 
 TOPOLOGY = Path(__file__).parents[3] / "drills" / "topologies" / "empty-rack.yaml"
 

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.lab.linux import clos, namespaces
-from hopsight.lab.linux.trial import Result
+from hopsight_lab.linux import clos, namespaces
+from hopsight_lab.linux.trial import Result
 
 OBSTACLE = namespaces.missing(clos.PROGRAMS)
 

@@ -7,8 +7,8 @@ from ipaddress import IPv4Address
 import pytest
 import yaml
 
-from hopsight.inputs import BadInput
-from hopsight.lab.scenario import load_scenario
+from hopsight.base.inputs import BadInput
+from hopsight_lab.scenario.schema import load_scenario
 
 FRAME_AT = 20 + 8 + 12 + 8
 PACKET_AT = FRAME_AT + 14

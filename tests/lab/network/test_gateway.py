@@ -7,9 +7,9 @@ from collections import deque
 from contextlib import closing
 from itertools import cycle
 
-from hopsight.lab.network.gateway import with_shared_room
-from hopsight.lab.ports import Ports
 from hopsight.wire.trains import TrainReceiver, unpack
+from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.network.gateway import with_shared_room
 
 ROOM_BYTES, SMALL_BYTES, BURST = 4 << 20, 100_000, 400
 

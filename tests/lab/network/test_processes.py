@@ -12,14 +12,14 @@ import pyarrow.parquet as pq
 import pytest
 from typer.testing import CliRunner
 
+from hopsight.base.config import Config, split_address
+from hopsight.base.inputs import BadInput
+from hopsight.base.lab_socket import LabError
 from hopsight.cli.lab import app
-from hopsight.config import Config, split_address
-from hopsight.inputs import BadInput
-from hopsight.lab.network import director
-from hopsight.lab.network.control import Lab
-from hopsight.lab.scenario import parse_event
-from hopsight.lab_socket import LabError
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
+from hopsight_lab.network import director
+from hopsight_lab.network.control import Lab
+from hopsight_lab.scenario.schema import parse_event
 
 pytestmark = [pytest.mark.cluster, pytest.mark.cores(8)]
 
@@ -34,12 +34,12 @@ class Outside:
             topology=folder / "topology.json",
             secret_file=folder / "secret",
             probers={
-                name: {"mailbox": 1, "replies": self._bind(name), "gateway": self._bind(f"{name} gateway")}
+                name: {"transport": 1, "replies": self._bind(name), "gateway": self._bind(f"{name} gateway")}
                 for name in rig.network.probers
             },
             analyzers={
                 name: {
-                    "mailbox": 1,
+                    "transport": 1,
                     "localizer": 1,
                     "capture": self._bind(name),
                     "health": self._bind(f"{name} health"),
@@ -180,8 +180,9 @@ def test_an_idle_lab_sleeps_and_a_stopped_one_is_gone(lab):
 
 def test_the_lab_dies_with_its_parent(rig, outside, tmp_path, still_running):
     script = (
-        "import pathlib, sys, time; from hopsight.config import Config; from hopsight.lab.scenario import Scenario;"
-        "from hopsight.lab.network.control import Lab; scenario, config, folder = sys.argv[1:];"
+        "import pathlib, sys, time; from hopsight.base.config import Config;"
+        "from hopsight_lab.scenario.schema import Scenario;"
+        "from hopsight_lab.network.control import Lab; scenario, config, folder = sys.argv[1:];"
         "lab = Lab(Scenario.model_validate_json(scenario), Config.model_validate_json(config),"
         " pathlib.Path(folder), 1);"
         "lab.start(); print(*lab.pids, flush=True); time.sleep(60)"

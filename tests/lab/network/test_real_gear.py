@@ -3,8 +3,8 @@
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP, TCPerror
 
-from hopsight.lab.network.model import Network
-from hopsight.lab.scenario import parse_event
+from hopsight_lab.network.model import Network
+from hopsight_lab.scenario.schema import parse_event
 
 INNER_AT = 20 + 28 + 14  # of the packet in an ERSPAN 3 copy
 

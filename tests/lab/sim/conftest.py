@@ -2,9 +2,9 @@ from collections.abc import Callable
 
 import pytest
 
-from hopsight.lab.drill.checks import coverage, detection, evidence, hosts, ordering, precision
-from hopsight.lab.drill.checks.catalogue import problems_in
-from hopsight.lab.drill.record import Record
+from hopsight_lab.checks import coverage, detection, evidence, hosts, ordering, precision
+from hopsight_lab.checks.catalogue import problems_in
+from hopsight_lab.record.record import Record
 
 OF_PAGES = (
     evidence.no_false_alerts,

@@ -2,12 +2,12 @@
 
 import pytest
 
-from hopsight.lab.drill.record import Record
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
-from hopsight.localizer.cell_post import CellPost
+from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.placement import Share
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 4, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 SPINE, FIRST_PLANE = "spine-0-0", 1
@@ -29,7 +29,7 @@ def run(*events: dict, seed: int = 1, duration: float = 13) -> Record:
 @pytest.mark.parametrize(("fault", "can_share"), [("the whole spine", True), ("on its way to the leaves", False)])
 def test_a_spine_gets_one_alert_whether_or_not_cells_hear_each_other(fault, can_share, monkeypatch):
     if not can_share:
-        monkeypatch.setattr(CellPost, "share", lambda *_: None)
+        monkeypatch.setattr(CellPeers, "share", lambda *_: None)
     record = run(ABOVE[fault] | {"switch": SPINE})
     assert [alert.switch for alert in record.firing] == [SPINE]
     assert not [it for it in findings_of(record).problems if can_share or it.check != "healthy_when_quiet"]

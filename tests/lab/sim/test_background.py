@@ -7,12 +7,12 @@ import pytest
 from false_alarm_budget import Thresholds, alarms_on_counts, allowed, chance_in_a_trial
 from false_alarms import Part, allowed_in, report, simulate
 
-from hopsight.config import Promise
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, load_scenario
+from hopsight.base.config import Promise
 from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, SOUGHT
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario, load_scenario
 
 DRILLS, MONTH_S = Path(__file__).parents[3] / "drills", 30 * 86_400
 FABRIC = {"pods": 20, "tors_per_pod": 25, "leaves_per_pod": 4, "spines_per_plane": 8, "borders": 8, "hosts_per_tor": 4}

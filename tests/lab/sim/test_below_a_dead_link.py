@@ -1,7 +1,7 @@
 """A dead uplink of a leaf takes replies with the leaf's copies of them, so they are last seen at their ToRs."""
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 1, "tors_per_pod": 4, "leaves_per_pod": 3, "spines_per_plane": 3, "borders": 2, "hosts_per_tor": 12}
 LINK = {"switch": "leaf-0-0", "peer": "spine-0-1"}

@@ -2,11 +2,11 @@
 
 import pytest
 
-from hopsight.console.coverage import Picture
-from hopsight.lab.drill.record import Record
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim import quorum
-from hopsight.lab.sim.simulation import WARM_UP_S, Simulation
+from hopsight.api.coverage import Picture
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim import quorum
+from hopsight_lab.sim.simulation import WARM_UP_S, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 1, "hosts_per_tor": 20}
 DURATION = 10  # a host is called silent after six seconds

@@ -10,15 +10,15 @@ import yaml
 from typer.testing import CliRunner
 
 from hopsight.cli.simulate import app
-from hopsight.lab.conditions import Condition, RealGear
-from hopsight.lab.drill.checks.catalogue import Problem
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import ProcessFailure, Scenario, Shape, SwitchFault
-from hopsight.lab.sim import report
-from hopsight.lab.sim.campaigns import CAMPAIGNS, draw_scenario, due, real_gear
-from hopsight.lab.sim.campaigns.draft import Draft
-from hopsight.lab.sim.campaigns.faults import SHAPES
-from hopsight.lab.sim.findings import Findings, Timing, shape_of
+from hopsight_lab.checks.catalogue import Problem
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.conditions import Condition, RealGear
+from hopsight_lab.scenario.schema import ProcessFailure, Scenario, Shape, SwitchFault
+from hopsight_lab.sim import report
+from hopsight_lab.sim.campaigns import CAMPAIGNS, draw_scenario, due, real_gear
+from hopsight_lab.sim.campaigns.draft import Draft
+from hopsight_lab.sim.campaigns.faults import SHAPES
+from hopsight_lab.sim.findings import Findings, Timing, shape_of
 
 SHAPE = Shape(
     pods=4, tors_per_pod=4, leaves_per_pod=4, spines_per_plane=3, borders=2, hosts_per_tor=(20, 20), spine_chips=4

@@ -2,9 +2,9 @@
 
 import pytest
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import CAMPAIGN_CHECKS, findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 SWITCHES, OWNER = ["spine-0-0", "tor-1-1"], "analyzer-1"

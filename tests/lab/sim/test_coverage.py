@@ -2,10 +2,10 @@
 
 import pytest
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import ZERO, Simulation
+from hopsight.cluster.messages import MirrorHealth
 from hopsight.localizer.coverage.survey import Surveyor
-from hopsight.messages import MirrorHealth
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import ZERO, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 6}
 TOR = "tor-1-1"

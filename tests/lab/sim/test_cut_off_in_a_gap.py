@@ -2,9 +2,9 @@
 
 import pytest
 
-from hopsight.lab.drill.record import Record
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import WARM_UP_S, Simulation
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import WARM_UP_S, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 12}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}

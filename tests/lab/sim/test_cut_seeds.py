@@ -4,9 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.lab.scenario import load_scenario
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import load_scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 SCENARIOS = Path(__file__).parent / "scenarios"
 CHECK_OF = {

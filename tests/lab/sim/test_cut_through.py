@@ -2,9 +2,9 @@
 
 import pytest
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 1, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 BIT_ERRORS = {"at": 0, "kind": "loss", "switch": "tor-0-1", "direction": "up", "stage": "ingress", "per_bytes": 1500}

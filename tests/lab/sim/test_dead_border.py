@@ -1,8 +1,8 @@
 from pathlib import Path
 
-from hopsight.lab.scenario import load_scenario
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import load_scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 
 def test_behind_one_dead_border_of_two_the_rest_stays_watched_and_no_host_is_blamed() -> None:

@@ -2,10 +2,10 @@
 
 import pytest
 
-from hopsight.lab.drill.record import Record
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 3, "borders": 2, "hosts_per_tor": 10}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}

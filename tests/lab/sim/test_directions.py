@@ -1,7 +1,7 @@
 import pytest
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 6, "tors_per_pod": 4, "leaves_per_pod": 6, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 6}
 

@@ -5,9 +5,9 @@ from pathlib import Path
 import pytest
 
 from hopsight.cli.sandbox import on_topology
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import CAMPAIGN_CHECKS, findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 FILES = sorted((Path(__file__).parents[3] / "drills" / "topologies").glob("*.yaml"))
 

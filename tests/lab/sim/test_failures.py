@@ -4,13 +4,13 @@ from itertools import pairwise
 
 import pytest
 
-from hopsight.lab.drill.checks import detection, evidence, ordering, outcomes, staleness
-from hopsight.lab.drill.checks.catalogue import problems_in
-from hopsight.lab.drill.checks.limits import RESOLVE_S
-from hopsight.lab.drill.record import Record
-from hopsight.lab.scenario import ProcessFailure, Scenario
-from hopsight.lab.sim.campaigns import draw_scenario
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.checks import detection, evidence, ordering, outcomes, staleness
+from hopsight_lab.checks.catalogue import problems_in
+from hopsight_lab.checks.limits import RESOLVE_S
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import ProcessFailure, Scenario
+from hopsight_lab.sim.campaigns import draw_scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 6}
 LOSS = {"kind": "loss", "switch": "tor-1-1", "rate": 0.005, "direction": "down"}

@@ -2,8 +2,8 @@
 
 import pytest
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 1, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 6}
 TORS = ("tor-0-0", "tor-0-1")

@@ -4,14 +4,14 @@ from pathlib import Path
 
 import pytest
 
+from hopsight.api.coverage import Picture
+from hopsight.api.web.topology_index import TopologyIndex
+from hopsight.api.web.views import Views
 from hopsight.cli.sandbox import on_topology
-from hopsight.console.coverage import Picture
-from hopsight.console.web.atlas import Atlas
-from hopsight.console.web.views import Views
-from hopsight.lab.drill.checks.notices import notices_true
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
-from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.alerts.state import AlertState
+from hopsight_lab.checks.notices import notices_true
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 RAILS = on_topology(Path(__file__).parents[3] / "drills" / "topologies" / "rail-with-spines.yaml")
 FABRIC = {"pods": 1, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 1}
@@ -20,10 +20,10 @@ FABRIC = {"pods": 1, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane":
 def run(fields: dict, duration: float, *events: dict) -> dict[float, Views]:
     """What the console would show, at each moment."""
     simulation = Simulation(Scenario.model_validate(fields | {"duration": duration, "events": events}))
-    atlas, pictures = Atlas(simulation.site.fabric), dict[float, Picture]()
+    topology_index, pictures = TopologyIndex(simulation.site.fabric), dict[float, Picture]()
     record = simulation.run(pictures.__setitem__)
     assert not record.alerts and not [*notices_true(record)]
-    return {at: Views(atlas, picture, AlertState(), 0) for at, picture in pictures.items()}
+    return {at: Views(topology_index, picture, AlertState(), 0) for at, picture in pictures.items()}
 
 
 def clos(hosts: int, analyzers: int = 1) -> dict:

@@ -1,7 +1,7 @@
 """A ToR that drops everything for its hosts, with its copies, for a few milliseconds at a time."""
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 1, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 10}
 OUTAGES = {"kind": "loss", "rate": 0.025, "burst_ms": 5, "direction": "down", "stage": "egress", "eats_mirror": True}

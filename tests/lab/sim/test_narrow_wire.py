@@ -4,14 +4,14 @@ from functools import partial
 
 import pytest
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim import simulation
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.nodes import SimulatedNode
-from hopsight.lab.sim.ports import Ports, SimulatedWire
+from hopsight.cluster.messages import ANALYZER, DEAD_FLOW, UNMARKED, Evidence
 from hopsight.localizer.watch import Watch
-from hopsight.messages import ANALYZER, DEAD_FLOW, UNMARKED, Evidence
 from hopsight.wire.trains import Packets
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim import simulation
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.nodes import SimulatedNode
+from hopsight_lab.sim.ports import Ports, SimulatedWire
 
 FABRIC = {"pods": 2, "tors_per_pod": 24, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 WIDE, NARROW, NARROWS_AT = 2e6, 110_000, 2.0  # packets a second; the plan is for about 280,000

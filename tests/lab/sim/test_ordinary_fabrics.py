@@ -6,9 +6,9 @@ import pytest
 import yaml
 
 from hopsight.cli.sandbox import on_topology
-from hopsight.lab.drill.record import Reading, Record
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.record.record import Reading, Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 TOPOLOGIES = Path(__file__).parents[3] / "drills" / "topologies"
 PLAIN, BUNDLED = TOPOLOGIES / "two-nics-two-ips.yaml", TOPOLOGIES / "parallel-links.yaml"

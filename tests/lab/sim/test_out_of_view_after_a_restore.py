@@ -5,20 +5,20 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.config import Alertmanager, Notify
-from hopsight.console.coverage import Picture
-from hopsight.console.notify import alertmanager
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
-from hopsight.ledger.alert_state import AlertState
+from hopsight.api.coverage import Picture
+from hopsight.api.notify import alertmanager
+from hopsight.base.config import Alertmanager, Notify
+from hopsight.base.records import AlertEvent, Loss, LostWrites, Publication
+from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.lineage import Generation, Lineage
-from hopsight.records import AlertEvent, Loss, LostWrites, Publication
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 GAP = {"at": 3, "for": 2, "kind": "kill", "process": "analyzer-0"}
 DIES = {"at": 3.5, "kind": "switch_down", "switch": "spine-1-0"}
 CUTS_OFF = {"at": 3.5, "kind": "loss", "switch": "tor-0-1", "rate": 1, "direction": "down", "stage": "egress"}
-KEPT_S = 6  # in place of the courier's, for a short run
+KEPT_S = 6  # in place of the notifier's, for a short run
 LASTS_S = 18  # and then the faults end
 
 
@@ -60,10 +60,13 @@ def test_a_lost_page_is_kept_while_its_fault_is_out_of_view(fault: dict, warned:
     """Those of two mended switches are not, though the backup has a warning for one."""
     simulation, saved, kept = simulation_of(fault), [*map(warning, [*warned, "spine-0-0"])], list[set[str]]()
     tracker = SimpleNamespace(loss=LostWrites(text="restored"))
-    courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+    notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
     alerts = AlertState(lineage=Lineage((Generation(), Generation(id=7, alerts=len(saved), lost=True))))
     held = [
-        {"labels": courier._labels(alertmanager.FAULT, severity="critical", switch=switch), "annotations": {"seq": "2"}}
+        {
+            "labels": notifier._labels(alertmanager.FAULT, severity="critical", switch=switch),
+            "annotations": {"seq": "2"},
+        }
         for switch in (fault["switch"], "spine-0-0", "tor-1-0")
     ]
     monkeypatch.setattr(alertmanager, "KEPT_S", KEPT_S)
@@ -71,7 +74,7 @@ def test_a_lost_page_is_kept_while_its_fault_is_out_of_view(fault: dict, warned:
     def step(at: float, picture: Picture) -> None:
         monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: at))
         tracker.picture = lambda: picture
-        kept.append(courier._kept(alerts.followed_by(saved), held))
+        kept.append(notifier._kept(alerts.followed_by(saved), held))
 
     restore(simulation, saved, step)
     assert (len(kept[0]), kept[-1]) == (len(held), {fault["switch"]})

@@ -5,8 +5,8 @@ from collections import Counter
 import pytest
 
 from hopsight.analyzer.analyzer import Analyzer
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim import simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim import simulation
 
 FABRIC = {"pods": 4, "tors_per_pod": 3, "leaves_per_pod": 4, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}

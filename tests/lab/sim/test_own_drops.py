@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim import simulation
-from hopsight.lab.sim.ports import Ports, SimulatedWire
+from hopsight.base.records import Reason
 from hopsight.localizer.coverage.survey import Surveyor
-from hopsight.records import Reason
 from hopsight.wire.trains import Packets, Refused
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim import simulation
+from hopsight_lab.sim.ports import Ports, SimulatedWire
 
 FABRIC = {"pods": 1, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 8}
 TROUBLE_AT, FAULT_AT, END = 1, 8, 18

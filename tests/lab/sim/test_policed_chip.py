@@ -1,7 +1,7 @@
 """A switch with one bad chip begins to police IP-in-IP."""
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 4, "tors_per_pod": 1, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 5}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}

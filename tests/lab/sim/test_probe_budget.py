@@ -1,8 +1,8 @@
 """What is still found when the operator caps the fleet's probes."""
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 3, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}

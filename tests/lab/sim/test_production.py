@@ -6,14 +6,14 @@ import numpy as np
 import pytest
 from scapy.layers.inet import IP, TCP
 
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.network.model import Network
-from hopsight.lab.scenario import Scenario, parse_event
-from hopsight.lab.sim.agenda import Agenda
-from hopsight.lab.sim.ports import Ports
-from hopsight.lab.sim.simulation import Simulation
 from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import pack
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.network.model import Network
+from hopsight_lab.scenario.schema import Scenario, parse_event
+from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.ports import Ports
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
 from hopsight.localizer.coverage.survey import Surveyor
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 4}
 LOSS = {"at": 2, "kind": "loss", "switch": "tor-0-1", "rate": 0.001, "direction": "down"}

@@ -5,10 +5,10 @@ import math
 
 import pytest
 
-from hopsight.console.coverage import Picture
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import ZERO, Simulation
-from hopsight.records import AlertEvent
+from hopsight.api.coverage import Picture
+from hopsight.base.records import AlertEvent
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import ZERO, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}

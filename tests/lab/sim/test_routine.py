@@ -2,10 +2,10 @@
 
 import pytest
 
-from hopsight.lab.drill.record import Record
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
-from hopsight.localizer.inference.proof import Wait
+from hopsight.base.records import Wait
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 12}
 SWAPPED = {"kind": "hosts_swapped", "name": "host-0-1-2", "other": "host-1-0-5"}

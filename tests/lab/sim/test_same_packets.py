@@ -7,12 +7,12 @@ from collections.abc import Sequence
 import numpy as np
 import pytest
 
-from hopsight.console.wording import describe_fault
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim import ports
-from hopsight.lab.sim.simulation import ZERO, Simulation
+from hopsight.api.wording import describe_fault
 from hopsight.topology.schema import TopologyFile
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim import ports
+from hopsight_lab.sim.simulation import ZERO, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 TOR = "tor-0-1"
@@ -163,7 +163,7 @@ def test_loss_at_a_switch_that_the_topology_lacks_and_on_its_neighbours_links_to
             switch.chips = switch.chips[: len(switch.ports)]
         return told
 
-    monkeypatch.setattr("hopsight.lab.sim.simulation.topology_as_told", as_told)
+    monkeypatch.setattr("hopsight_lab.sim.simulation.topology_as_told", as_told)
     first, second, _ = UNCOVERED["no mirror"]
     fields = NO_EGRESS | {"mistakes": [{"kind": "hosts_swapped", "name": "host-0-0-0", "other": "host-0-0-1"}]}
     fields |= {"unmirrored": [LEAF]}

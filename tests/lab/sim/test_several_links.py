@@ -2,13 +2,13 @@
 
 import pytest
 
-from hopsight.console.web.views import ladders_of
-from hopsight.console.wording import describe_fault, describe_place
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
-from hopsight.ledger.alert_state import Alert
-from hopsight.records import AlertEvent
+from hopsight.api.web.views import ladders_of
+from hopsight.api.wording import describe_fault, describe_place
+from hopsight.base.records import AlertEvent
+from hopsight.ledger.alerts.state import Alert
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}

@@ -2,9 +2,9 @@
 
 import pytest
 
-from hopsight.lab.drill.record import Record
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 1, "hosts_per_tor": 10}
 

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.lab.drill.record import Record
-from hopsight.lab.scenario import Scenario, load_scenario
-from hopsight.lab.sim.findings import Findings, findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario, load_scenario
+from hopsight_lab.sim.findings import Findings, findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 DRILLS = Path(__file__).parents[3] / "drills"
 SCENARIOS = Path(__file__).parent / "scenarios"

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.lab.drill.record import Record
-from hopsight.lab.network import clos
-from hopsight.lab.scenario import Scenario, load_scenario
-from hopsight.lab.sim.simulation import Simulation
 from hopsight.topology.schema import Mirror
+from hopsight_lab.network import clos
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario, load_scenario
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 1, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 20}
 NOISE = {"mirror_loss": 0.026, "mirror_delay_ms": [2, 100]}

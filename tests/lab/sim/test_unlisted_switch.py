@@ -2,10 +2,10 @@
 
 import pytest
 
-from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim import simulation
 from hopsight.topology.schema import TopologyFile
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim import simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 3, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 300]}

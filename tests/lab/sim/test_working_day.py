@@ -4,9 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.lab.scenario import Scenario, load_scenario
-from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight_lab.scenario.schema import Scenario, load_scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 3, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [20, 1500]}

@@ -1,6 +1,6 @@
 """Why the stores have no quorum, and which command a person should run. For the guards' logs and for the page."""
 
-from hopsight.config import Config
+from hopsight.base.config import Config
 from hopsight.ledger.store import rules
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Reports

@@ -9,12 +9,15 @@ import subprocess
 import time
 from pathlib import Path
 
-from hopsight.config import Config, Service
-from hopsight.inputs import BadInput
-from hopsight.ledger import archive_format, epochs, keys
-from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole
+from hopsight.base.config import Config, Service
+from hopsight.base.inputs import BadInput
+from hopsight.base.records import EPOCHS, LostWrites, epoch_of
+from hopsight.ledger import epochs, keys
+from hopsight.ledger.archive import parquet
+from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole
 from hopsight.ledger.disk import hand_over, make_folder, sync
-from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc, through_the_log
+from hopsight.ledger.etcd.calls import LedgerUnavailable, Member, rpc, through_the_log
+from hopsight.ledger.etcd.channels import CallFailed, credentials
 from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.store import comparison, contents, database
 from hopsight.ledger.store.disks import Copy, Disks, new_generation
@@ -30,8 +33,6 @@ from hopsight.ledger.store.node import (
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Report, heard
 from hopsight.ledger.store.wal import LOG_BYTES
-from hopsight.ledger.transport import CallFailed, credentials
-from hopsight.records import EPOCHS, LostWrites, epoch_of
 from hopsight.security import tls
 
 READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
@@ -91,7 +92,7 @@ def last_archived_probe(config: Config) -> int | None:
     with contextlib.suppress(ArchiveUnavailable):
         for segment in sorted(archive.segments(), key=lambda segment: segment.archived_at)[-NEWEST_FILES:]:
             with contextlib.suppress(Hole):
-                batches += [seal.intent.batch for seal in archive_format.seals_from(archive.read(segment), 0)]
+                batches += [seal.intent.batch for seal in parquet.seals_from(archive.read(segment), 0)]
     return max(batches, default=None)
 
 

@@ -14,10 +14,10 @@ import google_crc32c
 import msgpack
 
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Member, Message, end_of, rpc
+from hopsight.ledger.etcd.calls import Member, Message, end_of, rpc
+from hopsight.ledger.etcd.channels import CallFailed, Connection
 from hopsight.ledger.store import contents, database
 from hopsight.ledger.store.disks import Copy
-from hopsight.ledger.transport import CallFailed, Connection
 
 CALL_S, RETRY_S, WATCH_S = 1.0, 0.5, 3600.0
 SAVE_S = 4.0

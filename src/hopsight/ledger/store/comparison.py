@@ -10,14 +10,14 @@ from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
 
-from hopsight.config import Config
+from hopsight.base.config import Config
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Member, Message, rpc
+from hopsight.ledger.etcd.calls import Member, Message, rpc
+from hopsight.ledger.etcd.channels import CallFailed
 from hopsight.ledger.store import contents, database
 from hopsight.ledger.store.checksums import Checksums, damaged_entries
 from hopsight.ledger.store.disks import Copy
 from hopsight.ledger.store.reports import put_question
-from hopsight.ledger.transport import CallFailed
 from hopsight.security import tls
 
 CALL_S = 1.0

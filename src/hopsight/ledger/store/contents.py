@@ -6,7 +6,7 @@ etcd's database has no checksums, so a flipped bit there shows only as a differe
 from collections.abc import Iterable, Iterator
 
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd import Member, Message, fails_checksum, put, rpc
+from hopsight.ledger.etcd.calls import Member, Message, fails_checksum, put, rpc
 
 CALL_S, READ_S = 1.0, 10.0
 SLOWEST_BYTES_PER_S = 10 * 2**20  # at which a database is summed, from a busy disk

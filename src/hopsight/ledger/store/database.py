@@ -10,7 +10,7 @@ from pathlib import Path
 
 from aetcd.rpc import kv_pb2
 
-from hopsight.ledger.etcd import Message
+from hopsight.ledger.etcd.calls import Message
 
 _PAGE = struct.Struct("<8xHH4x")  # kind, elements
 _META = struct.Struct("<24xI4xQ24xQ")  # page size, root page, transaction

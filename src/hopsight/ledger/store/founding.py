@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable
 
-from hopsight.config import Config
-from hopsight.inputs import BadInput
+from hopsight.base.config import Config
+from hopsight.base.inputs import BadInput
 from hopsight.ledger.store.disks import Disks
 
 

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from hopsight.config import Config
-from hopsight.inputs import BadInput
+from hopsight.base.config import Config
+from hopsight.base.inputs import BadInput
 from hopsight.ledger.disk import hand_over, names_in, sync, unless_unreadable
 
 _PREFIX = "gone."

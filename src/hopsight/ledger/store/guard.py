@@ -15,11 +15,12 @@ from functools import partial
 
 import structlog
 
-from hopsight.config import Config
-from hopsight.inputs import blaming
+from hopsight.base.config import Config
+from hopsight.base.inputs import blaming
 from hopsight.ledger import keys
 from hopsight.ledger.disk import HUNG_S, Pulse, unless_unreadable
-from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
+from hopsight.ledger.etcd.calls import LedgerUnavailable, Member, Message
+from hopsight.ledger.etcd.channels import CallFailed
 from hopsight.ledger.rollback import note_loss, note_recovery
 from hopsight.ledger.store import advice, checksums, comparison, contents, fence, gone, rescue, rules, stutter, upkeep
 from hopsight.ledger.store.disks import Copy, Disks, new_generation
@@ -28,7 +29,6 @@ from hopsight.ledger.store.quorum import Others
 from hopsight.ledger.store.reports import Questions, ask, put_question, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
 from hopsight.ledger.store.wal import LOG_BYTES, Entry, Log, LogEnd
-from hopsight.ledger.transport import CallFailed
 from hopsight.security import tls
 
 CHECK_POLL_S, BUSY_POLL_S, CALM_POLL_S = 0.025, 0.1, 1.0

@@ -14,13 +14,13 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from hopsight.config import Config, Tls, split_address
-from hopsight.inputs import BadInput
+from hopsight.base.config import Config, Tls, split_address
+from hopsight.base.inputs import BadInput
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Etcd, Member, Message, rpc
+from hopsight.ledger.etcd.calls import Etcd, Member, Message, rpc
+from hopsight.ledger.etcd.channels import CallFailed, credentials
 from hopsight.ledger.store import wal
 from hopsight.ledger.store.disks import Disks
-from hopsight.ledger.transport import CallFailed, credentials
 from hopsight.security import tls
 
 STATUS_S, READ_S = 0.25, 1.0

@@ -3,10 +3,10 @@
 import contextlib
 from collections.abc import Collection
 
-from hopsight.config import Config
+from hopsight.base.config import Config
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Member, Message, rpc
-from hopsight.ledger.transport import CallFailed, credentials
+from hopsight.ledger.etcd.calls import Member, Message, rpc
+from hopsight.ledger.etcd.channels import CallFailed, credentials
 
 READ_S = 0.4
 MOVE_S = 1.0

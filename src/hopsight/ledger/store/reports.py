@@ -14,9 +14,9 @@ from typing import Any
 import msgpack
 from pydantic import ValidationError
 
-from hopsight.config import split_address
+from hopsight.base.config import split_address
+from hopsight.ledger.etcd.channels import CallFailed
 from hopsight.ledger.store.rules import Report
-from hopsight.ledger.transport import CallFailed
 
 ANSWER_S = 0.5
 QUESTION_S = ANSWER_S / 2  # a caller of an older version waits for the line to close

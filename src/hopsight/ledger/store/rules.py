@@ -7,7 +7,7 @@ quorum, every store stops and says how far its log goes. Only a bare majority st
 each is needed for a quorum, and Raft lets none vote for a log older than its own, so the newest wins.
 The starters compare their contents before they serve, and if these differ, another majority is tried.
 
-`hopsight.lab.stores.model` searches these rules over every order of failures.
+`hopsight_lab.stores.model` searches these rules over every order of failures.
 """
 
 from collections.abc import Mapping
@@ -16,8 +16,8 @@ from typing import Literal
 
 from pydantic import BaseModel
 
+from hopsight.base.records import LostWrites
 from hopsight.ledger.store.wal import LogEnd
-from hopsight.records import LostWrites
 
 
 class Round(BaseModel):

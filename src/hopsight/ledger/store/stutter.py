@@ -14,8 +14,8 @@ from dataclasses import dataclass
 import structlog
 
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Member, rpc
-from hopsight.ledger.transport import CallFailed
+from hopsight.ledger.etcd.calls import Member, rpc
+from hopsight.ledger.etcd.channels import CallFailed
 
 LOOK_S, TIMING_S, PING_S = 0.5, 1.0, 0.02
 CALL_S = 1.0  # the longest election timeout: a leader that is silent for longer is replaced without us

@@ -6,7 +6,7 @@ import time
 from collections.abc import Mapping
 
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Member, Message, delete, put, rpc, unchanged_since
+from hopsight.ledger.etcd.calls import Member, Message, delete, put, rpc, unchanged_since
 from hopsight.ledger.store import comparison, contents
 from hopsight.ledger.store.rules import Reports
 

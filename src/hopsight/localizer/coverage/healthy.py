@@ -10,7 +10,8 @@ import math
 
 import numpy as np
 
-from hopsight.jit import hot, kernel, signed
+from hopsight.base.jit import hot, kernel, signed
+from hopsight.cluster.messages import LARGE, SLOW_HOST, SORTS, UNMARKED, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import HOST, is_placed, take, weight_of
@@ -29,7 +30,6 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     WINDOW_S,
 )
-from hopsight.messages import LARGE, SLOW_HOST, SORTS, UNMARKED, WHOLE_RUN
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
 
 PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
@@ -89,7 +89,7 @@ class LossBounds:
         rows["explained"][back] = replies["explained"]
         return rows
 
-    def rehearse(self) -> None:
+    def warm_up(self) -> None:
         """Compiles the loop that only some losses need."""
         _lossiest_by_level(self._evidence.site.graph.level, np.zeros(0, bool), self._evidence.mirrors.shares)
 

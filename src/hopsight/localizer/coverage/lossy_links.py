@@ -3,6 +3,7 @@
 
 import numpy as np
 
+from hopsight.cluster.messages import PINNED, UNMARKED
 from hopsight.localizer.coverage.healthy import PERIODS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
@@ -10,7 +11,6 @@ from hopsight.localizer.evidence.losses import LossLog, take
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.proof import may_be_policers
 from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, KNOWN_MARGIN, LINK_SHARE, LOUD, RECENT_S, WINDOW_S
-from hopsight.messages import PINNED, UNMARKED
 from hopsight.topology.graph import NONE, UPPER
 
 ROWS_KEPT = 1 << 12

@@ -5,6 +5,8 @@ from itertools import compress
 
 import numpy as np
 
+from hopsight.base.records import Coverage, Reason, Suspect, Tally, Wait
+from hopsight.cluster.messages import MirrorHealth
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
 from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.notices.notices import Notices
@@ -14,12 +16,9 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
-from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, FEW, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
-from hopsight.messages import MirrorHealth
-from hopsight.plan import Avoided
-from hopsight.records import Coverage, Reason, Suspect, Tally
+from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
 BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies

@@ -5,14 +5,14 @@ from collections import defaultdict, deque
 
 import numpy as np
 
-from hopsight.jit import hot, signed
+from hopsight.base.jit import hot, signed
+from hopsight.cluster.messages import LARGE, SORTS, Baseline
 from hopsight.localizer.evidence.lapses import Lapses
 from hopsight.localizer.tuning import ENOUGH, RECENT_S, SILENT_S
-from hopsight.messages import LARGE, SORTS, Baseline
+from hopsight.plan.rates import lean_pace
+from hopsight.plan.site import Site
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, HOST_COLUMNS, SENT
 from hopsight.prober.tuning import UNHEARD_S
-from hopsight.rates import lean_pace
-from hopsight.site import Site
 from hopsight.topology.graph import BOUNCE, DOWN, UP, WAYS
 from hopsight.topology.multipath import Multipath
 

@@ -9,12 +9,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hopsight.jit import kernel
+from hopsight.base.jit import kernel
+from hopsight.cluster.messages import SILENT_HOST, UNMARKED
 from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.tuning import SILENT_S
-from hopsight.messages import SILENT_HOST, UNMARKED
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, ports_of
 
 LISTED = 8  # chosen: lost probes that an alert lists

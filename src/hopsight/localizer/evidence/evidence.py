@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from hopsight import messages
-from hopsight.jit import hot, inner, kernel
+from hopsight.base.jit import hot, inner, kernel
+from hopsight.cluster import messages
+from hopsight.cluster.messages import LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.cuts import Cuts
 from hopsight.localizer.evidence.flows import Flows
@@ -23,8 +24,7 @@ from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.evidence.ways_home import WaysHome
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S, TEST_RATE
-from hopsight.messages import LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 

@@ -5,13 +5,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import DEAD_FLOW, PINNED, UNMARKED
 from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unnamed_rate
 from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S
-from hopsight.messages import DEAD_FLOW, PINNED, UNMARKED
 from hopsight.topology.graph import NONE
 
 ROWS_KEPT = 1 << 13

@@ -9,12 +9,12 @@ import math
 
 import numpy as np
 
-from hopsight.jit import kernel
+from hopsight.base.jit import kernel
+from hopsight.cluster.messages import CORRUPTED, PINNED, UNMARKED
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.evidence.uplinks import count_at
 from hopsight.localizer.tuning import FEW, KNOWN_MARGIN, RECENT_S, SILENT_S
-from hopsight.messages import CORRUPTED, PINNED, UNMARKED
 from hopsight.topology.graph import LOWER, NONE, UPPER, is_above, ports_of
 
 

@@ -5,8 +5,8 @@ from collections import deque
 
 import numpy as np
 
+from hopsight.cluster.messages import CUT, FOR_LARGE
 from hopsight.localizer.evidence.places import WAY, Places
-from hopsight.messages import CUT, FOR_LARGE
 from hopsight.topology.graph import WAYS
 
 REVIEWS_KEPT = 64  # derived: about the 10 s in which an alert is due

@@ -5,12 +5,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, inner
+from hopsight.base.jit import hot, inner
+from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.links import Links, State
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at, weight_of
 from hopsight.localizer.evidence.places import LEAVING, Places
-from hopsight.messages import SORTS
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
 ANY = -1

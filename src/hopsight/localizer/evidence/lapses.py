@@ -8,8 +8,8 @@ from collections import defaultdict
 
 import numpy as np
 
+from hopsight.cluster.messages import Baseline
 from hopsight.localizer.tuning import RECENT_S
-from hopsight.messages import Baseline
 from hopsight.prober.losses import SENT
 from hopsight.prober.rows import SLICE_S
 from hopsight.topology.fabric import Fabric

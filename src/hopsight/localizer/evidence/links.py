@@ -12,7 +12,23 @@ from enum import IntEnum
 
 import numpy as np
 
-from hopsight.jit import hot, inner, kernel, signed
+from hopsight.base.jit import hot, inner, kernel, signed
+from hopsight.base.memory import expect
+from hopsight.cluster.messages import (
+    CORRUPTED,
+    DELIVERED,
+    LARGE,
+    PINNED,
+    REPLIED,
+    ROUTED,
+    SCATTERED,
+    SILENT_HOST,
+    SORTS,
+    TAIL,
+    TALLIES,
+    UNDELIVERED,
+    UNMARKED,
+)
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import AHEAD, LEAVING, RUNS, SIDE, WAY, Places
@@ -28,23 +44,7 @@ from hopsight.localizer.tuning import (
     SHUT_S,
     SILENT_S,
 )
-from hopsight.memory import expect
-from hopsight.messages import (
-    CORRUPTED,
-    DELIVERED,
-    LARGE,
-    PINNED,
-    REPLIED,
-    ROUTED,
-    SCATTERED,
-    SILENT_HOST,
-    SORTS,
-    TAIL,
-    TALLIES,
-    UNDELIVERED,
-    UNMARKED,
-)
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
 from hopsight.topology.multipath import Multipath

@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from hopsight import messages
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster import messages
+from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SLOW_HOST, TAIL, UNMARKED, cell_of
 from hopsight.localizer.evidence.mirrors import ANY_COPY, chance_missing
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_of
 from hopsight.localizer.tuning import FEW
-from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SLOW_HOST, TAIL, UNMARKED, cell_of
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
 from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop

@@ -8,11 +8,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from hopsight.jit import kernel
+from hopsight.base.jit import kernel
+from hopsight.cluster.messages import TALLIES, Boosted, Evidence
 from hopsight.localizer.tuning import LARGE_FLEET
-from hopsight.messages import TALLIES, Boosted, Evidence
-from hopsight.plan import join
-from hopsight.site import Site
+from hopsight.plan.rounds import join
+from hopsight.plan.site import Site
 
 TOGETHER_S = 0.08  # chosen: looks at rounds that began within two follow-up rounds are read as one
 
@@ -24,12 +24,12 @@ class Merger:
         self._is_needed = site.scope.fleet_nodes > LARGE_FLEET
         self._row_of = np.zeros(site.nodes * TALLIES, np.int32)  # scratch: all 0 between calls
 
-    def merged(self, letters: Letters) -> Letters:
+    def merged(self, received: Letters) -> Letters:
         """Each joined message stands in the place of its first part."""
-        if not self._is_needed or len(letters) < 2:
-            return letters
+        if not self._is_needed or len(received) < 2:
+            return received
         groups = defaultdict[object, list](list)
-        for number, (sender, message) in enumerate(letters):
+        for number, (sender, message) in enumerate(received):
             key: object = Boosted if isinstance(message, Boosted) else number
             if isinstance(message, Evidence) and message.seconds <= TOGETHER_S:
                 key = Evidence, message.age_s // TOGETHER_S

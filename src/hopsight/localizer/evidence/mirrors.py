@@ -4,10 +4,9 @@ import math
 
 import numpy as np
 
-from hopsight.jit import hot, inner, kernel, signed
-from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, HEALTHY_ODDS, RECENT_S, SILENT_S
-from hopsight.memory import expect
-from hopsight.messages import (
+from hopsight.base.jit import hot, inner, kernel, signed
+from hopsight.base.memory import expect
+from hopsight.cluster.messages import (
     CUT,
     DELIVERED,
     DUE,
@@ -22,8 +21,9 @@ from hopsight.messages import (
     UNCOPIED,
     VOUCHED,
 )
-from hopsight.plan import RUN
-from hopsight.site import Site
+from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, HEALTHY_ODDS, RECENT_S, SILENT_S
+from hopsight.plan.rounds import RUN
+from hopsight.plan.site import Site
 
 # The shares that are kept for each switch and size: of all copies, those that are missing; of those that no policer or
 # gap can have taken, likewise; and of runs, those whose last copies are missing.

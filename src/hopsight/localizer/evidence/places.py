@@ -10,11 +10,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, inner, signed
+from hopsight.base.jit import hot, inner, signed
+from hopsight.base.memory import expect
+from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.tuning import RECENT_S
-from hopsight.memory import expect
-from hopsight.messages import LARGE, PINNED, SORTS
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE, WAYS, Graph, side_of
 
 ENTERING, LEAVING = 0, 1

@@ -13,13 +13,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import kernel, signed
-from hopsight.localizer.evidence.known import ANY, Known
-from hopsight.localizer.evidence.losses import EATEN, SHOWN, is_placed
-from hopsight.localizer.evidence.mirrors import Mirrors
-from hopsight.localizer.evidence.places import ENTERING, PROBES, WAY
-from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, QUIET_S, RECENT_S, SILENT_S
-from hopsight.messages import (
+from hopsight.base.jit import kernel, signed
+from hopsight.cluster.messages import (
     CORRUPTED,
     CROSSING,
     DUE,
@@ -32,7 +27,12 @@ from hopsight.messages import (
     TALLIES,
     UNMARKED,
 )
-from hopsight.site import Site
+from hopsight.localizer.evidence.known import ANY, Known
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, is_placed
+from hopsight.localizer.evidence.mirrors import Mirrors
+from hopsight.localizer.evidence.places import ENTERING, PROBES, WAY
+from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, QUIET_S, RECENT_S, SILENT_S
+from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, UPPER, ports_of
 
 TOLD_S = 2 * RECENT_S  # derived: the census is told of once a round, up to a round after it was sent
@@ -115,7 +115,7 @@ class Pods:
         """For each watched pod and each kind, a fading count of the probes that came back up from its ToRs."""
         return np.asarray(_came_up(self._places.recent, self._places.updated_at, self._watched, self._has, now))
 
-    def rehearse(self) -> None:
+    def warm_up(self) -> None:
         """Compiles the loop that runs only while a pod is watched."""
         _find_passes(self._watched, self.came_up(0.0), self._pod_of, 0, 0, np.zeros(0, CROSSING))
 

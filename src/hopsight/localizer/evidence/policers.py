@@ -8,7 +8,22 @@ import math
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.base.jit import hot
+from hopsight.cluster.messages import (
+    CUT_SHORT,
+    DUE,
+    ENDINGS,
+    FOR_LARGE,
+    HEALTH_S,
+    LOOPED,
+    MISSED,
+    PINNED,
+    SCATTERED,
+    SLOW_HOST,
+    SORTS,
+    TAIL,
+    UNMARKED,
+)
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY, RUN_END, Mirrors
@@ -24,22 +39,7 @@ from hopsight.localizer.tuning import (
     STRAY_SHAPE,
     TEST_RATE,
 )
-from hopsight.messages import (
-    CUT_SHORT,
-    DUE,
-    ENDINGS,
-    FOR_LARGE,
-    HEALTH_S,
-    LOOPED,
-    MISSED,
-    PINNED,
-    SCATTERED,
-    SLOW_HOST,
-    SORTS,
-    TAIL,
-    UNMARKED,
-)
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.graph import BOUNCE, UP
 
 # What is policed: the loopbacks through a switch, its copies, and the replies of a ToR's hosts.

@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from hopsight.jit import hot, inner, signed
+from hopsight.base.jit import hot, inner, signed
+from hopsight.cluster.messages import LARGE, SILENT_HOST
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import (
     ANY_SIZE,
@@ -27,7 +28,6 @@ from hopsight.localizer.evidence.places import (
     note_recent,
 )
 from hopsight.localizer.tuning import SILENT_S
-from hopsight.messages import LARGE, SILENT_HOST
 from hopsight.topology.graph import NONE, UP, width
 
 SURE_DEATHS = 4  # chosen: with so many runs lost in a row on its next link, a loopback is taken to have died there

@@ -12,12 +12,12 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.links import Links, State
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
 from hopsight.localizer.evidence.pods import TOLD_S
 from hopsight.localizer.tuning import DEAD_ODDS, FEW, RECENT_S, SHUT_S, SILENT_S
-from hopsight.messages import PINNED
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of, side_of
 

@@ -7,10 +7,10 @@ while they go on, an open alert on their way cannot be said to be over.
 
 import numpy as np
 
+from hopsight.cluster.messages import PINNED, SILENT_HOST, UNMARKED
 from hopsight.localizer.evidence.losses import EATEN, LossLog, take
 from hopsight.localizer.evidence.places import PROBES, WAY, Places
 from hopsight.localizer.tuning import FEW, KNOWN_MARGIN, RECENT_S, SURE
-from hopsight.messages import PINNED, SILENT_HOST, UNMARKED
 from hopsight.topology.graph import DOWN
 
 ROWS_KEPT = 1 << 11

@@ -9,10 +9,10 @@ import math
 
 import numpy as np
 
-from hopsight.jit import kernel
+from hopsight.base.jit import kernel
+from hopsight.cluster.messages import CORRUPTED, CROSSING, DEAD_FLOW, LARGE, PINNED, SORTS, UNMARKED, crossing_key
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places, add_crossings
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, RECENT_S
-from hopsight.messages import CORRUPTED, CROSSING, DEAD_FLOW, LARGE, PINNED, SORTS, UNMARKED, crossing_key
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
 

@@ -5,7 +5,8 @@ import math
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
 from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
@@ -13,7 +14,6 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, place_of, total_at
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.tuning import DEAD_ODDS, DEEPEST_DROP, FEW, LOUD, RECENT_S, RIVAL_ODDS, STRAY_SHAPE
-from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.topology.graph import NONE, UPPER, port_towards, side_of, width
 
 

@@ -9,14 +9,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.records import Cause, CauseKind, Either
+from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.evidence.cuts import LISTED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import SHOWN, take
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.tuning import ACTIVE_S, FULL_SHARE, LOUD, SILENT_S
-from hopsight.messages import CORRUPTED
-from hopsight.records import Cause, CauseKind, Either
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, inner, kernel
+from hopsight.base.jit import hot, inner, kernel
 from hopsight.localizer.inference.work import PER_GAIN, PER_STEP
 
 MOST_CAUSES, MOST_STEPS, FIRST_TRIES = 24, 80, 3

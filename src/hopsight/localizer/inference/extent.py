@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST
@@ -13,7 +14,6 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM, unit_of
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RIVAL_ODDS, SURE
-from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, WAYS, ports_of
 
 SPARED_ODDS = PRECISE_ODDS + NARROW_COST

@@ -4,7 +4,8 @@ import math
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.known import ANY, FAULT, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
 from hopsight.localizer.evidence.places import (
@@ -20,7 +21,6 @@ from hopsight.localizer.evidence.places import (
 )
 from hopsight.localizer.inference.patterns import QUEUE, unit_of
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, NARROW_COST
-from hopsight.messages import CORRUPTED, LARGE, PINNED, SORTS
 from hopsight.topology.graph import NONE
 
 WIDE, CHIP, LINK = range(3)

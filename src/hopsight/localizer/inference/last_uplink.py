@@ -7,6 +7,7 @@ and only the routed probes that come down it tell the link's loss from what the 
 
 import numpy as np
 
+from hopsight.cluster.messages import PINNED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN
@@ -14,7 +15,6 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, ENTERIN
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, RANDOM
 from hopsight.localizer.tuning import ENOUGH, FEW, KNOWN_MARGIN, RIVAL_ODDS
-from hopsight.messages import PINNED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of
 
 

@@ -7,14 +7,14 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import SCATTERED
 from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.evidence.links import State, may_be_shut_out, worst_link
 from hopsight.localizer.evidence.losses import NEAR_HOPS, heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, STRAY_SHAPE
-from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE, width
 
 FEWER_OF_A_KIND = 20, 10, 5, 2, 1

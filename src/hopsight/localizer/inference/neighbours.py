@@ -9,7 +9,8 @@ import math
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
 from hopsight.localizer.evidence.links import State, worst_link
@@ -32,7 +33,6 @@ from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, RECENT_S, RIVAL_ODDS, SILENT_S, SURE
-from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.topology.graph import NONE, UPPER, WAYS, Graph, ports_of, side_of
 
 LOST_PROBES, LOST_EVENTS = range(2)

@@ -7,10 +7,10 @@ ends.
 
 import math
 
-from hopsight.jit import inner, step
+from hopsight.base.jit import inner, step
+from hopsight.cluster.messages import CORRUPTED, HELD, SCATTERED, TAIL, UNHELD, WHOLE_RUN
 from hopsight.localizer.evidence.places import PROBES, RUNS
 from hopsight.localizer.tuning import FULL_SHARE, QUEUE_DROPS, STRAY_SHAPE, UNHELD_SHARE, WHOLE_SHARE
-from hopsight.messages import CORRUPTED, HELD, SCATTERED, TAIL, UNHELD, WHOLE_RUN
 
 RANDOM, OUTAGE, FLOWS, QUEUE, POLICER, ANY_FAULT, ANYTHING = range(PATTERNS := 7)
 

@@ -11,10 +11,21 @@ It is `critical` only if the loss is also shown to be more than what never pages
 
 import math
 from dataclasses import dataclass
-from enum import Enum
 
 import numpy as np
 
+from hopsight.base.records import Wait
+from hopsight.cluster.messages import (
+    AMID_COPIES,
+    CORRUPTED,
+    NEXT_LOST,
+    NEXT_SPARED,
+    PINNED,
+    SCATTERED,
+    SLOW_HOST,
+    TAIL,
+    WHOLE_RUN,
+)
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
 from hopsight.localizer.evidence.links import State
@@ -73,29 +84,8 @@ from hopsight.localizer.tuning import (
     STRAY_SHAPE,
     SURE,
 )
-from hopsight.messages import (
-    AMID_COPIES,
-    CORRUPTED,
-    NEXT_LOST,
-    NEXT_SPARED,
-    PINNED,
-    SCATTERED,
-    SLOW_HOST,
-    TAIL,
-    WHOLE_RUN,
-)
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, ports_of, side_of
-
-
-class Wait(Enum):
-    losses = "it has lost too few marked probes to tell from background"
-    rival = "another switch, its hosts, a full queue or a policer could have lost the same probes"
-    link = "it is not yet clear which of its links lose them, or whether those are shut"
-    far_end = "the loss is on one link, and is to be named from the other end"
-    severity = "it is not yet clear whether the loss is critical"
-    mirror = "its mirror is not working"
-    maintenance = "it is in maintenance"
 
 
 @dataclass(frozen=True)

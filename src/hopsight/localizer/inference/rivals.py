@@ -7,7 +7,8 @@ it fits.
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.losses import (
     ANY_SIZE,
@@ -33,7 +34,6 @@ from hopsight.localizer.evidence.places import (
 )
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, POLICER, QUEUE, RANDOM, unit_of
 from hopsight.localizer.tuning import FAULT_COST, KNOWN_MARGIN, RARE_COST
-from hopsight.messages import LARGE, PINNED
 from hopsight.topology.graph import NONE, UPPER
 
 # A cause's key is its place times KINDS, plus SHOWN, EATEN or HOST, or one of these.

@@ -7,7 +7,8 @@ whether it is lost, so the probes that were copied are a fair sample, and the ot
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import LARGE, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, HOST, near_hops, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
@@ -15,7 +16,6 @@ from hopsight.localizer.evidence.places import BY_CHIP, place_of
 from hopsight.localizer.inference.fit import hop_hit
 from hopsight.localizer.inference.patterns import ANY_FAULT, QUEUE, RANDOM
 from hopsight.localizer.tuning import COPY_MARGIN, FEW, LOUD
-from hopsight.messages import LARGE, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.topology.graph import NONE, port_towards, ports_of
 
 

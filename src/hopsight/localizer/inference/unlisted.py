@@ -4,12 +4,12 @@ What it loses is last seen at a neighbour whose listed links all pass their loop
 
 import numpy as np
 
+from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import has_many_left
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
 from hopsight.localizer.tuning import FEW, LOUD, RECENT_S, SILENT_S
-from hopsight.messages import PINNED
 from hopsight.topology.graph import LOWER, is_above, ports_of
 
 

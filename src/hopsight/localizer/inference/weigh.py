@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import inner, kernel, signed
+from hopsight.base.jit import inner, kernel, signed
+from hopsight.cluster.messages import CORRUPTED, PINNED, SCATTERED
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
@@ -62,7 +63,6 @@ from hopsight.localizer.tuning import (
     RIVAL_ODDS,
     SURE,
 )
-from hopsight.messages import CORRUPTED, PINNED, SCATTERED
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, Graph, port_towards, ports_of, side_of, width
 
 MOST_TRIES = 3

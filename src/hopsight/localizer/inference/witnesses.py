@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.places import RUNS
-from hopsight.messages import PINNED
 from hopsight.topology.graph import BOUNCE, DOWN
 
 LEAST_OUTAGES = 10  # chosen: loopbacks may all miss a few short spells by chance, but not so many

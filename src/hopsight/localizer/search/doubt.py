@@ -2,7 +2,7 @@
 
 import math
 
-from hopsight.jit import kernel
+from hopsight.base.jit import kernel
 from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import FEW, KNOWN_MARGIN

@@ -11,7 +11,8 @@ from typing import Any
 
 import numpy as np
 
-from hopsight import messages
+from hopsight.cluster import messages
+from hopsight.cluster.messages import LARGE, SORTS, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
@@ -24,8 +25,7 @@ from hopsight.localizer.search.top_ups import TopUps
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
-from hopsight.messages import LARGE, SORTS, WHOLE_RUN
-from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, pick, segment
+from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, pick, segment
 from hopsight.topology.graph import DOWN, NONE, ports_of
 from hopsight.topology.routes import DETOUR_VISITS
 

@@ -6,12 +6,12 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from hopsight.cluster.messages import SLOW_HOST, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, QUIET_S
-from hopsight.messages import SLOW_HOST, UNMARKED
 
 if TYPE_CHECKING:
     from hopsight.localizer.search.trial import Aim

@@ -9,7 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, inner, kernel, signed
+from hopsight.base.jit import hot, inner, kernel, signed
+from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.links import worst_link
@@ -26,7 +27,6 @@ from hopsight.localizer.tuning import (
     SOUGHT,
     SUSPECT_ODDS,
 )
-from hopsight.messages import HELD, LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
 from hopsight.topology.graph import DOWN, NONE, UP
 
 LOUDER, QUIETER = range(2)

@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.records import Wait
+from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
@@ -16,7 +18,6 @@ from hopsight.localizer.inference.elsewhere import ports_of_part
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
-from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import (
@@ -31,8 +32,7 @@ from hopsight.localizer.tuning import (
     TEST_RATE,
     WATCH_RATE,
 )
-from hopsight.messages import LARGE, PINNED, SORTS
-from hopsight.plan import RUN
+from hopsight.plan.rounds import RUN
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 

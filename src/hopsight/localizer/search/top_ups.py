@@ -11,7 +11,7 @@ from hopsight.localizer.coverage.healthy import LossBounds, best_of
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, WATCH_RATE, WINDOW_S
-from hopsight.plan import BOOST, RACKS, SEGMENT, SWITCHES, segment
+from hopsight.plan.rounds import BOOST, RACKS, SEGMENT, SWITCHES, segment
 
 MOST_SHARE = 0.25  # measured: of the baseline's large probes to racks (journal/top-ups.md)
 LEAST_TELLING = 0.75  # chosen: of a rack's probes, the share whose loss must be told from a slow or silent host

@@ -6,9 +6,10 @@ from enum import Enum
 
 import numpy as np
 
+from hopsight.base.records import Wait
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.inference.patterns import QUEUE
-from hopsight.localizer.inference.proof import Proof, Wait, odds_against
+from hopsight.localizer.inference.proof import Proof, odds_against
 from hopsight.localizer.search.other_links import OtherLink
 from hopsight.localizer.tuning import (
     ACTIVE_S,

@@ -8,6 +8,8 @@ from dataclasses import replace
 import numpy as np
 import structlog
 
+from hopsight.base.records import Wait
+from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
@@ -22,7 +24,7 @@ from hopsight.localizer.inference.last_uplink import is_last_way_down
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.inference.proof import Proof, Wait, check, may_be_policers, odds_against
+from hopsight.localizer.inference.proof import Proof, check, may_be_policers, odds_against
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
@@ -54,8 +56,7 @@ from hopsight.localizer.tuning import (
     SOUGHT,
     WATCH_RATE,
 )
-from hopsight.messages import HELD, LARGE, PINNED, SLOW_HOST
-from hopsight.plan import RUN
+from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor

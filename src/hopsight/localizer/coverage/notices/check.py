@@ -19,9 +19,9 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from hopsight.base.records import Notice
 from hopsight.localizer.tuning import ACTIVE_S, RECENT_S, SILENT_S, WINDOW_S
-from hopsight.records import Notice
-from hopsight.site import Site
+from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
 from hopsight.topology.names import dotted
 

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from hopsight.base.records import Reason
 from hopsight.localizer.coverage.notices.check import Finding, Rival
 from hopsight.localizer.coverage.notices.spans import spans
 from hopsight.localizer.evidence.baseline import MUTE_SHARE
@@ -11,7 +12,6 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.tuning import ACTIVE_S, SHUT_S, SILENT_S
-from hopsight.records import Reason
 from hopsight.topology.graph import LOWER, NONE, ports_of
 
 LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests

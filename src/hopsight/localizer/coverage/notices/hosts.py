@@ -5,11 +5,11 @@ from functools import cached_property, lru_cache, partial
 
 import numpy as np
 
+from hopsight.cluster.messages import DELIVERED, UNDELIVERED
 from hopsight.localizer.coverage.notices.check import STEADY_S, Finding
 from hopsight.localizer.coverage.notices.spans import spans
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.tuning import ACTIVE_S, SILENT_S
-from hopsight.messages import DELIVERED, UNDELIVERED
 from hopsight.prober.losses import LOOPBACKS_MS, SENT, SLOW_MS, TO_SLOW
 from hopsight.topology.fabric import EGRESS_NONE, Fabric
 from hopsight.topology.names import interface_of_nic, number_hosts

@@ -6,7 +6,9 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from hopsight.jit import hot, signed
+from hopsight.base.jit import hot, signed
+from hopsight.base.records import Reason
+from hopsight.cluster.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
 from hopsight.localizer.coverage.notices.check import Finding
 from hopsight.localizer.coverage.notices.hosts import name_ports
 from hopsight.localizer.coverage.notices.ports import PortLoss
@@ -17,8 +19,6 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
 from hopsight.localizer.evidence.policers import REPLIES
 from hopsight.localizer.tuning import KNOWN_MARGIN, QUIET_SHARE, SILENT_S
-from hopsight.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
-from hopsight.records import Reason
 from hopsight.topology.graph import DOWN
 
 MISSING_MARGIN = 4  # chosen: a reply's copies may all be missing so many times as often as their mean says

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from hopsight.base.records import Notice
 from hopsight.localizer.coverage.notices.check import Check, Finding, Rival, Source
 from hopsight.localizer.coverage.notices.gear import Gear
 from hopsight.localizer.coverage.notices.hosts import Hosts
@@ -15,7 +16,6 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import LOUD, RECENT_S
 from hopsight.prober.losses import SENT, TO_SLOW
-from hopsight.records import Notice
 from hopsight.topology.graph import NONE, UPPER
 
 MOST_NOTICES = 1000

@@ -8,15 +8,15 @@ import math
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.base.jit import hot
+from hopsight.base.records import PORT_MEMORY_S
+from hopsight.cluster.messages import SLOW_HOST, TAIL, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import HOST, is_placed
 from hopsight.localizer.evidence.places import LEAVING, PROBES, WAY
 from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, SILENT_S
-from hopsight.messages import SLOW_HOST, TAIL, UNMARKED
-from hopsight.plan import NICS, SEGMENT, segment
+from hopsight.plan.rounds import NICS, SEGMENT, segment
 from hopsight.prober.tuning import NIC_BOOST
-from hopsight.records import PORT_MEMORY_S
 from hopsight.topology.graph import DOWN
 
 SOUGHT_LOSS = 0.002  # chosen: the test is then quickest for this much, and still ends for about half of it

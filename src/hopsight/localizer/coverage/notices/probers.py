@@ -5,15 +5,14 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.base.jit import hot
+from hopsight.base.records import CUT_OFF, Wait
+from hopsight.cluster.messages import SCATTERED, UNMARKED
 from hopsight.localizer.coverage.notices.check import Finding
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S
-from hopsight.messages import SCATTERED, UNMARKED
-from hopsight.records import CUT_OFF
 from hopsight.topology.graph import NONE, UPPER
 
 TIMES_THE_OTHERS = 3  # chosen: a prober's losses count only beyond so many times the mean of the others'

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from hopsight.base.records import Reason, Wait
 from hopsight.localizer.coverage.notices.check import Finding
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
@@ -11,11 +12,9 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.pods import Kind, Outage
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
-from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S
-from hopsight.records import Reason
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
 FRESH_S = 2.0  # chosen: a suspect's probes lose many in this time, if its loss goes on

@@ -1,0 +1,25 @@
+"""The notifiers that a configuration asks for."""
+
+from hopsight.api.notify.alertmanager import AlertmanagerNotifier
+from hopsight.api.notify.notifier import Notifier
+from hopsight.api.notify.webhooks import WebhookNotifier
+from hopsight.api.tracker import Tracker
+from hopsight.base.config import Notify
+from hopsight.ledger.alerts.deliveries import Deliveries
+from hopsight.ledger.client import Ledger
+from hopsight.ledger.history import History
+
+
+def notifiers_for(settings: Notify, ledger: Ledger, history: History, tracker: Tracker) -> list[Notifier]:
+    """Not yet started. Raises BadInput if a secret or a certificate cannot be read."""
+    deliveries = Deliveries(ledger.etcd)
+    return [
+        *(
+            AlertmanagerNotifier(name, peer, settings, history, tracker)
+            for name, peer in settings.alertmanagers.items()
+        ),
+        *(
+            WebhookNotifier(name, hook, history, deliveries, tracker.lost_alerts)
+            for name, hook in settings.webhooks.items()
+        ),
+    ]

@@ -1,0 +1,62 @@
+"""What a webhook is told when the ledger has begun a generation: see `ledger/lineage.py`.
+
+The record of what it was sent goes back with the ledger, and if every node has been restarted nobody knows that it
+did. So after any recovery it is told which alerts are open. An api node that remembers lost ones resolves those first.
+"""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from hopsight.api.tracker import LostAlert
+from hopsight.api.wording import describe_event
+from hopsight.base.records import AlertEvent
+from hopsight.ledger.alerts.deliveries import Progress
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.lineage import Generation, Lineage
+
+LOST = "the ledger went back and lost it. If the fault lasts, it is alerted again"
+WENT_BACK = "The ledger was restored or has lost writes. Close every alert that is not listed as open."
+RECOVERED = "The ledger was down, and no write is known to be lost. Close every alert that is not listed as open."
+
+
+class Message(NamedTuple):
+    type: str
+    at: float
+    data: dict[str, Any]
+
+    @classmethod
+    def of(cls, event: AlertEvent, generation: int) -> "Message":
+        data = {"summary": describe_event(event), **event.model_dump(mode="json"), "generation": generation}
+        return cls(f"alert.{event.state}", event.at, data)
+
+    def as_history(self) -> "Message":
+        """With no `state` of its own, so that no receiver takes it for its switch's present state."""
+        which = {name: self.data[name] for name in ("switch", "seq", "generation")}
+        data = {"summary": f"Sent late, and over since: {self.data['summary']}", **which, "event": self.data}
+        return Message(self.type.replace("alert.", "history."), self.at, data)
+
+
+def untold(progress: Progress, lineage: Lineage) -> list[Generation]:
+    """Those that began before the webhook's next event."""
+    return [generation for generation in lineage.after(progress.told) if generation.alerts <= progress.position]
+
+
+def next_message(
+    progress: Progress, begun: list[Generation], alerts: AlertState, lost: Mapping[str, LostAlert]
+) -> tuple[Message, Progress]:
+    """With the progress once it is sent. `alerts` are as of the webhook's position."""
+    newest = begun[-1]
+    for switch, (generation, alert) in sorted(lost.items()):
+        if progress.told <= generation < newest.id and switch not in alerts.open and switch not in progress.closed:
+            end = {"seq": alert.last.seq + 1, "state": "resolved", "at": newest.id / 1000, "note": LOST, "evidence": []}
+            closed = progress.model_copy(update={"closed": (*progress.closed, switch)})
+            return Message.of(alert.claim.model_copy(update=end), generation), closed
+    kind, summary = ("went_back", WENT_BACK) if any(each.lost for each in begun) else ("recovered", RECOVERED)
+    still_open = [
+        {"switch": alert.last.switch, "seq": alert.last.seq, "state": alert.state, "severity": alert.claim.severity}
+        | {"summary": describe_event(alert.claim)}
+        for alert in alerts.worst_first()
+    ]
+    data = {"summary": summary, "generation": newest.id, "open": still_open}
+    told = progress.model_copy(update={"told": newest.id, "closed": ()})
+    return Message(f"ledger.{kind}", newest.id / 1000, data), told

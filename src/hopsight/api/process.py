@@ -1,0 +1,114 @@
+"""An api node: the HTTP API and an archiver, over one connection to the ledger."""
+
+import gc
+import resource
+import socket
+import sys
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+
+import uvicorn
+
+from hopsight.api.fabrics import Fabrics
+from hopsight.api.late_requests import LateRequests
+from hopsight.api.notify.notifiers import notifiers_for
+from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
+from hopsight.api.readers.protocol import BoundedProtocol
+from hopsight.api.routes import ApiNode, create_app, served
+from hopsight.api.tracker import Tracker
+from hopsight.api.web.routes import with_console
+from hopsight.base.config import Config, split_address
+from hopsight.ledger.archive import archiver
+from hopsight.ledger.client import Ledger
+from hopsight.ledger.history import History
+from hopsight.security import tls
+from hopsight.topology.reload import TopologyWatch, start_over
+
+THREAD_SWITCH_S = 0.001  # a notification takes the interpreter back from busy readers some dozens of times
+UNREAD_MS = 30_000  # the kernel drops a connection whose reader takes nothing for this long
+UNSENT_IN_KERNEL_BYTES = 128 << 10  # with megabytes there, a slow reader would seem to stall for seconds
+LISTEN_BACKLOG = 4096
+
+
+class _Server(uvicorn.Server):
+    """Lets go of the ledger first, so that waiting polls return at once instead of holding up the exit."""
+
+    def __init__(
+        self,
+        settings: uvicorn.Config,
+        leave_ledger: Callable[[], None],
+        outdated: Callable[[], bool],
+        late_requests: LateRequests,
+    ) -> None:
+        super().__init__(settings)
+        self._leave_ledger, self._outdated, self._late_requests = leave_ledger, outdated, late_requests
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        await super().startup(sockets)
+        for server in self.servers:
+            for listener in server.sockets:
+                listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_MS)
+                listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES)
+                self._late_requests.watch(listener.fileno())
+
+    async def on_tick(self, counter: int) -> bool:
+        return await super().on_tick(counter) or self._outdated()
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        self._leave_ledger()
+        await super().shutdown(sockets)
+
+
+def run(config: Config, name: str) -> None:
+    """Blocks until SIGTERM."""
+    topology = TopologyWatch(config)
+    config_as_loaded = config.path.read_bytes()
+    host, port = split_address(str(config.apis[name].http.listen))
+    https = config.security.https
+    sys.setswitchinterval(THREAD_SWITCH_S)
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # each reader takes one, and the soft limit is 1,024
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with ExitStack() as stack:
+        ledger = stack.enter_context(closing(Ledger(config)))
+        history = stack.enter_context(closing(History(config, ledger)))
+        tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology))
+        notifiers = notifiers_for(config.notify, ledger, history, tracker)
+        in_loop = AlertFeed(history), OutcomeFeed(history), LateRequests(ledger, tracker)
+        node = ApiNode(
+            name, config, history, tracker, archiver.start(config, ledger, name), ledger, notifiers, *in_loop
+        )
+        stack.callback(node.alert_feed.close)
+        stack.callback(node.archiver.stop)
+        stack.callback(node.tracker.stop)
+        node.tracker.start()
+        for notifier in notifiers:
+            stack.callback(notifier.stop)
+            notifier.start()
+        app = served(with_console(create_app(node)), node)
+        gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
+        settings = uvicorn.Config(
+            app,
+            host=host,
+            port=port,
+            loop="uvloop",
+            http=BoundedProtocol,
+            backlog=LISTEN_BACKLOG,
+            proxy_headers=False,
+            log_level="warning",
+            access_log=False,
+            timeout_keep_alive=60,
+            timeout_graceful_shutdown=2,
+            ssl_context_factory=(lambda *_: tls.serving(https)) if https else None,
+        )
+
+        def must_start_over() -> bool:
+            """A configuration that changed together with the topology is taken up with it, as by the other roles."""
+            if not (topology.outdated and topology.filed == tracker.fabric.fingerprint):
+                return False
+            topology.fabric = tracker.fabric
+            return config.path.read_bytes() != config_as_loaded
+
+        server = _Server(settings, stack.close, must_start_over, node.late_requests)
+        server.run()
+    if not server.should_exit:
+        start_over(config)

@@ -1,0 +1,130 @@
+"""What the HTTP API takes and gives. The server and the client share these, and OpenAPI is drawn from them."""
+
+from typing import Annotated, Literal
+
+from pydantic import BaseModel, Field
+
+from hopsight.base.inputs import Strict
+from hopsight.base.records import LONGEST_MAINTENANCE_S, MAINTENANCE_S, AlertEvent, Notice, Suspect
+
+State = Literal["healthy", "partial", "unobserved", "faulty"]
+AS_OF_HEADER = "Hopsight-As-Of"
+Stale = Annotated[
+    bool,
+    Field(description="this node has no ledger or no fresh analysis: alerts are as last known, and nothing is healthy"),
+]
+Untested = Annotated[list[str], Field(description="what `healthy` says nothing about")]
+
+
+class AlertPage(BaseModel):
+    events: list[AlertEvent]
+    cursor: str = Field(description="resumes after the last event, at any API node")
+    caught_up: bool = Field(description="the feed held nothing more")
+
+
+class Signature(Strict):
+    by: str = Field(min_length=1, max_length=100, description="with a token, its holder is recorded instead")
+    note: str = Field("", max_length=2000)
+
+
+class Acknowledgement(Signature):
+    seq: int | None = Field(None, ge=1, description="of the last event seen, so that no newer or graver alert is taken")
+    at: float | None = Field(None, description="of that event, since a ledger that goes back uses a `seq` again")
+
+
+class MaintenanceRequest(Signature):
+    for_s: float = Field(MAINTENANCE_S, ge=1, le=LONGEST_MAINTENANCE_S, description="seconds until it expires")
+
+
+class CoverageReport(BaseModel):
+    """A switch on none of the three lists is healthy."""
+
+    stale: Stale
+    blind: bool = Field(description="it is stale, or no reply or no copy is arriving, so nothing is healthy")
+    switches: int
+    healthy: int
+    faulty: list[str]
+    unobserved: list[str]
+    partial: list[str]
+    notices: list[Notice]
+    suspects: list[Suspect] = Field(description="switches near which probes are lost, and why each has no alert yet")
+    untested: Untested
+
+
+class SwitchCoverage(BaseModel):
+    switch: str
+    tier: str
+    pod: str
+    coverage: State
+    reason: str
+    why: str
+    floor: float = Field(description="a measured upper bound on its one-way loss; 1 if there is none")
+    stale: Stale
+
+
+class SwitchReport(SwitchCoverage):
+    alerts: list[AlertEvent] = Field(description="the events of its last alert, open or not")
+    notices: list[Notice]
+    suspect: Suspect | None = Field(description="why it has no alert yet, if probes are being lost near it")
+    untested: Untested
+
+
+class Status(BaseModel):
+    api: str = Field(description="the node that answered")
+    ready: bool = Field(description="it is not blind, every prober and analyzer reports, and every switch is probed")
+    stale: Stale
+    blind: bool
+    waiting_for: list[str] = Field(description="why it is not ready")
+    troubles: list[str] = Field(description="what is wrong with the ledger, the archive or a receiver of alerts")
+    coverage: dict[State, int]
+    nodes: dict[str, dict[str, float]] = Field(description="each live node's counters since its `started_at`")
+
+
+class Hop(BaseModel):
+    switch: str | None
+    leg: Literal["probe", "reply"]
+    ingress: bool = Field(description="whether a copy showed it entering")
+    egress: bool
+    changed: bool = Field(description="a copy showed its payload changed")
+
+
+class ProbeReport(BaseModel):
+    probe_id: str
+    outcome: Literal["answered", "host_timeout", "network_timeout", "insufficient_evidence"] | None = Field(
+        description="null if only an alert knows of it: it has no outcome yet, or that is past its retention"
+    )
+    marked: bool | None = Field(description="null if its plan is lost, or its topology is missing")
+    topology_missing: bool = Field(False, description="it was planned under an earlier topology that was not stored")
+    prober: str | None = None
+    target: str | None = Field(None, description="the host; null for a loopback probe, which visits none")
+    target_address: str | None = None
+    source_port: int | None = None
+    payload_bytes: int | None = None
+    route: list[str] = Field([], description="the switches that it was steered through by IP-in-IP")
+    hops: list[Hop] = Field(description="kept only for marked probes that were lost, up to a cap for each batch")
+    hops_from_alert: str | None = Field(
+        None, description="the switch whose alert gave `hops`; they then show only the last copy that was seen well"
+    )
+
+
+class HoleReport(BaseModel):
+    """Outcomes that were confirmed, and that the archive has lost."""
+
+    batches: int
+    cursor: str = Field(description="resumes the outcome feed after the hole")
+
+
+class WentBackReport(BaseModel):
+    """The ledger was restored or has lost writes. What the lost positions held is gone, and others take them."""
+
+    cursor: str = Field(description="resumes the feed at the last position that is sure to stand")
+    void: int = Field(
+        description="how many positions, alert events or batches, this reader had read beyond that. An alert's `seq` "
+        "may come again for another event, and a probe with another outcome"
+    )
+
+
+class Problem(BaseModel):
+    detail: str
+    hole: HoleReport | None = None
+    went_back: WentBackReport | None = None

@@ -1,0 +1,98 @@
+"""SQL over the history: the archive's outcomes and the ledger's alerts, as DuckDB views.
+
+pyarrow reads the files, so DuckDB needs no extension, and an archive in S3 is read as a folder is.
+"""
+
+import itertools
+import re
+from collections.abc import Generator, Iterable
+from contextlib import ExitStack
+from importlib.resources import files
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+from duckdb.func import PythonUDFType
+
+from hopsight.api.alert_rows import feed_table
+from hopsight.api.targets import SQL_TYPE, Targets
+from hopsight.base.config import Config
+from hopsight.base.inputs import BadInput
+from hopsight.base.records import AlertEvent
+from hopsight.ledger.archive.files import Hole
+from hopsight.ledger.archive.parquet import SCHEMA
+from hopsight.ledger.archive.scan import Scan
+from hopsight.ledger.client import LedgerUnavailable
+
+ROWS_PER_BATCH = 8192
+_NAMES_ALERTS = re.compile(r"\b(alerts|alert_events|evidence)\b", re.IGNORECASE)
+_NAMES_OUTCOMES = re.compile(r"\b(batches|outcomes|unanswered|_seals|_listed|_unlisted|_probes)\b", re.IGNORECASE)
+
+
+class Query:
+    """Once its rows have been read, `holes` has each stretch of outcomes that they had to leave out, and
+    `without_targets` counts those whose topology is missing."""
+
+    def __init__(self, config: Config, sql: str, alert_feed: Iterable[AlertEvent]) -> None:
+        """The feed is read only if the query names it, so outcomes can be read while the cluster is down."""
+        self._config, self._sql = config, sql
+        self._events = list(alert_feed) if _NAMES_ALERTS.search(sql) else []
+        self._scan: Scan | None = None
+        self._targets = Targets(config)
+
+    def rows(self) -> Generator[dict[str, object], None, None]:
+        try:
+            with ExitStack() as stack:
+                self._scan = Scan(self._config, stack) if _NAMES_OUTCOMES.search(self._sql) else None
+                database = stack.enter_context(_open(self._targets, self._events, self._scan))
+                result = database.sql(self._sql)  # None for a statement that has no rows to give
+                for batch in () if result is None else result.to_arrow_reader(ROWS_PER_BATCH):
+                    yield from map(_in_seconds, batch.rename_columns(_told_apart(batch.schema.names)).to_pylist())
+        except (duckdb.Error, pa.ArrowException, OSError, OverflowError, ValueError, LedgerUnavailable) as error:
+            raise BadInput(f"query: {' '.join(str(error).partition('LINE ')[0].split())}") from error
+
+    @property
+    def holes(self) -> list[Hole]:
+        return [hole for _, hole in sorted(self._scan.holes.items())] if self._scan else []
+
+    @property
+    def without_targets(self) -> int:
+        return self._targets.unresolved
+
+    @property
+    def damaged_folders(self) -> list[str]:
+        return sorted(self._scan.damaged_folders) if self._scan else []
+
+    @property
+    def caveat(self) -> str | None:
+        return self._scan.caveat if self._scan else None
+
+
+def _in_seconds(value: Any) -> Any:
+    """Each interval in it, with a month of 30 days as DuckDB counts it."""
+    if isinstance(value, pa.MonthDayNano):
+        return (30 * value.months + value.days) * 86_400 + value.nanoseconds / 1e9
+    if isinstance(value, dict):
+        return {name: _in_seconds(item) for name, item in value.items()}
+    return [*map(_in_seconds, value)] if isinstance(value, list | tuple) else value
+
+
+def _told_apart(names: list[str]) -> list[str]:
+    """A row is a dictionary, which would keep only the last of two columns with one name."""
+    distinct: list[str] = []
+    for name in names:
+        numbered = (f"{name}_{number}" for number in itertools.count(1))
+        distinct.append(next(new for new in numbered if new not in names + distinct) if name in distinct else name)
+    return distinct
+
+
+def _open(targets: Targets, events: list[AlertEvent], scan: Scan | None) -> duckdb.DuckDBPyConnection:
+    def target(plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
+        return targets.of(plans, indexes)
+
+    database = duckdb.connect(config={"autoinstall_known_extensions": False})
+    database.register("_seals", scan.table if scan else SCHEMA.empty_table())
+    database.register("_feed", feed_table(events))
+    database.create_function("_target", target, ["BLOB", "BIGINT"], SQL_TYPE, type=PythonUDFType.ARROW)
+    database.execute(files(__package__).joinpath("views.sql").read_text())
+    return database

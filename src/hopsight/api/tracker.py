@@ -1,0 +1,208 @@
+"""Keeps the newest coverage and each switch's last alerts in memory, so that asking for them never waits on etcd.
+
+It shows the topology that the localizers report on, whichever file this node has.
+"""
+
+import math
+import threading
+import time
+from contextlib import suppress
+from dataclasses import replace
+from typing import NamedTuple
+
+import structlog
+
+from hopsight.api.coverage import STALE_AFTER_S, Picture, Pictures, Reading
+from hopsight.api.curves import Curves
+from hopsight.api.fabrics import Fabrics
+from hopsight.base.config import Config
+from hopsight.base.inputs import BadInput
+from hopsight.base.records import LostWrites
+from hopsight.ledger.alerts.state import Alert, AlertState
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.history import History
+from hopsight.ledger.store.advice import ask_for_advice
+from hopsight.topology.fabric import Fabric
+
+COVERAGE_POLL_S = 0.5
+ROOM_POLL_S = 5.0
+ADVICE_POLL_S = 2.0
+SAVE_S = 1.0
+LOSS_TOLD_S = 3600.0
+UNREAD_S = 3 * COVERAGE_POLL_S  # a longer gap between two reads is a pause of this node, or of the ledger
+RECOVERY_S = 10.0  # chosen: after such a gap, ample time for a localizer to publish again
+
+log = structlog.get_logger()
+
+
+class LostAlert(NamedTuple):
+    """It was open when the ledger went back to before it."""
+
+    generation: int
+    alert: Alert
+
+
+class Tracker:
+    """One thread writes `alerts` and the reading, each as a whole new value, so readers need no lock."""
+
+    def __init__(
+        self, config: Config, fabric: Fabric, ledger: Ledger, history: History, fabrics: Fabrics | None = None
+    ) -> None:
+        self._fabrics, self._viewed_at = fabrics, -math.inf  # when the last fresh view was made, of any topology
+        self.alerts = AlertState()
+        self.curves = Curves()
+        self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
+        self._config, self.fabric, self._ledger, self._history = config, fabric, ledger, history
+        self._has_quorum, self._generation = True, 0
+        self._lost: dict[str, LostAlert] = {}
+        self._advice: str | None = None  # what a person should do about the stores
+        self._reading, self._pictures, self._confirmed_pictures = Reading(), Pictures(), Pictures()
+        self._read_at = self._room_checked_at = self._sees_until = -math.inf
+        self._refused_at = -math.inf  # when a request began that found the ledger gone
+        self._interrupted_at = -math.inf  # when the last long gap between reads ended
+        self._stopped = threading.Event()
+
+    def start(self) -> None:
+        threading.Thread(target=self._run, name="tracker", daemon=True).start()
+        threading.Thread(target=self._ask_guards, name="advice", daemon=True).start()
+        threading.Thread(target=self._save, name="saving", daemon=True).start()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+    def picture(self) -> Picture:
+        reading = replace(self._reading, coverage=None) if self._read_at < self._refused_at else self._reading
+        now, probers = time.monotonic(), self._config.probers
+        return self._pictures.of(self.fabric, reading, self.alerts.open, now, probers, self._advice)
+
+    def fabric_of(self, fingerprint: int) -> Fabric | None:
+        """The topology that a plan's numbers refer to, unless that was never stored. Raises LedgerUnavailable."""
+        fabric = self.fabric
+        if fingerprint in (0, fabric.fingerprint):
+            return fabric
+        return self._fabrics.past(fingerprint) if self._fabrics else None
+
+    def confirmed_picture(self) -> tuple[Picture, AlertState]:
+        """With every alert and maintenance that was confirmed before the call, or else stale."""
+        if (picture := self.picture()).stale:
+            return picture, self.alerts
+        asked_at = time.monotonic()
+        try:
+            works, alerts = self._ledger.maintenance(), self.confirmed_alerts()
+            reading = self._reading
+        except LedgerUnavailable:
+            works, alerts, reading = [], self.alerts, Reading()
+            self._refused_at = max(self._refused_at, asked_at)
+        worked_on, probers = [work.switch for work in works], self._config.probers
+        now, pictures = time.monotonic(), self._confirmed_pictures
+        return pictures.of(self.fabric, reading, alerts.open, now, probers, self._advice, worked_on), alerts
+
+    @property
+    def saw_at(self) -> float:
+        """When this node was last not blind."""
+        return min(self._sees_until, time.monotonic())
+
+    @property
+    def loss(self) -> LostWrites | None:
+        """If the ledger has lately gone on without some of its writes."""
+        loss = self._ledger.rollbacks.loss
+        return loss if loss and time.time() < loss.at + LOSS_TOLD_S else None
+
+    def confirmed_alerts(self) -> AlertState:
+        """Has every event confirmed before the call. Raises LedgerUnavailable."""
+        return self._history.alert_state(self.alerts)
+
+    def lost_alerts(self) -> dict[str, LostAlert]:
+        """The last of each switch that this node knows of. Raises LedgerUnavailable."""
+        before = self.alerts
+        return self._lost | self._lost_between(before, self._history.alert_state(before))
+
+    def with_past(self, alerts: AlertState, switch: str) -> AlertState:
+        """With the switch's alerts that had ended when this node started; its saved curve is loaded too. Without the
+        ledger there is only what is in memory, and the next picture is stale."""
+        asked_at = time.monotonic()
+        if self._has_quorum and self._read_at >= self._refused_at:
+            try:
+                alerts = self._history.alert_reader.with_past(alerts, switch)
+                if last := alerts.last.get(switch):
+                    self.curves.load(self._ledger.etcd, switch, last.fired.seq)
+            except LedgerUnavailable:
+                self._refused_at = max(self._refused_at, asked_at)
+        return alerts
+
+    def _lost_between(self, before: AlertState, after: AlertState) -> dict[str, LostAlert]:
+        lost = self._history.alert_reader.lost_between(before, after)
+        return {switch: LostAlert(before.lineage.current.id, before.last[switch]) for switch in lost}
+
+    def _catch_up(self) -> None:
+        alerts = self.confirmed_alerts()
+        lost = self._lost_between(self.alerts, alerts)
+        if lost or alerts.cursor < self.alerts.cursor or alerts.lineage.last_loss != self.alerts.lineage.last_loss:
+            self._lost, self.curves = self._lost | lost, Curves()  # a chart goes by its alert's `seq`
+        self.alerts = alerts
+
+    def _run(self) -> None:
+        while not self._stopped.is_set():
+            try:
+                self._look()
+            except Exception as error:  # whatever it was, the safe answer is to be blind and to try again
+                if not isinstance(error, LedgerUnavailable):
+                    log.exception("cannot read the ledger")
+                self._has_quorum = False
+                self._reading, self._sees_until = replace(self._reading, coverage=None), self.saw_at
+                self.trouble, self._room_checked_at = str(error), -math.inf
+                self._stopped.wait(COVERAGE_POLL_S)
+
+    def _ask_guards(self) -> None:
+        """In a thread of its own, since a guard that does not answer must not delay the first reading afterwards."""
+        while not self._stopped.wait(ADVICE_POLL_S):
+            with suppress(BadInput):  # our key and certificate may be half renewed
+                self._advice = None if self._has_quorum else ask_for_advice(self._config)
+
+    def _save(self) -> None:
+        """Leaves in the ledger what the next api node to start will need."""
+        while not self._stopped.wait(SAVE_S):
+            with suppress(LedgerUnavailable):
+                alerts = self.alerts  # first, since its generation must be no newer than the curves
+                self._history.alert_reader.summarize(alerts)
+                self.curves.save(self._ledger.etcd, alerts.lineage.current.id)
+
+    def _next_fabric(self, reading: Reading, now: float) -> Fabric | None:
+        """That of a fresh view; or this node's own file, once the ledger has shown for a while that there is none."""
+        if not self._fabrics:
+            return None
+        wanted = 0
+        if (view := reading.coverage) and now - reading.made_after <= STALE_AFTER_S:
+            wanted, self._viewed_at = view.topology, reading.made_after
+        elif now - max(self._viewed_at, self._interrupted_at, self._refused_at) > RECOVERY_S:
+            wanted = self._fabrics.filed
+        return None if wanted in (0, self.fabric.fingerprint) else self._fabrics.in_use(wanted)
+
+    def _look(self) -> None:
+        """Alerts come first, so that no view is shown without the alerts that were open before it."""
+        due_at = self._read_at + COVERAGE_POLL_S
+        if self._history.await_alerts(self.alerts.cursor, due_at - time.monotonic()):
+            self._catch_up()
+        if (now := time.monotonic()) >= due_at:
+            lineage = self._ledger.rollbacks.check()
+            found, last_alert = self._ledger.read_coverage()
+            if not self._has_quorum or UNREAD_S < now - self._read_at < math.inf:
+                self._interrupted_at = now
+            self._has_quorum = True
+            if lineage.current.id != self._generation or last_alert < self.alerts.cursor:  # the second, without guards
+                self._catch_up()
+                self._reading, self._generation = Reading(), lineage.current.id
+            elif last_alert > self.alerts.cursor:
+                self._catch_up()
+            reading = self._reading.followed_by(found, now, self.fabric)
+            if fabric := self._next_fabric(reading, now):
+                log.info("changing to the new topology")
+                reading, self.fabric = self._reading.followed_by(found, now, fabric), fabric
+            self._reading, self._read_at = reading, now
+            is_blind = bool(self.picture().blindness)  # even if only to one cell
+            self._sees_until = min(self._sees_until, now) if is_blind else self._reading.made_after + STALE_AFTER_S
+            if view := self._reading.coverage:
+                fired = {switch: self.alerts.last[switch].fired.seq for switch in self.alerts.open}
+                self.curves.add(view, fired, time.time())
+        if now - self._room_checked_at > ROOM_POLL_S:
+            self.trouble, self._room_checked_at = self._ledger.room().refusal, now

@@ -1,0 +1,62 @@
+"""Is it the network? The answer for one server says what was measured, with its bound, and what was not. No I/O."""
+
+from hopsight.api.coverage import Picture
+from hopsight.api.web.schema import Nic
+from hopsight.base.records import PORT_MEMORY_S, Notice
+
+SILENCES = "hosts_off", "hosts_silent"
+PORT_TROUBLE = "host_port_silent", "last_hop_loss"
+ANSWERS = {
+    "network": "Very likely. The switch that it is plugged into has an open alert.",
+    "port": "It may be. Probes vanish at one of its own ports: at the switch's end, in the cable, or in its NIC.",
+    "maybe": "It may be. Some of its traffic crosses a switch that has an open alert.",
+    "unknown": "hopsight cannot say. It knows of no fault on this server's paths, but does not see them all well.",
+}
+OF_HOSTS = {  # the verdict `hosts`, by the kind of notice that leads to it
+    "hosts_off": "hopsight cannot say. Nothing leaves the switch for this server: it is off, or its link is dead.",
+    "hosts_silent": "hopsight cannot say. Probes get to its switch, and it answers none. A server that is down, "
+    "a firewall and a cable that drops everything all look like this.",
+    "hosts_overloaded": "The delay is likely the servers' own: its rack answers later than a switch's queue would make "
+    "it. Loss at its ports is hard to measure meanwhile.",
+}
+UNTESTED = [  # besides all that `healthy` says nothing about
+    "delay, unless most of a rack's replies are late",
+    "packets of more than 1,500 bytes, RDMA, and pause frames",
+    "loss while the server is slow to answer, and outages of its link of under 6 s, which look the same",
+]
+
+
+def notices_about(picture: Picture, nics: list[Nic]) -> list[Notice]:
+    """Those of its ToRs, but for the ones that are only about other servers."""
+    tors, addresses = {nic.switch for nic in nics}, {nic.address for nic in nics}
+    return [n for n in picture.notices if n.switch in tors and (not n.ports or addresses & n.ports.keys())]
+
+
+def measured(picture: Picture, tor: int, nic: Nic, notices: list[Notice], is_alerted: bool) -> Nic:
+    """The NIC with its notice, or else with the bound on its loss."""
+    notice = next((notice.kind for notice in notices if nic.address in notice.ports), None)
+    return nic.model_copy(update={"notice": notice, "floor": 1 if notice or is_alerted else picture.port_floor(tor)})
+
+
+def has_bad_port(nics: list[Nic]) -> bool:
+    """A localizer may watch only some of a server's ports, so a silent one is compared with the others here too."""
+    is_partly_silent = any(nic.notice in SILENCES for nic in nics) and any(nic.floor < 1 for nic in nics)
+    return is_partly_silent or any(nic.notice in PORT_TROUBLE for nic in nics)
+
+
+def answer(verdict: str, nics: list[Nic], notices: list[Notice], switch_floor: float) -> str:
+    """`switch_floor` is the least loss that would show at every switch on its paths."""
+    if verdict == "hosts":
+        return next(text for kind, text in OF_HOSTS.items() if any(notice.kind == kind for notice in notices))
+    if verdict != "clear":
+        return ANSWERS[verdict]
+    links, floor = "links" if len(nics) > 1 else "link", max(nic.floor for nic in nics)
+    return (
+        "No fault was found, within these bounds. Every switch above it is healthy, with probes enough to show "
+        f"{_percent(switch_floor)} loss one way. Its own {links} lost under {_percent(floor)} over about "
+        f"{PORT_MEMORY_S:.0f} s. Less loss than that is not ruled out."
+    )
+
+
+def _percent(share: float) -> str:
+    return f"{float(f'{100 * share:.2g}'):g}%"

@@ -1,0 +1,170 @@
+"""What the console's routes take and give."""
+
+from typing import Literal
+
+from pydantic import BaseModel, Field
+
+from hopsight.api.schema import Stale, State, SwitchCoverage, Untested
+from hopsight.base.inputs import Strict
+from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
+
+
+class Row(BaseModel):
+    tier: str
+    switches: list[int] = Field(description="positions in the layout's `names`")
+
+
+class Pod(BaseModel):
+    name: str = Field(description="empty for the switches that are in no pod")
+    rows: list[Row]
+
+
+class Meaning(BaseModel):
+    coverage: State
+    why: str
+
+
+class Layout(BaseModel):
+    """What changes only with the topology or the configuration."""
+
+    version: str
+    names: list[str]
+    left_out: list[str] = Field(description="the switches that are never probed, and are not drawn")
+    why_left_out: str
+    pods: list[Pod]
+    meanings: dict[str, Meaning] = Field(description="of each letter in an overview's `reasons`")
+    apis: list[str] = Field(description="every API node's address")
+    lab: bool
+
+
+class AlertLine(BaseModel):
+    switch: str
+    seq: int = Field(description="of the firing event")
+    last_seq: int = Field(description="to acknowledge it by")
+    last_at: float = Field(description="likewise")
+    state: Literal["firing", "acknowledged", "resolved"]
+    severity: Severity
+    fault: str
+    fired_at: float
+    open_s: int
+    affected: str
+    grew: str | None = Field(description="why it last paged again, while nobody has acknowledged that")
+    worst: str | None = Field(description="what it said at its worst, if that is not `fault`")
+    by: str | None
+    note: str | None
+
+
+class Overview(BaseModel):
+    layout: str = Field(description="the version of the layout that `reasons` follows")
+    stale: Stale
+    blind: bool
+    troubles: list[str] = Field(description="with hopsight itself")
+    reasons: str = Field(description="a letter for each switch")
+    alerts: list[AlertLine] = Field(description="the open ones, worst first")
+    notices: list[Notice]
+    suspects: list[Suspect]
+    untested: Untested
+
+
+class CurvePoint(BaseModel):
+    start: float
+    end: float
+    own: Loss
+    peers: Loss | None
+
+
+class Ladder(BaseModel):
+    """A path, and the probes that were harmed at one place on it."""
+
+    forward: list[str | None]
+    back: list[str | None] = Field(description="empty for a loopback probe, which visits no host")
+    leg: Literal["probe", "reply"]
+    last_point: int = Field(description="2h if last seen well entering hop h of both legs together, 2h + 1 if leaving")
+    last_seen: str | None
+    next: str | None
+    host: str | None
+    link: list[str] = Field(description="the ends of the alert's link, in the order in which they were to cross it")
+    after_hop: int = Field(description="the hop after which they were harmed; -1 for the prober")
+    probe_ids: list[str]
+
+
+class PartLine(BaseModel):
+    fault: str
+    severity: Severity
+    peer: str | None
+    peer_is_switch: bool
+    loss: Loss | None
+    servers_affected: int | None
+
+
+class Happening(BaseModel):
+    at: float
+    state: str
+    severity: Severity
+    text: str
+    loss: Loss | None = Field(description="as a firing or an update gave it")
+
+
+class AlertView(BaseModel):
+    stale: Stale
+    line: AlertLine
+    kind: str
+    direction: str
+    chip: int | None
+    peer: str | None
+    peer_is_switch: bool
+    interface: str | None
+    bundle: list[str]
+    peer_interfaces: list[str]
+    parts: list[PartLine] = Field(description="each faulty part, if there are several")
+    traffic_class: str | None
+    large_packets: bool
+    congestion: str | None = Field(description="whether that was ruled out")
+    loss: Loss | None = Field(description="as it last said")
+    curve: list[CurvePoint]
+    ladders: list[Ladder]
+    ruled_out: list[str]
+    either: Either | None = Field(description="the causes, if several give the same packets")
+    history: list[Happening]
+    others: list[AlertLine] = Field(description="the same switch's other recent alerts")
+
+
+class SwitchView(SwitchCoverage):
+    address: str
+    alerts: list[AlertLine] = Field(description="its recent ones, the newest first")
+    notices: list[Notice]
+    suspect: Suspect | None
+    untested: Untested
+    above: list[str]
+    below: list[str]
+    hosts: list[str]
+
+
+class Nic(BaseModel):
+    address: str
+    switch: str
+    interface: str = Field("", description="the switch's port that it is plugged into")
+    floor: float = Field(1, description="the most that its link can lately have lost; 1 if that was not measured")
+    notice: str | None = Field(None, description="the kind of the notice that names it")
+
+
+class HostView(BaseModel):
+    stale: Stale
+    host: str
+    verdict: Literal["network", "port", "maybe", "hosts", "unknown", "clear"]
+    answer: str = Field(description="to the question: is it the network?")
+    nics: list[Nic]
+    alerts: list[AlertLine] = Field(description="open on its ToRs or above them")
+    notices: list[Notice]
+    gaps: list[SwitchCoverage] = Field(description="some of the switches on its paths that are not fully watched")
+    untested: Untested
+
+
+class Match(BaseModel):
+    kind: Literal["switch", "host", "probe"]
+    name: str
+    exact: bool
+
+
+class Injection(Strict):
+    fields: dict[str, str | float | list[float]] = Field(description="of a scenario's event, but for `at`")

@@ -1,0 +1,199 @@
+"""What each of the console's pages says, from one moment's coverage and alerts. No I/O."""
+
+from dataclasses import dataclass
+from itertools import zip_longest
+
+from hopsight.api.coverage import Picture
+from hopsight.api.curves import Curves
+from hopsight.api.trace import outward_hops
+from hopsight.api.web import host as host_page
+from hopsight.api.web.schema import (
+    AlertLine,
+    AlertView,
+    CurvePoint,
+    Happening,
+    HostView,
+    Ladder,
+    Meaning,
+    Overview,
+    PartLine,
+    SwitchView,
+)
+from hopsight.api.web.topology_index import TopologyIndex
+from hopsight.api.wording import (
+    describe_congestion,
+    describe_event,
+    describe_fault,
+    describe_growth,
+    describe_harm,
+    describe_part,
+    describe_servers,
+)
+from hopsight.base.records import AlertEvent, Evidence, Loss, Reason
+from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
+from hopsight.topology.names import dotted
+
+CLAIMED = {"kind", "direction", "chip", "peer", "interface", "traffic_class", "large_packets", "loss", "ruled_out"}
+FIRST_LETTER, MOST_GAPS = ord("a"), 20
+MEANINGS = {
+    chr(FIRST_LETTER + reason): Meaning.model_validate({"coverage": reason.coverage, "why": reason.sentence})
+    for reason in Reason
+}
+
+
+@dataclass(frozen=True)
+class Views:
+    topology_index: TopologyIndex
+    picture: Picture
+    alerts: AlertState
+    now: float  # the wall clock, only to say how long an alert has been open
+
+    def overview(self, troubles: list[str]) -> Overview:
+        return Overview(
+            layout=self.topology_index.version,
+            stale=self.picture.stale,
+            blind=self.picture.blind,
+            troubles=troubles,
+            reasons=(self.picture.reasons + FIRST_LETTER).tobytes().decode(),
+            alerts=[self._line(alert) for alert in self.alerts.worst_first()],
+            notices=self.picture.notices,
+            suspects=self.picture.suspects,
+            untested=self.picture.untested,
+        )
+
+    def alert(self, alert: Alert, curves: Curves) -> AlertView:
+        fired, claim = alert.fired, alert.claim
+        by_part = [ladders_of(part.evidence) for part in alert.evidenced.all_parts]
+        return AlertView(
+            stale=self.picture.stale,
+            line=self._line(alert),
+            **claim.model_dump(include=CLAIMED),
+            peer_is_switch=claim.peer in self.topology_index.fabric.number,
+            either=claim.either,
+            bundle=claim.bundle,
+            peer_interfaces=claim.peer_interfaces,
+            parts=[
+                PartLine(
+                    fault=describe_part(part),
+                    peer_is_switch=part.peer in self.topology_index.fabric.number,
+                    **part.model_dump(include={"severity", "peer", "loss", "servers_affected"}),
+                )
+                for part in claim.parts
+            ],
+            congestion=describe_congestion(claim),
+            curve=[
+                CurvePoint(
+                    start=point.start,
+                    end=point.end,
+                    own=Loss.measured(*point.own),
+                    peers=Loss.measured(round(point.peers.lost, 2), point.peers.of) if point.peers.of >= 1 else None,
+                )
+                for point in curves.points(fired.switch, fired.seq)
+            ],
+            ladders=[ladder for turn in zip_longest(*by_part) for ladder in turn if ladder],
+            history=[_happening(event) for event in alert.events],
+            others=[self._line(other) for other in self.alerts.alerts_of(fired.switch) if other is not alert],
+        )
+
+    def switch(self, number: int) -> SwitchView:
+        fabric = self.topology_index.fabric
+        name = fabric.names[number]
+        return SwitchView(
+            **self.picture.switch(number).model_dump(),
+            address=dotted(fabric.address[number]),
+            alerts=[self._line(alert) for alert in self.alerts.alerts_of(name)],
+            notices=self.picture.notices_on(name),
+            suspect=self.picture.suspect(name),
+            untested=self.picture.untested,
+            above=[fabric.names[switch] for switch in fabric.above[number]],
+            below=[fabric.names[switch] for switch in fabric.below[number]],
+            hosts=self.topology_index.hosts_on(number),
+        )
+
+    def host(self, host: str) -> HostView | None:
+        if not (nics := self.topology_index.nics_of(host)):
+            return None
+        names, numbers, tors = (
+            self.topology_index.fabric.names,
+            self.topology_index.fabric.number,
+            {nic.switch for nic in nics},
+        )
+        over = self.topology_index.switches_over(tors)
+        above = [self.alerts.last[names[switch]] for switch in over if names[switch] in self.alerts.open]
+        # A fault on another server's port is not this one's.
+        alerts = [a for a in above if any(p.peer in (None, host) or p.peer in numbers for p in a.claim.all_parts)]
+        notices, alerted = host_page.notices_about(self.picture, nics), {alert.claim.switch for alert in alerts}
+        nics = [host_page.measured(self.picture, numbers[n.switch], n, notices, n.switch in alerted) for n in nics]
+        gaps = [switch for switch in over if self.picture.reasons[switch] not in (Reason.watched, Reason.alert_open)]
+        applies = {
+            "unknown": self.picture.stale,
+            "network": any(alert.claim.switch in tors for alert in alerts),
+            "port": host_page.has_bad_port(nics),
+            "maybe": alerts,
+            "hosts": any(notice.kind in host_page.OF_HOSTS for notice in notices),
+        }
+        is_measured = all(nic.floor < 1 for nic in nics)
+        otherwise = "unknown" if gaps or notices or not is_measured or len(alerts) < len(above) else "clear"
+        verdict = next((verdict for verdict, holds in applies.items() if holds), otherwise)
+        shown = [self.picture.switch(switch) for switch in gaps[:MOST_GAPS]]
+        parts = {"nics": nics, "alerts": [self._line(alert) for alert in alerts], "notices": notices, "gaps": shown}
+        text = host_page.answer(verdict, nics, notices, self.picture.worst_floor(over))
+        answer = {"stale": self.picture.stale, "host": host, "verdict": verdict, "answer": text}
+        return HostView.model_validate(answer | parts | {"untested": host_page.UNTESTED + self.picture.untested})
+
+    def _line(self, alert: Alert) -> AlertLine:
+        fired, claim, taken = alert.fired, alert.claim, alert.acknowledgement
+        return AlertLine(
+            switch=fired.switch,
+            seq=fired.seq,
+            last_seq=alert.last.seq,
+            last_at=alert.last.at,
+            state=alert.state,
+            severity=claim.severity,
+            fault=describe_fault(claim),
+            fired_at=fired.at,
+            open_s=max(0, int((alert.last.at if alert.state == "resolved" else self.now) - fired.at)),
+            affected=self._affected(claim),
+            grew=describe_growth(alert.raised) if alert.state == "firing" else None,
+            worst=None if (worst := alert.worst) is claim else describe_harm(worst),
+            by=taken.by if taken else None,
+            note=taken.note if taken else None,
+        )
+
+    def _affected(self, claim: AlertEvent) -> str:
+        """If the alert does not say: those underneath, which above the ToRs is only an upper bound."""
+        if claim.servers_affected is not None:
+            return describe_servers(claim.servers_affected)
+        fabric = self.topology_index.fabric
+        if claim.switch not in fabric.number:
+            return "no longer in the topology"
+        lower_end = max(fabric.number[claim.switch], fabric.number.get(claim.peer or "", 0))
+        bound = "" if lower_end >= fabric.first_tor else "up to "
+        return bound + describe_servers(self.topology_index.servers_under(lower_end))
+
+
+def _happening(event: AlertEvent) -> Happening:
+    loss = event.loss if event.state in CLAIMS else None
+    return Happening(at=event.at, state=event.state, severity=event.severity, text=describe_event(event), loss=loss)
+
+
+def _hop_before_harm(probe: Evidence) -> int:
+    """That of its last copy, or the near end of the alert's link. A port may copy a packet as it comes in and then drop
+    it; or drop one that was to go out, together with the copy that was made as it entered the switch."""
+    last = probe.last_point // 2
+    if not probe.link or probe.link[0] == probe.last_seen:
+        return last
+    return last - 1 if probe.next == probe.last_seen else last + 1
+
+
+def ladders_of(evidence: list[Evidence]) -> list[Ladder]:
+    """One for each path and boundary, the one with most probes first."""
+    ladders: dict[tuple, Ladder] = {}
+    for probe in evidence:
+        path, turn = probe.path, outward_hops(probe)
+        boundary = probe.model_dump(include={"leg", "last_point", "last_seen", "next"})
+        host, after_hop = probe.host if probe.host in probe.link else None, _hop_before_harm(probe)
+        place = boundary | {"host": host, "after_hop": after_hop}
+        ladder = Ladder(forward=path[:turn], back=path[turn:], link=probe.link, probe_ids=[], **place)
+        ladders.setdefault((*path, *place.values()), ladder).probe_ids.append(probe.probe_id)
+    return sorted(ladders.values(), key=lambda ladder: -len(ladder.probe_ids))

@@ -1,0 +1,98 @@
+"""Alerts in the on-call engineer's words."""
+
+from hopsight.base.records import AlertEvent, Evidence, Part
+
+_DIRECTIONS = {
+    "down": " going down, towards the servers",
+    "up": " going up, away from the servers",
+    "across": " crossing it east-west",
+    "any": "",
+}
+_GROWTHS = {
+    "scope": "it has spread",
+    "severity": "it has become critical",
+    "kind": "it has become a graver kind of fault",
+    "loss": "it loses far more than before",
+}
+STALE = "This api node has no ledger or no fresh analysis, so what it says may be out of date."
+
+
+def describe_fault(event: AlertEvent) -> str:
+    """For example: tor-0-1 drops 0.11% of packets going down, towards the servers."""
+    if event.either and event.either.seen:
+        return event.either.seen + _describe_causes(event)
+    return f"{event.switch} {'; and '.join(describe_part(part) + _describe_causes(part) for part in event.all_parts)}"
+
+
+def _describe_causes(part: Part) -> str:
+    return f": {', or '.join(cause.text for cause in part.either.causes)}" if part.either else ""
+
+
+def describe_part(part: Part) -> str:
+    if part.kind == "down":
+        return "forwards nothing"
+    share = f"{part.loss.estimate * 100:.3g}% of" if part.loss else "some"
+    harm = {
+        "loss": f"drops {share} packets",
+        "blackhole": "drops every packet of some flows",
+        "corruption": f"corrupts {share} packets",
+        "congestion": f"is congested: full queues drop {share} packets",
+    }[part.kind]
+    details = (
+        part.chip is not None and f"on chip {part.chip}",
+        part.peer and _describe_link(part),
+        part.traffic_class and f"in the {part.traffic_class} class",
+        part.large_packets and "mainly large packets",
+    )
+    return ", ".join([f"{harm}{_DIRECTIONS[part.direction]}", *(detail for detail in details if detail)])
+
+
+def _describe_link(part: Part) -> str:
+    """With both ends, where they are known. No probe shows which member of a bundle it took."""
+    far_end = f"; at {part.peer}, {', '.join(part.peer_interfaces)}" if part.peer_interfaces else ""
+    if part.bundle:
+        members = f"one of these {len(part.bundle)} links, or several: {', '.join(part.bundle)}"
+        return f"on its bundle with {part.peer} ({members}{far_end})"
+    return f"on its link with {part.peer}" + (f" ({part.interface}{far_end})" if part.interface else "")
+
+
+def describe_growth(event: AlertEvent) -> str | None:
+    """Why an update pages anew."""
+    return _GROWTHS[event.grew] if event.grew else None
+
+
+def describe_place(probe: Evidence) -> str:
+    """Where a listed probe was harmed: on the alert's link if it names one, or else between two copies."""
+    if probe.link:
+        return f"on the link from {probe.link[0]} to {probe.link[1]}"
+    if probe.last_seen and probe.next == probe.last_seen:
+        return f"inside {probe.next}"
+    if probe.last_seen and probe.next:
+        return f"between {probe.last_seen} and {probe.next}"
+    return f"last seen at {probe.last_seen}" if probe.last_seen else f"on its way to {probe.next or 'the first switch'}"
+
+
+def describe_event(event: AlertEvent) -> str:
+    if event.state == "resolved":
+        return f"{event.switch}'s alert is closed: {event.note}" if event.note else f"{event.switch} is clean again"
+    if event.state == "acknowledged":
+        return f"{event.switch} is in the hands of {event.by}" + (f": {event.note}" if event.note else "")
+    return describe_fault(event) + (f". Paged again: {describe_growth(event)}" if event.grew else "")
+
+
+def describe_harm(claim: AlertEvent) -> str:
+    servers = claim.servers_affected
+    return describe_fault(claim) + ("" if servers is None else f"; {describe_servers(servers)}")
+
+
+def describe_servers(servers: int) -> str:
+    return f"{servers:,} server{'s' * (servers != 1)} affected"
+
+
+def describe_congestion(event: Part) -> str | None:
+    """Only for loss: no other kind could be a full queue's doing."""
+    if event.kind != "loss":
+        return None
+    if event.congestion_ruled_out:
+        return "ruled out: the probes that got through met no queue"
+    return "could not be ruled out"

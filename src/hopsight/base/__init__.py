@@ -1,0 +1,1 @@
+"""What every part uses: the configuration, the records, reading input, compiling and logging."""

@@ -1,0 +1,381 @@
+"""The one configuration file. Every machine of a cluster reads the same one."""
+
+import ipaddress
+import os
+import re
+from pathlib import Path
+from typing import Annotated, Self
+from urllib.parse import urlsplit
+
+from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_validator
+
+from hopsight.base.inputs import BadInput, Strict, read_model
+
+LOOPBACK = "127.0.0.1"
+HOME_VARIABLE = "HOPSIGHT_STARTED_IN"  # how a process that starts over for a new topology remembers `Config.home`
+NODES = "probers", "analyzers", "stores", "apis"
+HOST = re.compile(r"[\w.:*\[\]-]*", re.ASCII)
+NODE_NAME = re.compile(r"[^./,=\0][^/,=\0]{0,49}")  # it names a folder, heads each message, and is in etcd's options
+MOST_RATE = 20_000_000  # derived: twice what a prober's batches can hold. It sets memory aside for 5 s of `max_rate`
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (HOST.fullmatch(host) and port.isdigit() and 0 < int(port) < 65536):
+        raise ValueError("expected HOST:PORT, or a port alone for loopback")
+    return host or LOOPBACK, int(port)
+
+
+def is_loopback(address: str) -> bool:
+    return is_loopback_host(split_address(address)[0])
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+Address = Annotated[int | str, AfterValidator(lambda value: "{}:{}".format(*split_address(str(value))))]
+LabelName = Annotated[str, Field(pattern=r"^[a-zA-Z_][a-zA-Z0-9_]*$")]
+
+
+class Service(Strict):
+    """A TCP port, and the address at which other machines reach it if that differs."""
+
+    listen: Address
+    advertise: Address | None = None
+
+    @model_validator(mode="before")
+    @classmethod
+    def _shorthand(cls, value: object) -> object:
+        return {"listen": value} if isinstance(value, int | str) else value
+
+    @property
+    def reach(self) -> str:
+        return str(self.advertise or self.listen)
+
+    @property
+    def local(self) -> str:
+        """Where its own machine reaches it."""
+        host, port = split_address(str(self.listen))
+        return f"{LOOPBACK if host == '0.0.0.0' else host}:{port}"
+
+    @property
+    def is_exposed(self) -> bool:
+        return not (is_loopback(str(self.listen)) and is_loopback(self.reach))
+
+
+def services_of(node: Strict) -> dict[str, Service]:
+    """A node's TCP ports, by their place in its section of the file."""
+    more = {f"more_localizers.{at}": service for at, service in enumerate(getattr(node, "more_localizers", ()))}
+    return {field: service for field, service in node if isinstance(service, Service)} | more
+
+
+def localizer_name(analyzer: str, process: int) -> str:
+    return f"{analyzer}/{process}" if process else analyzer
+
+
+class Promise(Strict):
+    """One-way `loss` is alerted within `seconds`, but for `miss_chance`. Probe rates follow from it."""
+
+    loss: float = Field(0.001, ge=1e-6, lt=1)  # that is three million probes a second through each switch
+    seconds: float = Field(10, ge=4, le=3600)
+    miss_chance: float = Field(1e-4, ge=1e-12, le=0.5)
+
+
+class Alerting(Strict):
+    """Loss from `critical` up pages. Loss under `warning` is a switch's ordinary background, and raises no alert."""
+
+    critical: float = Field(0.001, ge=1e-9, lt=1)
+    warning: float = Field(0.0001, ge=1e-9, lt=1)
+    congestion: float = Field(0.001, ge=1e-9, lt=1, description="a switch's mean loss to full queues that warns")
+
+
+class TrafficClass(Strict):
+    """Two DSCP values that the switches put in the same queue."""
+
+    dscp: int = Field(ge=0, lt=64)
+    mark: int = Field(gt=0, lt=64, description="switches mirror this one, from or to a prober's address")
+
+
+class Probing(Strict):
+    classes: dict[str, TrafficClass] = Field(
+        {"default": TrafficClass(dscp=0, mark=1)}, min_length=1, max_length=4, description="each is held to the promise"
+    )
+    nic_cap: int = Field(2000, gt=0, le=MOST_RATE, description="cap on the probes that any one NIC gets in any second")
+    port: int = Field(47011, gt=0, lt=65536, description="a TCP port that is closed on every host")
+    headroom: float = Field(2.5, ge=1, le=1000, description="probe so many times faster than is needed")
+    census: float = Field(3, ge=0.001, le=MOST_RATE, description="marked probes a second for each NIC")
+    # Gains a bound on the whole fleet's probe traffic; what that saves was not measured. Off because the rates follow
+    # from the promise, and fewer probes break it: at 150, six of eight ToRs that lost 5% were not alerted in 10 s. Set
+    # it only where the network cannot carry the planned rate. journal/caps.md, journal/bugs/N94.md
+    budget: float | None = Field(None, ge=0.001, description="cap on probes a second for each NIC, fleet average")
+    max_gbit: float = Field(50, gt=0, le=10_000, description="cap on one prober's large probes")
+    max_rate: int = Field(5_000_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
+    # Gains localizers that share the fleet's work. Off until it is measured to page as many faults in time as one cell
+    # does. Set it to about 1000 where one localizer's core is full. journal/cells.md
+    cell_size: int | None = Field(None, ge=1, description="divide the fabric into cells of so many switches at most")
+
+    @field_validator("classes")
+    @classmethod
+    def _marks_stand_out(cls, classes: dict[str, TrafficClass]) -> dict[str, TrafficClass]:
+        """Switches would mirror every unmarked probe, or put two classes' marked ones in one queue."""
+        taken = {traffic.dscp: f"the dscp of {name}" for name, traffic in classes.items()}
+        for name, traffic in classes.items():
+            if traffic.mark in taken:
+                raise ValueError(f"the mark of {name} is also {taken[traffic.mark]}, and must be a value of its own")
+            taken[traffic.mark] = f"the mark of {name}"
+        return classes
+
+    @property
+    def marks(self) -> list[int]:
+        """The DSCP values that switches are asked to mirror."""
+        return [traffic.mark for traffic in self.classes.values()]
+
+
+class Prober(Strict):
+    transport: Service
+    uplinks: dict[str, str] = Field({}, description="for each switch that it links to, the network interface")
+    replies: Address | None = Field(None, description="or the UDP port at which IP packets from the lab arrive")
+    gateway: Address | None = Field(None, description="and the UDP port that takes IP packets into the lab")
+
+    @model_validator(mode="after")
+    def _one_wire(self) -> Self:
+        if not bool(self.replies) == bool(self.gateway) != bool(self.uplinks):
+            raise ValueError("give either `uplinks`, or `replies` and `gateway`")
+        return self
+
+
+class Analyzer(Strict):
+    transport: Service
+    localizer: Service
+    more_localizers: list[Service] = Field([], max_length=63, description="a port for each further localizer process")
+    interface: str | None = Field(None, description="where the switches' GRE arrives; analyzers may share one")
+    capture: Address | None = Field(None, description="or the UDP port at which the lab's mirror copies arrive")
+    health: Address = Field(description="UDP port that echoes while copies are being read")
+
+    @model_validator(mode="after")
+    def _one_wire(self) -> Self:
+        if bool(self.interface) == bool(self.capture):
+            raise ValueError("give either `interface` or `capture`")
+        return self
+
+    @property
+    def localizers(self) -> list[Service]:
+        return [self.localizer, *self.more_localizers]
+
+
+class Store(Strict):
+    client: Service
+    peer: Service
+    guard: Service
+
+
+class Api(Strict):
+    http: Service
+
+
+class Archive(Strict):
+    path: Path = Path("archive")
+    # Gains an archive that the api nodes share without a shared folder; its speed against a folder was not measured.
+    # Off because it needs a bucket and a key, and has been run against SeaweedFS only. Set it when the api nodes are on
+    # machines that share no folder. journal/archive.md
+    url: str | None = Field(None, description="an S3-compatible store instead: s3://BUCKET/FOLDER?endpoint_override=…")
+    retention_days: float = Field(7, gt=0)
+    file_seconds: float = Field(30, gt=0, le=3600, description="outcomes move to the archive this often")
+    # At most half of the stores' quota, at which etcd refuses every write for good.
+    backlog_mb: int = Field(1024, gt=0, le=4096, description="probing stops while the ledger holds this much")
+    backlog_seals: int = Field(100_000, gt=0, description="or while this many batches wait to be archived")
+    min_free_mb: int = Field(256, ge=0, description="or while a store has less free disk than this")
+
+    @field_validator("url")
+    @classmethod
+    def _holds_no_key(cls, url: str | None) -> str | None:
+        if url and "@" in urlsplit(url).netloc:  # the URL shows in logs and in the API's status
+            raise ValueError("give the access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, not in the URL")
+        return url
+
+
+class Https(Strict):
+    """PEM files. Every machine keeps its own certificate and key under the same paths."""
+
+    certificate: Path
+    key: Path
+    authority: Path | None = Field(None, description="for our clients, if the system does not trust the certificate")
+
+
+class Tls(Https):
+    authority: Path = Field(description="whoever it has certified may read and write the ledger")
+
+
+class Security(Strict):
+    # These three gain a name for each caller, and encryption. Off because they name files that `hopsight keys` must
+    # make first; with all three and an S3 archive a small cluster took 0.84 and 0.87 cores, against 0.74 and 0.77. Set
+    # them for any port that is not on loopback, where the file is refused without them. journal/security.md
+    tokens_file: Path | None = Field(None, description="who may use the API; `hopsight keys grant` writes it")
+    https: Https | None = Field(None, description="TLS for the API")
+    tls: Tls | None = Field(None, description="mutual TLS for etcd's clients and peers, and for the stores' guards")
+    # Gains a cluster on several machines without certificates, and etcd's TLS is about half of that 0.1 core; this
+    # switch alone was not measured. Off because anyone on the network could then read tokens and write the ledger. Turn
+    # it on only where nobody but hopsight and its users can reach or overhear these ports. journal/security.md
+    trusted_network: bool = Field(False, description="do without those two off loopback; tokens are still needed")
+
+    def anchor(self, folder: Path) -> None:
+        self.tokens_file = self.tokens_file and folder / self.tokens_file
+        for files in filter(None, (self.https, self.tls)):
+            files.certificate, files.key = folder / files.certificate, folder / files.key
+            files.authority = files.authority and folder / files.authority
+
+
+class Receiver(Strict):
+    url: HttpUrl
+    ca_file: Path | None = Field(None, description="trust this authority instead of the system's")
+
+
+class Alertmanager(Receiver):
+    token_file: Path | None = Field(None, description="sent as a bearer token; for basic auth, use the URL")
+
+
+class Webhook(Receiver):
+    secret_file: Path = Field(description="`whsec_` and 24 to 64 random bytes in base64")
+
+
+class Notify(Strict):
+    # Receivers gain pages and tickets: 22 ms from an alert's commit to Alertmanager's receiver and 17 ms to a webhook,
+    # at the median, for 0.008 of a core with three of them. Off because only the site knows their addresses. Name them
+    # in production, or an alert reaches only those who are looking. journal/notifications.md
+    alertmanagers: dict[str, Alertmanager] = Field({}, description="every peer, never a load balancer before them")
+    labels: dict[LabelName, str] = Field({}, description="added to what Alertmanager is sent")
+    console_url: HttpUrl | None = Field(None, description="where people reach the console, for links")
+    webhooks: dict[str, Webhook] = Field({}, description="the ledger keeps each one's progress under its name")
+
+    def anchor(self, folder: Path) -> None:
+        for receiver in (*self.alertmanagers.values(), *self.webhooks.values()):
+            for field, value in receiver:
+                if isinstance(value, Path):
+                    setattr(receiver, field, folder / value)
+
+
+class Config(Strict):
+    path: Path = Field(Path(), exclude=True, description="where this was read from; `load_config` sets it")
+    home: Path = Field(Path(), exclude=True, description="that file's folder when the process started, links resolved")
+    topology: Path
+    state_dir: Path = Field(Path("state"), description="each node keeps its disk in a folder of its name here")
+    secret_file: Path = Field(description="at least 16 random bytes, the same on every machine; keys the tokens")
+    promise: Promise = Promise()
+    alerting: Alerting = Alerting()
+    probing: Probing = Probing()
+    probers: dict[str, Prober] = Field(min_length=1)
+    analyzers: dict[str, Analyzer] = Field(min_length=1)
+    stores: dict[str, Store] = Field({}, description="etcd nodes that hopsight runs and guards")
+    # Gains a ledger without stores of hopsight's own; what that saves was not measured. Off because hopsight then
+    # cannot guard the stores against old, empty or damaged disks, nor compact them. Set it only if someone else runs an
+    # etcd and does both. journal/store-guard.md, journal/archive.md
+    etcd: list[Address] = Field([], description="or the client addresses of an existing etcd cluster")
+    apis: dict[str, Api] = Field(min_length=1)
+    archive: Archive = Archive()
+    security: Security = Security()
+    notify: Notify = Notify()
+    # Gains the console's controls for injecting faults; there is no figure to measure. Off because a real network has
+    # no lab. `hopsight demo` and `up` set it, and nobody else needs to. No journal entry weighs it; the console's is
+    # journal/console.md
+    lab: Path | None = Field(None, description="a running lab's folder; the console can then inject faults into it")
+
+    @model_validator(mode="after")
+    def _one_ledger(self) -> Self:
+        if bool(self.stores) == bool(self.etcd):
+            raise ValueError("stores: give either `stores` or `etcd`")
+        return self
+
+    @model_validator(mode="after")
+    def _promised_loss_is_alerted(self) -> Self:
+        if self.alerting.warning > self.promise.loss:
+            raise ValueError("alerting.warning: is above promise.loss, which could then go without an alert")
+        return self
+
+    @model_validator(mode="after")
+    def _a_name_for_each_node(self) -> Self:
+        """Status, the counters, the disks and the logs all go by name alone."""
+        section_of: dict[str, str] = {}
+        for section in NODES:
+            for name in getattr(self, section):
+                if not NODE_NAME.fullmatch(name):
+                    raise ValueError(f"{section}.{name}: give 1 to 50 characters, with no / , or =, and no dot first")
+                if section_of.setdefault(name, section) != section:
+                    raise ValueError(f"{section}.{name}: one of the {section_of[name]} has that name too")
+        return self
+
+    @model_validator(mode="after")
+    def _nothing_open_off_loopback(self) -> Self:
+        exposed = [field for field, service in self.services().items() if service.is_exposed]
+        exposed += [f"etcd.{at}" for at, address in enumerate(self.etcd) if not is_loopback(str(address))]
+        for field in exposed:
+            section = field.partition(".")[0]
+            if section == "apis" and not self.security.tokens_file:
+                raise ValueError(f"security.tokens_file: is needed, since {field} is not on loopback")
+            needed = {"apis": "https", "stores": "tls", "etcd": "tls"}.get(section)  # transports always use CURVE
+            if needed and not (getattr(self.security, needed) or self.security.trusted_network):
+                raise ValueError(f"security.{needed}: is needed, since {field} is not on loopback (or trusted_network)")
+        return self
+
+    def services(self) -> dict[str, Service]:
+        """Every TCP port, by its place in the file."""
+        return {
+            f"{section}.{name}.{field}": service
+            for section in NODES
+            for name, node in getattr(self, section).items()
+            for field, service in services_of(node).items()
+        }
+
+    @property
+    def localizers(self) -> dict[str, Service]:
+        return {
+            localizer_name(name, process): service
+            for name, analyzer in self.analyzers.items()
+            for process, service in enumerate(analyzer.localizers)
+        }
+
+    @property
+    def api_urls(self) -> list[str]:
+        return [f"{'https' if self.security.https else 'http'}://{api.http.reach}" for api in self.apis.values()]
+
+    @property
+    def etcd_endpoints(self) -> list[str]:
+        return [str(address) for address in self.etcd] or [store.client.reach for store in self.stores.values()]
+
+    def secret(self) -> bytes:
+        return read_secret(self.secret_file, "secret_file")
+
+
+def read_secret(path: Path, field: str) -> bytes:
+    try:
+        secret = path.read_bytes().strip()
+    except OSError as error:
+        raise BadInput(f"{path}: {field}: {error.strerror}") from error
+    if len(secret) < 16:
+        raise BadInput(f"{path}: {field}: needs at least 16 bytes")
+    return secret
+
+
+def _current_folder(path: Path) -> Path:
+    """For files that are read again. It may be a link, which is switched to each new release of the configuration."""
+    path = path.absolute()
+    while path.is_symlink():
+        path = path.parent / path.readlink()
+    return path.parent
+
+
+def load_config(path: Path) -> Config:
+    """Relative paths in the file count from its folder."""
+    config, folder = read_model(path, Config), path.resolve().parent
+    config.path, config.home = path.absolute(), Path(os.environ.get(HOME_VARIABLE, folder))
+    config.topology = _current_folder(path) / config.topology
+    config.state_dir = config.home / config.state_dir
+    config.secret_file = folder / config.secret_file
+    config.archive.path = config.home / config.archive.path
+    config.security.anchor(_current_folder(path))
+    config.notify.anchor(folder)
+    config.lab = config.lab and folder / config.lab
+    return config

@@ -1,0 +1,169 @@
+"""Runs every compiled loop once, on a fabric of two switches, so that no node compiles while it is on duty.
+
+Numba compiles a loop again for each new type of argument, so these are called as on duty. tests/cli/test_warm_up.py
+finds any that has been missed.
+"""
+
+from collections import Counter
+from random import Random
+
+import numpy as np
+
+from hopsight.analyzer.by_cell import EvidenceByCell
+from hopsight.analyzer.capture import Capture
+from hopsight.analyzer.evidence import Summarizer
+from hopsight.analyzer.join import Join
+from hopsight.analyzer.mirrors import Mirrors
+from hopsight.analyzer.verdict import Round, judge
+from hopsight.base.config import Probing, Promise
+from hopsight.cluster import messages
+from hopsight.cluster.messages import COPY, CROSSING, LOSS, LOST, SCATTERED
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.losses import ROW
+from hopsight.localizer.evidence.merging import Merger
+from hopsight.localizer.inference import controls, neighbours, uncopied
+from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.search import doubt
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.true_paths import TruePaths
+from hopsight.localizer.watch import Watch
+from hopsight.plan.rounds import NICS, Avoided, Plan, segment
+from hopsight.plan.site import Site
+from hopsight.prober.baseline import BaselinePlanner
+from hopsight.prober.boosts import crossings_of
+from hopsight.prober.by_cell import ReportsByCell
+from hopsight.prober.caps import NicCaps
+from hopsight.prober.flight import Flights
+from hopsight.prober.followup import FollowUpPlanner
+from hopsight.prober.losses import LossDetector
+from hopsight.prober.rows import unanswered
+from hopsight.prober.tuning import SLICE_STEPS
+from hopsight.prober.writer import Writer
+from hopsight.topology.folding import Folding
+from hopsight.topology.load import build_fabric
+from hopsight.topology.schema import Switch, TopologyFile
+from hopsight.wire import lending, tap, trains, uplinks
+
+PROBES, TOR = 4, 1
+PLAN = Plan(0, Plan.of(0, [segment(NICS, 0, PROBES)]).segments, SLICE_STEPS)
+
+
+def _site() -> Site:
+    switches = [
+        Switch(name="top", address="192.0.2.1", mac="02:00:00:00:00:01", mirror=None, ports=["prober", "tor"]),
+        Switch(name="tor", address="192.0.2.2", mac="02:00:00:00:00:02", mirror=None, ports=["top", "host"]),
+    ]
+    described = TopologyFile(switches=switches, hosts={"host": ["192.0.2.3"]}, probers={"prober": "192.0.2.4"})
+    return Site.of(build_fabric(described), Promise(), Probing(max_rate=100), b"rehearsal")
+
+
+def _site_of_two_cells() -> Site:
+    names = "prober", "top", "leaf", "tor", "host"
+    switches = [
+        Switch(name=names[n], address=f"192.0.2.{n}", mac=f"02:00:00:00:00:0{n}", mirror=None, ports=ports)
+        for n in (1, 2, 3)
+        for ports in [[names[n - 1], names[n + 1]]]
+    ]
+    described = TopologyFile(switches=switches, hosts={"host": ["192.0.2.4"]}, probers={"prober": "192.0.2.5"})
+    return Site.of(build_fabric(described), Promise(), Probing(max_rate=100, cell_size=1), b"rehearsal")
+
+
+def warm_up_prober() -> None:
+    site = _site()
+    caps = NicCaps(site, BaselinePlanner(site, Random(0)).load)
+    flights, follow_up = Flights(site, 0), FollowUpPlanner(site, caps, 0, Counter())
+    sent, losses = flights.claim(0, PLAN), LossDetector(site, flights)
+    assert sent is not None and PLAN.fits(site.fabric, site.graph)
+    for packets, _ in (writer := Writer(site, 0)).slice([sent], 0, flights.ring.rows, 0.0):
+        flights.hear(packets, 1)
+    writer.take_back([sent], [], flights.ring.rows)
+    losses.look_over(sent)
+    losses.settle(0.0, Avoided())
+    unanswered(sent.rows)
+    follow_up.note_lost(losses.on_same_route(Avoided(), Avoided(), follow_up.take_lost()))
+    follow_up.note_lost(PLAN.segments)
+    follow_up.segments(0.0, 1.0)
+    follow_up.segments(2.0, 1.0)
+    counts, nics = crossings_of(site, PLAN.segments)[:0], np.zeros(0, np.int32)
+    ReportsByCell(_site_of_two_cells()).baseline(messages.Baseline(1.0, 0, nics, counts, nics, nics, False, {}))
+    tap.warm_up()
+    uplinks.warm_up()
+    lending.warm_up()
+    trains.warm_up()
+
+
+def warm_up_analyzer() -> None:
+    site = _site()
+    capture, join, egress = Capture(site, Counter()), Join(site, Counter()), site.fabric.egress
+    capture.read(trains.pack([bytes(100)]))
+    capture.shuffle(["analyzer"])
+    traces = join.expect(0, PLAN)
+    assert traces is not None and PLAN.fits(site.fabric, site.graph)
+    join.add(np.zeros(1, COPY))
+    heard = messages.Heard(0, np.full(PROBES, LOST, np.uint8), 0.0, False)
+    Summarizer(site).evidence(PLAN, traces, traces["seen"].copy(), heard)
+    divided = _site_of_two_cells()
+    deeper = Join(divided, Counter()).expect(0, PLAN)
+    assert deeper is not None
+    EvidenceByCell(divided, Summarizer(divided)).evidence(PLAN, deeper, deeper["seen"].copy(), heard)
+    mirrors, sent = Mirrors(site.fabric), Round(PLAN.segments, traces, np.ones(PROBES, bool), True, True, True, 0, 0)
+    mirrors.count(PLAN, traces, sent.unanswered, True)
+    judge(sent, mirrors.counts, egress, np.zeros(PROBES, np.uint8))
+    trains.warm_up()
+    tap.warm_up()
+
+
+def warm_up_localizer() -> None:
+    watch, losses, none = Watch(_site(), 0.0), np.zeros(PROBES, LOSS), np.zeros(0, CROSSING)
+    fields = ["probes", "runs", "events", "flags", "arrived", "together", "outward_hops", "hops", "last", "limit"]
+    losses[fields], losses["path"][:, :4] = (1, 1, 1, SCATTERED, 24, 1, 2, 4, 2, 3), (0, TOR, TOR, 0)
+    watch.trials.count_afresh(Trial(TOR, Stage.suspect, Aim(0, 0), 0.0), 0.0)
+    watch.read("analyzer", messages.Evidence(losses, none, np.zeros(0, np.int32), none, 0.0, 0.0), 0.0)
+    watch.evidence.can_loop[TOR] = False  # with that, a late look takes every other way through the reading
+    watch.read("analyzer", messages.Evidence(losses, none, np.zeros(0, np.int32), none, 1.0, 0.0), 0.0)
+    watch.read("prober", messages.Boosted(np.zeros(0, messages.COUNT)), 0.0)
+    watch.evidence.hear_mirrors("analyzer", np.ones(TOR + 1, np.uint32), 0.0)
+    watch.evidence.pods.warm_up()
+    watch.bounds.warm_up()
+    Merger(watch.evidence.site).joined(2 * [messages.Evidence(losses, none, np.zeros(0, np.int32), none, 0.0, 0.0)])
+    watch.screen.likeliest(TOR)
+    watch.screen.forget_loud(TOR)
+    watch.advance(1.0)
+    probed_by(watch.evidence.places, np.zeros(1, FAULT)[0])
+    warm_up_controls(watch.evidence)
+    watch.evidence.flows.is_black_hole(watch.evidence.known.faults[TOR], False, 1.0)
+    watch.dispatcher.orders([], 1.0)
+    divided = _site_of_two_cells()
+    TruePaths(Folding.of(divided.fabric, divided.graph, divided.cells, 0), divided.promise.loss).fold(losses)
+    watch.surveyor.report([], [], {}, Avoided(), 1.0)
+
+
+def warm_up_controls(evidence: Evidence) -> None:
+    fault, rows = np.zeros(1, FAULT)[0], np.zeros(1, ROW)
+    controls.is_side_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, 0.0)
+    controls.is_link_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, 0.0)
+    controls.lost_at_hosts(fault, rows, 0.0)
+    doubt.unexplained(evidence.known, 0, rows, np.zeros(1), False, 0.0)
+    controls.is_far_end_clear(evidence.known, fault, rows, np.zeros(1, np.int64), np.zeros(1), rows, False)
+    controls.outage_odds(evidence.known, fault, rows[:0], 0.0, 0.0)
+    controls.routed_lost_at(evidence.site.graph, 0, rows, 0.0)
+    neighbours.rates_beside(evidence.known, 0, rows[:0], rows[:0], 0.0)
+    neighbours.policed_apart(evidence.known, 0, np.zeros(evidence.site.nodes, bool), rows[:0], 0.0)
+    neighbours.beside_far_end(evidence.site.graph, evidence.links.table, fault, 0, rows[:0], 0.0, 0.0)
+    neighbours.could_lose(evidence.places, fault, rows[:0])
+    uncopied.sort_out(evidence.known, fault, rows[:0])
+    evidence.links.troubled = np.zeros(1, np.int64)
+    evidence.review(1.0)
+
+
+def warm_up_lookups() -> None:
+    """What an API node needs to say where a probe went."""
+    PLAN.probes(_site().routing, np.arange(PROBES))
+
+
+def compile_kernels() -> None:
+    warm_up_lookups()
+    warm_up_prober()
+    warm_up_analyzer()
+    warm_up_localizer()

@@ -1,0 +1,1 @@
+"""How nodes find each other and talk, and the shell around each."""

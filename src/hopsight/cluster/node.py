@@ -1,0 +1,191 @@
+"""The shell around a prober, an analyzer or a localizer: its transport, its ledger calls and its sleep."""
+
+import ctypes
+import gc
+import math
+import os
+import queue
+import signal
+import threading
+import time
+from collections import Counter, deque
+from collections.abc import Callable
+from typing import Any
+
+import structlog
+import zmq
+
+from hopsight.base.config import Config
+from hopsight.cluster.liveness import LedgerContact
+from hopsight.cluster.messages import PROBER
+from hopsight.cluster.split import Split
+from hopsight.cluster.transport import Transport
+from hopsight.ledger import epochs
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.plan.site import Site
+from hopsight.topology.reload import TopologyWatch, start_over
+
+log = structlog.get_logger()
+
+MEMBERS_S, NEWCOMER_S, LONGEST_SLEEP_S = 4.0, 0.2, 0.1
+LAST_MESSAGES_S, LAST_CALLS_S = 0.2, 2.0
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
+
+
+Tick = Callable[[list[tuple[str, tuple]]], float]
+
+
+def keep_freed_memory() -> None:
+    """Batches' arrays come and go many times a second; handing them back to the kernel costs page faults."""
+    libc = ctypes.CDLL(None)
+    libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
+    libc.mallopt(M_TRIM_THRESHOLD, 256 << 20)
+
+
+class ThreadLedgerClient:
+    """Makes ledger calls in order, on a thread of its own, so that a slow store never holds up packets."""
+
+    def __init__(self, ledger: Ledger, wake: int, contact: LedgerContact) -> None:
+        self._ledger, self._wake, self._contact = ledger, wake, contact
+        self._calls: queue.SimpleQueue = queue.SimpleQueue()
+        self._answers: deque[object] = deque()
+        self._waiting: deque[Callable[[Any], None]] = deque()  # for each call not yet delivered, who wants its answer
+        threading.Thread(target=self._work, daemon=True).start()
+
+    def ask(self, method: str, *args: object, then: Callable[[Any], None], by: float = math.inf) -> None:
+        """`then` is called on the node's own thread, with the result or with the LedgerUnavailable."""
+        self._waiting.append(then)
+        self._calls.put((method, args, by))
+
+    def _work(self) -> None:
+        while True:
+            method, args, by = self._calls.get()
+            try:
+                if time.monotonic() > by:
+                    raise LedgerUnavailable(f"{method} was held up for too long to be sent")
+                answer = getattr(self._ledger, method)(*args)
+                self._contact.answered_at = time.monotonic()
+            except Exception as error:
+                answer, self._contact.failed_at = error, time.monotonic()
+            self._answers.append(answer)
+            os.eventfd_write(self._wake, 1)
+
+    def deliver(self) -> None:
+        while self._answers:
+            then, answer = self._waiting.popleft(), self._answers.popleft()
+            if isinstance(answer, LedgerUnavailable):
+                log.warning("ledger unavailable", reason=str(answer))
+            elif isinstance(answer, Exception):
+                raise answer
+            then(answer)
+
+
+class Node:
+    def __init__(self, config: Config, role: str, name: str) -> None:
+        self._config, self._role, self.topology = config, role, TopologyWatch(config)
+        self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
+        self.transport, self.running = Transport(config, role, name, self.site.fingerprint, self.topology.dated), True
+        self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
+        self._ledger_clients: list[ThreadLedgerClient] = []
+        self._awaited: list[str] = []  # the nodes that a change of topology waits for
+        self._registrar, self._members_at = self.ledger_client(), 0.0
+        self._served, self._split = False, Split(config, self.transport, self._registrar)
+        self._poller = zmq.Poller()
+        self._poller.register(self.transport.inbox, zmq.POLLIN)
+        self._poller.register(self._wake, zmq.POLLIN)
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "running", False))
+        keep_freed_memory()
+
+    def stands_aside(self) -> bool:
+        """Whether the cluster is at work without this node, which would only do it harm."""
+        self.transport.ledger.is_outnumbered = self._split.is_outnumbered(time.monotonic())
+        return self.transport.is_astray or self.transport.ledger.is_outnumbered
+
+    def is_change_due(self) -> bool:
+        """Whether a prober should change to its new file now. Until then it goes on under the old topology."""
+        if not self.topology.outdated:
+            return False
+        awaited = self.transport.lacking(self.topology.filed)
+        if awaited and awaited != self._awaited:
+            log.info("keeping the old topology until more nodes have the new file", waiting_for=awaited)
+        self._awaited = awaited
+        return not awaited
+
+    def ledger_client(self) -> ThreadLedgerClient:
+        self._ledger_clients.append(ThreadLedgerClient(self._ledger, self._wake, self.transport.ledger))
+        return self._ledger_clients[-1]
+
+    def serve(
+        self,
+        tick: Tick,
+        counters: Counter[str],
+        expecting: Callable[[], bool] = lambda: True,
+        finished: Callable[[], bool] | None = None,
+    ) -> None:
+        """Until SIGTERM, hands `tick` the messages that came. It returns when it wants to be called again.
+
+        Waking is much of a quiet node's cost, so messages wake it early only while it is `expecting` one.
+        The node changes to a new topology once it has `finished`: by default, when no prober is left on the old one.
+        """
+        counters["started_at"] = int(time.time() * 1000)
+        self.transport.counters = counters
+        if not self._served:
+            gc.freeze()  # or each full collection would walk the topology's millions of objects
+        self._served = True
+        log.info("started", node=self.transport.label)
+        due = 0.0
+        while self.running:
+            counters["wakeups"] += 1
+            due = tick(self._wait(due, expecting()))
+            self.transport.filed = self.topology.filed
+            if self.topology.outdated and self._may_leave(finished):
+                self._wind_up()
+                start_over(self._config)
+
+    def _may_leave(self, finished: Callable[[], bool] | None) -> bool:
+        """There is no way back to the old topology, so it is not enough that its probers seem gone for a moment."""
+        has_finished = finished() if finished else not self.transport.live(PROBER)
+        return has_finished and (self.is_change_due() if self._role == PROBER else not self.transport.awaits(PROBER))
+
+    def _wind_up(self) -> None:
+        """Ledger calls are made in order, so the last seals and alerts are written once one more has returned."""
+        time.sleep(LAST_MESSAGES_S)  # ZeroMQ sends from a thread of its own
+        deadline, answers = time.monotonic() + LAST_CALLS_S, list[object]()
+        for ledger_client in self._ledger_clients:
+            ledger_client.ask("members", then=answers.append)
+        while len(answers) < len(self._ledger_clients) and time.monotonic() < deadline:
+            self._wait(deadline, True)
+
+    def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:
+        until = min(until, time.monotonic() + LONGEST_SLEEP_S)
+        if lightly:
+            received = self._doze(until)
+        else:
+            time.sleep(max(0.0, until - time.monotonic()))
+            received = self.transport.collect()
+        for ledger_client in self._ledger_clients:
+            ledger_client.deliver()
+        # Until all know of a newcomer, they differ on who takes which racks and copies. It may not have registered yet.
+        now, transport = time.monotonic(), self.transport
+        is_meeting = now - transport.stranger_at < MEMBERS_S and transport.has_strangers
+        if now >= self._members_at - (MEMBERS_S - NEWCOMER_S) * is_meeting:
+            self._members_at = float("inf")
+            self._registrar.ask("members", then=self._meet)
+        return received
+
+    def _doze(self, until: float) -> list[tuple[str, tuple]]:
+        """Until then, or a message, or an answer from the ledger. A heartbeat is not worth a tick."""
+        while True:
+            ready = dict(self._poller.poll(round(max(0.0, until - time.monotonic()) * 1000 + 0.4)))
+            if answered := self._wake in ready:
+                os.eventfd_read(self._wake)
+            received = self.transport.collect()
+            if received or answered or not ready or time.monotonic() >= until:
+                return received
+
+    def _meet(self, members: dict[str, str] | LedgerUnavailable) -> None:
+        self._members_at = time.monotonic() + MEMBERS_S
+        if isinstance(members, dict):
+            self.transport.meet(members)
+            if members.get(self.transport.label) != self.transport.address:
+                self._registrar.ask("register", self.transport.label, self.transport.address, then=lambda _: None)

@@ -1,0 +1,214 @@
+"""The messages between nodes, over ZeroMQ. hopsight.cluster.liveness says which to believe, and which peers are live.
+
+Every connection is under CURVE, so only a holder of the cluster's secret can send, read, change or replay a message.
+"""
+
+import math
+import time
+from collections import Counter, deque
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgpack
+import zmq
+
+from hopsight.base.config import Config, Service
+from hopsight.base.inputs import BadInput
+from hopsight.cluster.encoding import MALFORMED, decode, encode
+from hopsight.cluster.liveness import LIVE_S, Header, Liveness
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER, aged
+from hopsight.security.curve import Curve
+
+QUEUE_MESSAGES, HANDSHAKE_MS = 1000, 2000
+# ZeroMQ takes in a whole frame before it knows who is calling, so a long message goes in many short ones.
+PART_BYTES = 64 << 10
+MAX_FRAME_BYTES = PART_BYTES + 64  # CURVE adds 33
+
+
+def configured_transports(config: Config) -> dict[str, Service]:
+    found = {f"{PROBER}/{name}": prober.transport for name, prober in config.probers.items()}
+    found |= {f"{ANALYZER}/{name}": analyzer.transport for name, analyzer in config.analyzers.items()}
+    return found | {f"{LOCALIZER}/{name}": service for name, service in config.localizers.items()}
+
+
+def _send_in_parts(socket: zmq.Socket, message: bytes) -> None:
+    """ZeroMQ delivers all of the parts, or none."""
+    if len(message) <= PART_BYTES:
+        socket.send(message, zmq.NOBLOCK)
+    else:
+        whole = memoryview(message)
+        socket.send_multipart([whole[at : at + PART_BYTES] for at in range(0, len(whole), PART_BYTES)], zmq.NOBLOCK)
+
+
+@dataclass
+class Peer:
+    address: str
+    socket: zmq.Socket
+
+
+class Heard(NamedTuple):
+    topology: int
+    dated: float
+    at: float
+    filed: int = 0
+
+
+class Rank(NamedTuple):
+    """Of the nodes that share a topology. A file's date only breaks a tie: a rollback may bring back an old one."""
+
+    is_at_work: bool
+    analyzers: int
+    probers: int
+    dated: float
+    topology: int
+
+
+def _rank(topology: int, heard: dict[str, Heard]) -> Rank:
+    dates = {label: each.dated for label, each in heard.items() if each.topology == topology}
+    roles = Counter(label.partition("/")[0] for label in dates)
+    return Rank(bool(roles[PROBER] and roles[LOCALIZER]), roles[ANALYZER], roles[PROBER], max(dates.values()), topology)
+
+
+class Transport:
+    def __init__(self, config: Config, role: str, name: str, topology: int = 0, dated: float = 0) -> None:
+        """Messages name switches and classes by number, so they pass only between nodes with the same `topology`.
+        `dated` is when its file was written."""
+        self.name, self.label, self._topology, self._dated = name, f"{role}/{name}", topology, dated
+        self.filed = 0  # the fingerprint of the topology in this node's file, which may be newer
+        self.counters: Counter[str] = Counter()
+        self._liveness = Liveness(self.label)
+        self.ledger = self._liveness.ledger
+        self._context = zmq.Context()
+        self._context.setsockopt(zmq.LINGER, 0)
+        self._peers: dict[str, Peer] = {}
+        self._own: deque[tuple[str, tuple]] = deque(maxlen=QUEUE_MESSAGES)
+        services = configured_transports(config)
+        self.address = services[self.label].reach
+        self.inbox = self._context.socket(zmq.PULL)
+        self.inbox.setsockopt(zmq.MAXMSGSIZE, MAX_FRAME_BYTES)
+        self.inbox.setsockopt(zmq.HANDSHAKE_IVL, HANDSHAKE_MS)  # until then a stranger can hold a frame's memory
+        self._curve = Curve(self._context, config.secret())
+        self._curve.protect_inbox(self.inbox, self.label)
+        try:
+            self.inbox.bind(f"tcp://{services[self.label].listen}")
+        except zmq.ZMQError as error:
+            self.close()
+            raise BadInput(f"{self.label}: cannot listen: {error.strerror}") from error
+        self._configured = {label: service.reach for label, service in services.items()}
+        self._collected_at = time.monotonic()
+        self._heard: dict[str, Heard] = {}  # by label
+        self._foreign_at = -math.inf  # when a node with another topology was last heard
+        self._strangers: set[str] = set()  # those that were heard before they were met
+        self.stranger_at = -math.inf  # when the latest of them was first heard
+        self.meet({})
+
+    def meet(self, registered: dict[str, str]) -> None:
+        """Connects to machines that joined, or moved, after this one read its configuration."""
+        for label, address in (self._configured | registered).items():
+            known = self._peers.get(label)
+            if label == self.label or (known and known.address == address):
+                continue
+            if known:
+                known.socket.close()
+            socket = self._context.socket(zmq.PUSH)
+            socket.setsockopt(zmq.SNDHWM, QUEUE_MESSAGES)
+            socket.setsockopt(zmq.IMMEDIATE, 1)
+            # After a partition, TCP's own retries could keep a healed link silent for a long time.
+            socket.setsockopt(zmq.HEARTBEAT_IVL, 2000)
+            socket.setsockopt(zmq.HEARTBEAT_TIMEOUT, 3000)
+            socket.setsockopt(zmq.CONNECT_TIMEOUT, 1000)
+            socket.setsockopt(zmq.HANDSHAKE_IVL, HANDSHAKE_MS)
+            self._curve.protect_sender(socket, label)
+            socket.connect(f"tcp://{address}")
+            self._peers[label] = Peer(address, socket)
+            self._liveness.meet(label)
+
+    @property
+    def has_strangers(self) -> bool:
+        return not self._strangers <= self._peers.keys()
+
+    def live(self, role: str) -> list[str]:
+        return self._liveness.live(role)
+
+    def awaits(self, role: str) -> bool:
+        return self._liveness.awaits(role, self._collected_at)
+
+    @property
+    def is_astray(self) -> bool:
+        """Whether the cluster is at work on another topology than this node's. If both have a prober and a localizer,
+        each would get some of the copies and take the rest for lost. So all nodes rank them alike, and one goes on."""
+        now = self._collected_at
+        if now - self._foreign_at >= LIVE_S:
+            return False
+        own = Heard(self._topology, self._dated, now)
+        heard = {label: each for label, each in (self._heard | {self.label: own}).items() if now - each.at < LIVE_S}
+        ranks = {topology: _rank(topology, heard) for topology in {each.topology for each in heard.values()}}
+        ours = ranks.pop(self._topology)
+        return any(theirs.is_at_work and (theirs > ours or not self.live(PROBER)) for theirs in ranks.values())
+
+    def lacking(self, filed: int) -> list[str]:
+        """The nodes for which a prober waits before it changes to that file: the probers that it works with, and at
+        least half of the analyzers and of the localizers. Those follow the probers at once, and any others stand aside.
+        """
+        heard = {label: each for label, each in self._heard.items() if self._collected_at - each.at < LIVE_S}
+        behind = sorted(label for label, each in heard.items() if each.filed != filed)
+        fellows = [] if self.is_astray else [f"{PROBER}/{name}" for name in self.live(PROBER)]
+        awaited = [label for label in behind if label in fellows]
+        for role in (ANALYZER, LOCALIZER):
+            known, without = ([label for label in labels if label.startswith(role)] for labels in (heard, behind))
+            if not known or 2 * len(without) > len(known):
+                awaited += without or [f"any {role}"]
+        return awaited
+
+    def send(self, role: str, name: str, message: tuple) -> None:
+        """A role reads the clock once, after `collect`, and the process may have been paused since."""
+        label, message = f"{role}/{name}", aged(message, time.monotonic() - self._collected_at)
+        if label == self.label:
+            self._own.append((name, message))
+        elif label in self._peers:
+            self._write(label, encode(message))
+
+    def _write(self, label: str, body: bytes = b"") -> None:
+        fields = self._liveness.header_for(label, time.monotonic())
+        header = msgpack.packb([self._topology, self._dated, self.filed, *fields])
+        try:
+            _send_in_parts(self._peers[label].socket, b"".join((bytes([len(header)]), header, body)))
+            self._liveness.note_sent(label, accepted=True)
+        except zmq.Again:
+            self.counters["letters_dropped"] += bool(body)
+            self._liveness.note_sent(label, accepted=False)
+
+    def collect(self) -> list[tuple[str, tuple]]:
+        """The messages waiting, each with its sender's name. Also keeps the heartbeats going."""
+        received = [self._own.popleft() for _ in range(len(self._own))]
+        while len(received) < QUEUE_MESSAGES and self.inbox.getsockopt(zmq.EVENTS):
+            try:
+                if letter := self._open(b"".join(self.inbox.recv_multipart())):
+                    received.append(letter)
+            except MALFORMED:
+                self.counters["letters_malformed"] += 1
+        if self._liveness.beat(time.monotonic(), self._write):
+            self.counters["callers_refused"] += self._curve.answer_door()
+        self._collected_at = time.monotonic()
+        return received
+
+    def _open(self, letter: bytes) -> tuple[str, tuple] | None:
+        end = 1 + int.from_bytes(letter[:1])
+        topology, dated, filed, *fields = msgpack.unpackb(letter[1:end])
+        header, body, now = Header(*fields), memoryview(letter)[end:], time.monotonic()
+        if header.label not in self._peers and header.label not in self._strangers:
+            self._strangers, self.stranger_at = self._strangers | {header.label}, now
+        if header.label in self._peers and not header.stranded:
+            self._heard[header.label] = Heard(int(topology), float(dated), now, int(filed))
+        if topology != self._topology:
+            self.counters["letters_from_another_topology"] += 1
+            self._foreign_at = now
+            self._liveness.note_gone(header.label)
+        elif not self._liveness.believes(header, now):
+            self.counters["letters_stale"] += bool(body)
+        elif body:
+            return header.label.partition("/")[2], aged(decode(body), self._liveness.delay_s(header, now))
+        return None
+
+    def close(self) -> None:
+        self._context.destroy()

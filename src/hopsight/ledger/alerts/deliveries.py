@@ -1,0 +1,95 @@
+"""How far into the alert feed each webhook has got, and whether an api node is sending it the next event."""
+
+import secrets
+from typing import NamedTuple
+
+from pydantic import BaseModel, Field
+
+from hopsight.ledger import keys
+from hopsight.ledger.etcd.calls import Etcd, Message, found, get, get_under, put, times_written, written
+from hopsight.ledger.rollback import in_generation
+
+
+class Rejected(NamedTuple):
+    position: int
+    switch: str
+    is_in_doubt: bool = False  # the receiver has shown no sign of being up since
+    crashed: bool = False  # it got 500, which may not be about the event
+    holds_back: bool = False  # its switch's later events
+    tries_left: int | None = None  # counted once the receiver has accepted a new event
+    passed_by: int = 0  # the newest event of its switch that was accepted before it
+    is_history: bool = False  # the receiver has heard that its alert is over
+
+
+class Behind(NamedTuple):
+    """How many events a webhook has yet to accept."""
+
+    unsent: int
+    rejected: int
+
+
+class Progress(BaseModel, frozen=True):
+    position: int  # of the last event that the receiver accepted or rejected, or that is held
+    rejected: tuple[Rejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
+    held: tuple[tuple[int, str], ...] = ()  # the position and switch of those that wait, untried, behind one of these
+    accepted: int = 0  # of the event that it accepted last, if that may be repeated
+    told: int = 0  # the last generation of the ledger that the receiver was told of
+    closed: tuple[str, ...] = ()  # the switches whose lost alerts were resolved since
+    claimed: str | None = None  # drawn anew for each attempt, so that a node knows its own claim
+    writes: int = Field(0, exclude=True)  # how often the key was put; each change is a compare-and-set on it
+    generation: int = Field(0, exclude=True)  # and on this, in which it was read
+
+
+class Deliveries:
+    """Thread-safe. Any method may raise LedgerUnavailable."""
+
+    def __init__(self, etcd: Etcd) -> None:
+        self._etcd = etcd
+
+    def read(self, webhook: str) -> Progress | None:
+        stored, current = self._etcd.read(get(keys.named(keys.DELIVERY, webhook)), get(keys.GENERATION))
+        if not stored:
+            return None
+        as_read = {"writes": times_written(stored), "generation": keys.number_held(current)}
+        return Progress.model_validate_json(stored[0].value).model_copy(update=as_read)
+
+    def backlogs(self) -> dict[str, Behind]:
+        stored, counter = self._etcd.read(get_under(keys.DELIVERY), get(keys.ALERT_COUNTER))
+        progress = {
+            keys.name_in(keys.DELIVERY, entry.key): Progress.model_validate_json(entry.value) for entry in stored
+        }
+        end = times_written(counter)
+        return {
+            webhook: Behind(end - done.position + len(done.held), len(done.rejected))
+            for webhook, done in progress.items()
+        }
+
+    def begin(self, webhook: str, position: int, generation: int | None = None, told: int | None = None) -> None:
+        """Does nothing if the webhook has begun already, or the position's generation is over."""
+        if generation is None:
+            generation = keys.number_held(*self._etcd.read(get(keys.GENERATION)))
+        first = Progress(position=position, told=generation if told is None else told, writes=1, generation=generation)
+        self._write(webhook, first, self._etcd.deadline())
+
+    def claim(self, webhook: str, seen: Progress) -> Progress | None:
+        """None if anything has changed since `seen`."""
+        claim = seen.model_copy(update={"claimed": secrets.token_hex(8), "writes": seen.writes + 1})
+        return claim if self._write(webhook, claim, self._etcd.deadline()) else None
+
+    def release(self, webhook: str, claim: Progress, changes: dict[str, object]) -> None:
+        """If the claim was taken over, the changes count only where nothing else has changed. So a position never
+        goes back, and two nodes whose attempts are slow do not undo each other's for ever."""
+        now: Progress | None = claim
+        while now and now.generation == claim.generation:
+            is_as_claimed = now.model_dump(exclude={"claimed"}) == claim.model_dump(exclude={"claimed"})
+            claimed = None if now.claimed == claim.claimed else now.claimed
+            after = now.model_copy(update=(changes if is_as_claimed else {}) | {"claimed": claimed})
+            if after == now or self._write(webhook, after.model_copy(update={"writes": now.writes + 1})):
+                return
+            now = self.read(webhook)
+
+    def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
+        key, value = keys.named(keys.DELIVERY, webhook), progress.model_dump_json().encode()
+        unchanged = [written(key, progress.writes - 1), in_generation(progress.generation)]
+        reply = self._etcd.txn(unchanged, [put(key, value), *also], [get(key)])
+        return reply.succeeded or any(stored.value == value for stored in found(reply)[0])

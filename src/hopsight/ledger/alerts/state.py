@@ -1,0 +1,141 @@
+"""The alert feed folded into alerts. No I/O.
+
+An alert is its events, from a `firing` on. `updated` events change what it claims, and nothing else makes it new.
+"""
+
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import Literal
+
+from hopsight.base.records import AlertEvent, Kind
+from hopsight.ledger.lineage import Lineage
+
+EARLIER_ALERTS = 10  # for each switch; older ones are only in the feed
+CLAIMS = ("firing", "updated")
+MILDEST_FIRST: tuple[Kind, ...] = ("congestion", "loss", "blackhole", "corruption", "down")
+
+
+def _gravity(claim: AlertEvent) -> tuple:
+    servers, kind = claim.servers_affected or 0, MILDEST_FIRST.index(claim.kind)
+    extent = servers, claim.width, len(claim.all_parts)
+    return claim.severity == "critical", claim.kind == "down", *extent, kind, claim.share_lost, claim.seq
+
+
+@dataclass(frozen=True)
+class Alert:
+    events: tuple[AlertEvent, ...]
+
+    @property
+    def fired(self) -> AlertEvent:
+        return self.events[0]
+
+    @property
+    def last(self) -> AlertEvent:
+        return self.events[-1]
+
+    @property
+    def claim(self) -> AlertEvent:
+        """What it says now of the fault."""
+        return next((event for event in reversed(self.events) if event.state in CLAIMS), self.fired)
+
+    @property
+    def evidenced(self) -> AlertEvent:
+        """The newest claim that lists probes."""
+        return next((event for event in reversed(self.events) if event.state in CLAIMS and event.evidence), self.fired)
+
+    @property
+    def raised(self) -> AlertEvent:
+        """The event that last called for a person: the firing, or a later update by which it grew."""
+        raised = previous = self.fired
+        for event in self.events:
+            if event.state == "updated":
+                if event.calls_anew(previous):
+                    raised = event
+                previous = event
+        return raised
+
+    @property
+    def worst(self) -> AlertEvent:
+        """Its gravest claim, but for one that was only vague: the next put as much loss on a part not named before."""
+        claims = [event for event in self.events if event.state in CLAIMS] or [self.fired]
+        stood, named = claims[-1:], set[tuple]()
+        for claim, after in pairwise(claims):
+            named.update(part.place for part in claim.all_parts)
+            is_narrowed = after.width < claim.width and after.place not in named and claim.kind != "down"
+            if not (is_narrowed and after.share_lost >= claim.share_lost / 2):
+                stood.append(claim)
+        return max(stood, key=_gravity)
+
+    @property
+    def acknowledgement(self) -> AlertEvent | None:
+        """None if nobody has taken it since it was raised."""
+        since = self.raised.seq
+        return next((event for event in self.events if event.state == "acknowledged" and event.seq > since), None)
+
+    @property
+    def state(self) -> Literal["firing", "acknowledged", "resolved"]:
+        if self.last.state == "resolved":
+            return "resolved"
+        return "acknowledged" if self.acknowledgement else "firing"
+
+    def followed_by(self, event: AlertEvent) -> "Alert":
+        return Alert((*self.events, event))
+
+
+@dataclass(frozen=True)
+class AlertState:
+    """Each switch's latest alerts, as of a position in the feed."""
+
+    cursor: int = 0
+    last: dict[str, Alert] = field(default_factory=dict)
+    open: frozenset[str] = frozenset()
+    earlier: dict[str, list[Alert]] = field(default_factory=dict)  # the alerts before the last
+    lineage: Lineage = field(default_factory=Lineage)  # of the ledger that they were read from
+    claimed: dict[str, int] = field(default_factory=dict)  # the position of each switch's last claim
+    fired: dict[str, int] = field(default_factory=dict)  # and of its last firing
+
+    def followed_by(self, events: list[AlertEvent]) -> "AlertState":
+        if not events:
+            return self
+        last, earlier = dict(self.last), dict(self.earlier)
+        for event in events:
+            switch = event.switch
+            if event.state == "firing" and switch in last:
+                earlier[switch] = [*earlier.get(switch, ()), last.pop(switch)][-EARLIER_ALERTS:]
+            if event.state == "resolved" and switch in earlier:  # and so are those that it fired again over
+                earlier[switch] = [
+                    alert if alert.last.state == "resolved" else alert.followed_by(event) for alert in earlier[switch]
+                ]
+            last[switch] = last.get(switch, Alert(())).followed_by(event)
+        still_open = frozenset(switch for switch, alert in last.items() if alert.last.state != "resolved")
+        claimed = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state in CLAIMS}
+        fired = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state == "firing"}
+        cursor = self.cursor + len(events)
+        return AlertState(cursor, last, still_open, earlier, self.lineage, self.claimed | claimed, self.fired | fired)
+
+    def loss_before(self, switch: str) -> int:
+        """The last generation that began with lost writes before its alert fired, or 0."""
+        before = (each for each in self.lineage.generations if each.alerts < self.fired.get(switch, 0))
+        return max((generation.id for generation in before if generation.lost), default=0)
+
+    def restored(self) -> set[str]:
+        """The open alerts that have claimed nothing since writes were lost. Their resolution may have been one."""
+        kept = max((generation.alerts for generation in self.lineage.generations if generation.lost), default=0)
+        return {switch for switch in self.open if self.claimed[switch] <= kept}
+
+    def ends_with(self, event: AlertEvent) -> bool:
+        """Whether that is the last event of its switch."""
+        return event.switch in self.last and self.last[event.switch].last == event
+
+    def alerts_of(self, switch: str) -> list[Alert]:
+        """The newest first."""
+        return [self.last[switch], *reversed(self.earlier.get(switch, ()))] if switch in self.last else []
+
+    def worst_first(self) -> list[Alert]:
+        """The open alerts, by what they claim now."""
+
+        def rank(alert: Alert) -> tuple[bool, float, str]:
+            claim = alert.claim
+            return claim.severity != "critical", -claim.share_lost, claim.switch
+
+        return sorted((self.last[switch] for switch in self.open), key=rank)

@@ -1,0 +1,151 @@
+"""Summaries of the alert feed, so that nobody has to read it from its start.
+
+The feed is cut into pages of PAGE events. For each full page the ledger keeps where the events of the alerts that were
+open at its end are, and an index of its own events by switch and by probe. Both follow from the feed alone, so any
+api node writes those that are missing, and they go back with the feed in a restore.
+"""
+
+import math
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.base.records import AlertEvent
+from hopsight.ledger import codec, keys
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Etcd, LedgerUnavailable, Message, get, holds, put
+from hopsight.ledger.lineage import Lineage
+from hopsight.ledger.rollback import in_generation
+
+PAGE = 500  # a part of the stored form
+INDEXES_PER_READ = 100
+
+Positions = dict[str, list[int]]  # of each switch's events, ascending
+
+
+class GenerationOver(LedgerUnavailable):
+    """The ledger has begun another generation, in which positions may mean other events."""
+
+
+class _Index(NamedTuple):
+    switches: Positions
+    probes: np.ndarray  # uint64. For each event that lists probes: its position, and their lowest and highest ID
+
+
+class AlertSummaries:
+    """For one generation of the ledger. Thread-safe. Any method may raise LedgerUnavailable."""
+
+    def __init__(self, etcd: Etcd, lineage: Lineage) -> None:
+        self.lineage, self._etcd = lineage, etcd
+        self._indexes: list[_Index] = []  # of the first pages, as far as they have been needed
+        self._summarizing, self._indexing = threading.Lock(), threading.Lock()
+
+    def open_at(self, position: int, recent: float = math.inf) -> AlertState:
+        """The alerts that were open after that position, and any that ended since the last full page before it.
+        If that page was filled after the time `recent`, those that ended in it are there too."""
+        start = max(position - 1, 0) // PAGE * PAGE
+        if start and next(self.events_at([start])).at > recent:
+            start -= PAGE
+        positions = sorted(at for own in self._open_after(start).values() for at in own)
+        events = [*self.events_at(positions), *map(codec.decode_alert, self._stored_between(start, position))]
+        positions += range(start + 1, position + 1)
+        alerts = AlertState(lineage=self.lineage).followed_by(events)
+        claimed, fired = ({name: positions[n - 1] for name, n in of.items()} for of in (alerts.claimed, alerts.fired))
+        return replace(alerts, cursor=position, claimed=claimed, fired=fired)
+
+    def summarize(self, position: int) -> None:
+        """Writes the summaries that are missing up to there."""
+        self._open_after(position // PAGE * PAGE)
+
+    def positions_of(self, switch: str, position: int) -> list[int]:
+        """Of the switch's events in the full pages up to there."""
+        return [at for index in self._indexes_to(position) for at in index.switches.get(switch, ())]
+
+    def may_list(self, probe_id: int, position: int) -> list[int]:
+        """The positions of the events that may list the probe, in the full pages up to there."""
+        wanted, pages = np.uint64(probe_id), (index.probes for index in self._indexes_to(position))
+        at, lowest, highest = np.concatenate([np.zeros((0, 3), np.uint64), *pages]).T
+        return at[(lowest <= wanted) & (wanted <= highest)].tolist()
+
+    def events_at(self, positions: Sequence[int]) -> Iterator[AlertEvent]:
+        """Read as they are needed."""
+        per_read = MAX_TXN_OPS - 2
+        for start in range(0, len(positions), per_read):
+            wanted = (get(keys.numbered(keys.ALERT, at)) for at in positions[start : start + per_read])
+            yield from (codec.decode_alert(keys.value_held(stored)) for stored in self._read(*wanted))
+
+    def _read(self, *gets: Message) -> list[Sequence[Message]]:
+        *stored, generation = self._etcd.read(*gets, get(keys.GENERATION))
+        if keys.number_held(generation) != self.lineage.current.id:
+            raise GenerationOver("the ledger has just recovered from an outage; ask again")
+        return stored
+
+    def _stored_between(self, after: int, last: int) -> list[bytes]:
+        (stored,) = self._read(_between(keys.ALERT, after, last))
+        if len(stored) != last - after:
+            raise LedgerUnavailable(f"the ledger lacks some of the alert events at positions {after + 1} to {last}")
+        return [event.value for event in stored]
+
+    def _open_after(self, end: int) -> Positions:
+        """`end` is that of a page."""
+        if not end:
+            return {}
+        if stored := self._read(get(keys.numbered(keys.ALERTS_OPEN, end)))[0]:
+            return codec.unpack(stored[0].value)[0]
+        with self._summarizing:
+            (earlier,) = self._read(_between(keys.ALERTS_OPEN, 0, end, keys_only=True))
+            reached, still_open = 0, Positions()
+            if earlier:
+                reached = keys.number_in(earlier[-1].key)
+                (still_open,) = codec.unpack(keys.value_held(*self._read(get(earlier[-1].key))))
+            for start in range(reached, end, PAGE):
+                self._summarize_page(start, still_open)
+            return still_open
+
+    def _summarize_page(self, start: int, still_open: Positions) -> None:
+        """Brings `still_open` up to the page's end. If the ledger takes no writes, alerts can still be read."""
+        end, stored = start + PAGE, self._stored_between(start, start + PAGE)
+        events = [codec.decode_alert(event) for event in stored]
+        for at, event in enumerate(events, start + 1):
+            still_open.setdefault(event.switch, []).append(at)
+            if event.state == "resolved":
+                del still_open[event.switch]
+        unchanged = [in_generation(self.lineage.current.id), holds(keys.numbered(keys.ALERT, end), stored[-1])]
+        summary = {keys.ALERTS_OPEN: codec.pack(still_open), keys.ALERTS_INDEX: _encode_index(start, events)}
+        with suppress(LedgerUnavailable):
+            self._etcd.txn(unchanged, [put(keys.numbered(prefix, end), value) for prefix, value in summary.items()])
+
+    def _indexes_to(self, position: int) -> list[_Index]:
+        while len(self._indexes) < position // PAGE:
+            with self._indexing:
+                self._read_indexes(position)
+        return self._indexes[: position // PAGE]
+
+    def _read_indexes(self, position: int) -> None:
+        reached = PAGE * len(self._indexes)
+        last = max(reached, min(position, reached + PAGE * INDEXES_PER_READ))
+        (found,) = self._read(_between(keys.ALERTS_INDEX, reached, last))
+        stored = {keys.number_in(index.key): index.value for index in found}
+        for end in range(reached + PAGE, last + 1, PAGE):
+            if end not in stored:  # its write failed
+                events = map(codec.decode_alert, self._stored_between(end - PAGE, end))
+                stored[end] = _encode_index(end - PAGE, list(events))
+            switches, probes = codec.unpack(stored[end])
+            self._indexes.append(_Index(switches, np.array(probes, np.uint64).reshape(-1, 3)))
+
+
+def _between(prefix: bytes, after: int, last: int, **options: object) -> Message:
+    return get(keys.numbered(prefix, after + 1), range_end=keys.numbered(prefix, last + 1), **options)
+
+
+def _encode_index(start: int, events: list[AlertEvent]) -> bytes:
+    switches, probes = Positions(), []
+    for at, event in enumerate(events, start + 1):
+        switches.setdefault(event.switch, []).append(at)
+        if listed := [int(probe.probe_id) for probe in event.evidence]:
+            probes.append((at, min(listed), max(listed)))
+    return codec.pack(switches, probes)

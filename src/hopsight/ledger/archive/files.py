@@ -1,0 +1,284 @@
+"""The archive's files, in a folder or an S3-compatible store.
+
+    outcomes/DAY/TIME-FIRST-LAST.parquet    the seals at those positions
+    topologies/FINGERPRINT                  a topology under which some were planned: see topologies.py
+    identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
+    identity/ID/clock.MILLISECONDS          empty: the archive's clock, when a file was last dropped for its age
+    spare/outcomes/...                      as the first, where the file system has damaged the usual place
+    spare-identity-ID/...                   as `identity`, where it has damaged the folder `identity`
+
+POSITION tells the archive from a bare mount point, from another machine's own folder and from an old copy.
+The clock outlasts a restore, which brings back the ledger's entries for such files and sets that clock back.
+"""
+
+import calendar
+import contextlib
+import errno
+import functools
+import math
+import os
+import re
+import time
+import uuid
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Self
+
+import pyarrow as pa
+import pyarrow.fs
+from pydantic import BaseModel
+
+from hopsight.base import config
+from hopsight.base.records import Seal, epoch_of
+from hopsight.ledger.archive import parquet
+from hopsight.ledger.disk import sync
+from hopsight.ledger.etcd.calls import LedgerUnavailable
+
+SECONDS_PER_DAY = 86_400
+DAMAGE = {errno.EIO, errno.EUCLEAN, errno.EBADMSG}  # of the disk, or of what the file system knows of one file
+_BAD_PLACE = {*DAMAGE, errno.ENOTDIR, errno.EEXIST}  # a damaged folder may read as a file
+_CLOCK, _SPARE, _SPARE_IDENTITY = "clock.", "spare/", "spare-identity-"
+_FILE_TIME = "%Y-%m-%d/%H%M%S"
+_FILE_NAME = re.compile(r"outcomes/(\d{4}-\d\d-\d\d/\d{6})-(\d+)-(\d+)\.parquet$")
+
+
+class ArchiveUnavailable(LedgerUnavailable):
+    """The archive could not be read or written. That says nothing of what it holds."""
+
+
+class Hole(Exception):
+    """The outcomes at positions `first` to `last` were confirmed, and the archive no longer has them."""
+
+    def __init__(self, first: int, last: int, cause: str) -> None:
+        super().__init__(f"the outcomes at positions {first} to {last} are lost from the archive: {cause}")
+        self.first, self.last, self.cause = first, last, cause
+        self.cursor = str(last)  # from which a reader of the feed goes on
+
+
+class Segment(BaseModel, frozen=True):
+    """One file: the seals at positions `first` to `last`."""
+
+    first: int
+    last: int
+    archived_at: float  # a wall clock, for its name and for queries
+    spans: tuple[tuple[int, int], ...] = ()  # the lowest and highest batch of each epoch
+    kept_from: float | None = None  # by the archive's clock, for retention
+    written_to: int | None = None  # if the file goes on past `last`, with seals that the next file holds too
+
+    @classmethod
+    def of(cls, first: int, batches: Sequence[int], kept_from: float | None = None) -> Self:
+        by_epoch: dict[int, list[int]] = {}
+        for batch in batches:
+            by_epoch.setdefault(epoch_of(batch), []).append(batch)
+        spans = tuple((min(group), max(group)) for group in by_epoch.values())
+        return cls(
+            first=first, last=first + len(batches) - 1, archived_at=time.time(), spans=spans, kept_from=kept_from
+        )
+
+    @property
+    def file(self) -> str:
+        moment = time.strftime(_FILE_TIME, time.gmtime(self.archived_at))
+        return f"outcomes/{moment}-{self.first}-{self.written_to or self.last}.parquet"
+
+    def may_hold(self, batch: int) -> bool:
+        return any(low <= batch <= high for low, high in self.spans)
+
+    def is_older_than(self, days: float, now: float) -> bool:
+        """`now` is by the archive's clock."""
+        return now - (self.archived_at if self.kept_from is None else self.kept_from) >= days * SECONDS_PER_DAY
+
+
+def _as_archive_trouble(method):
+    @functools.wraps(method)
+    def guarded(self: "Archive", *arguments):
+        try:
+            return method(self, *arguments)
+        except (OSError, pa.ArrowException) as error:
+            raise ArchiveUnavailable(f"the archive at {self.location} cannot be used: {error}") from error
+
+    return guarded
+
+
+def _raise_unless_missing(error: OSError) -> None:
+    if not isinstance(error, FileNotFoundError | NotADirectoryError):
+        raise error
+
+
+def _folder_of(identity: str) -> str:
+    return identity if identity.startswith(_SPARE_IDENTITY) else f"identity/{identity}"
+
+
+class Archive:
+    """Thread-safe. Its methods raise ArchiveUnavailable."""
+
+    def __init__(self, settings: config.Archive, on_damaged_folder: Callable[[str], object] = lambda _: None) -> None:
+        self.location, self._on_damaged_folder = settings.url or str(settings.path.absolute()), on_damaged_folder
+
+    @functools.cached_property
+    def _store(self) -> tuple[pyarrow.fs.FileSystem, str]:
+        """Opened at first use, since opening S3 can fail."""
+        if "://" in self.location:
+            return pyarrow.fs.FileSystem.from_uri(self.location)
+        return pyarrow.fs.LocalFileSystem(), self.location
+
+    @_as_archive_trouble
+    def new_identity(self, position: int) -> str:
+        """An ID that only this place has, so whoever else finds it shares the place."""
+        (files, root), identity = self._store, uuid.uuid4().hex
+        if isinstance(files, pyarrow.fs.LocalFileSystem):
+            try:
+                Path(root, _folder_of(identity)).mkdir(parents=True)
+            except OSError as error:
+                if error.errno not in _BAD_PLACE:
+                    raise
+                Path(root, identity := _SPARE_IDENTITY + identity).mkdir()
+        self._put(identity, f"{_folder_of(identity)}/{position}", b"")
+        return identity
+
+    @_as_archive_trouble
+    def reaches(self, identity: str, position: int) -> bool:
+        """Whether this is the archive with that ID, and has been written at least up to that position."""
+        try:
+            return any(mark >= position for mark in self._marks(identity))
+        except OSError as error:
+            if error.errno not in DAMAGE:
+                raise
+            raise ArchiveUnavailable(
+                f"the disk has damaged the folder {_folder_of(identity)} of the archive at {self.location}: "
+                "repair the file system, or run `hopsight give-up-archive`, which keeps the files that are there"
+            ) from error
+
+    @_as_archive_trouble
+    def write(self, identity: str, segment: Segment, seals: Iterable[Seal]) -> None:
+        """Returns once the whole file is durable and has been read back. No reader ever sees a part of it."""
+        positions = range(segment.first, segment.last + 1)
+        data = parquet.encode(segment.file, positions, segment.archived_at, seals)
+        try:
+            self._put(identity, segment.file, data)
+        except OSError as error:
+            if error.errno not in _BAD_PLACE:
+                raise
+            self._put(identity, _SPARE + segment.file, data)  # its name is agreed, so no later file could be written
+        try:
+            self.read(segment)
+        except Hole as hole:
+            raise OSError(f"{hole.cause}, although it was just written") from hole
+        self._put(identity, f"{_folder_of(identity)}/{segment.last}", b"")
+        for mark in self._marks(identity):
+            if mark < segment.first - 1:  # one who is listing them just now may see only the one before
+                self._delete(f"{_folder_of(identity)}/{mark}")
+
+    @_as_archive_trouble
+    def read(self, segment: Segment) -> bytes:
+        """The file, exactly as it was written. Raises Hole if this place does not have that."""
+        try:
+            return self._read(segment, segment.file)
+        except Hole:
+            with contextlib.suppress(Hole):
+                return self._read(segment, _SPARE + segment.file)
+            raise
+
+    def _read(self, segment: Segment, name: str) -> bytes:
+        files, root = self._store
+        try:
+            with files.open_input_file(f"{root}/{name}") as file:
+                data = file.read()
+        except OSError as error:
+            if not (isinstance(error, FileNotFoundError | NotADirectoryError) or error.errno in DAMAGE):
+                raise
+            state = "cannot be read from its disk" if error.errno in DAMAGE else "is missing"
+            raise Hole(segment.first, segment.last, f"{segment.file} {state}") from error
+        if not parquet.is_intact(segment.file, data):
+            raise Hole(segment.first, segment.last, f"{segment.file} is damaged")
+        return data
+
+    @_as_archive_trouble
+    def write_topology(self, identity: str, fingerprint: int, encoded: bytes) -> None:
+        self._put(identity, f"topologies/{fingerprint}", encoded)
+
+    @_as_archive_trouble
+    def read_topology(self, fingerprint: int) -> bytes | None:
+        files, root = self._store
+        with contextlib.suppress(FileNotFoundError), files.open_input_file(f"{root}/topologies/{fingerprint}") as file:
+            return file.read()
+        return None
+
+    @_as_archive_trouble
+    def remove(self, segment: Segment) -> None:
+        """One that the file system has damaged cannot be deleted, and must not keep all later ones too."""
+        for name in (segment.file, _SPARE + segment.file):
+            try:
+                self._delete(name)
+            except OSError as error:
+                if error.errno not in _BAD_PLACE:  # if that passes, the sweep for unlisted files drops it
+                    raise
+
+    @_as_archive_trouble
+    def note_clock(self, identity: str, now: float) -> None:
+        """A full archive may have no room even for this, and must still drop its files."""
+        earlier, now_ms = self._clocks(identity), math.ceil(now * 1000)
+        with contextlib.suppress(OSError):
+            self._put(identity, f"{_folder_of(identity)}/{_CLOCK}{now_ms}", b"")
+            for mark in sorted({*earlier, now_ms})[:-2]:  # as in `write`, the one before stays
+                self._delete(f"{_folder_of(identity)}/{_CLOCK}{mark}")
+
+    @_as_archive_trouble
+    def noted_clock(self, identity: str) -> float:
+        return max(self._clocks(identity), default=0) / 1000
+
+    def _clocks(self, identity: str) -> list[int]:
+        names = (path.name for path in self._list(_folder_of(identity)))
+        return [int(name.removeprefix(_CLOCK)) for name in names if name.startswith(_CLOCK)]
+
+    @_as_archive_trouble
+    def segments(self) -> list[Segment]:
+        """The files that are there, as far as their names describe them. `on_damaged_folder` hears of the rest."""
+
+        def pass_over(error: OSError) -> None:
+            if error.errno in DAMAGE:
+                self._on_damaged_folder(Path(error.filename).relative_to(self._store[1]).as_posix())
+            else:
+                _raise_unless_missing(error)
+
+        paths = [*self._list("outcomes", pass_over), *self._list(_SPARE + "outcomes", pass_over)]
+        names = dict.fromkeys(name.groups() for path in paths if (name := _FILE_NAME.search(path.as_posix())))
+        return [
+            Segment(first=int(first), last=int(last), archived_at=calendar.timegm(time.strptime(moment, _FILE_TIME)))
+            for moment, first, last in names
+        ]
+
+    def _marks(self, identity: str) -> list[int]:
+        return [int(path.name) for path in self._list(_folder_of(identity)) if path.name.isdigit()]
+
+    def _list(self, folder: str, on_error: Callable[[OSError], None] = _raise_unless_missing) -> list[Path]:
+        files, root = self._store
+        if isinstance(files, pyarrow.fs.LocalFileSystem):  # Arrow looks at each file, and fails if one is damaged
+            walk = os.walk(Path(root, folder), onerror=on_error, followlinks=True)
+            return [Path(parent, name) for parent, _, names in walk for name in names]
+        everything = pyarrow.fs.FileSelector(f"{root}/{folder}", allow_not_found=True, recursive=True)
+        return [Path(file.path) for file in files.get_file_info(everything)]
+
+    def _delete(self, name: str) -> None:
+        files, root = self._store
+        with contextlib.suppress(FileNotFoundError):
+            files.delete_file(f"{root}/{name}")
+
+    def _put(self, identity: str, name: str, data: bytes | bytearray) -> None:
+        files, root = self._store
+        if not isinstance(files, pyarrow.fs.LocalFileSystem):
+            with files.open_output_stream(f"{root}/{name}") as stream:
+                stream.write(data)
+            return
+        # The draft's folder exists only in the true archive. So whenever that is unmounted, the write or the
+        # rename fails, and the file cannot land under the mount point.
+        draft, path = Path(root, _folder_of(identity), f".{uuid.uuid4().hex}.draft"), Path(root, name)
+        try:
+            draft.write_bytes(data)
+            sync(draft)
+            if path.parent != draft.parent:  # which must never be made anew
+                path.parent.mkdir(parents=True, exist_ok=True)
+            draft.replace(path)
+        finally:
+            draft.unlink(missing_ok=True)
+        for folder in path.parents[: 2 + name.count("/")]:  # up to the archive's parent: any of them may be new
+            sync(folder)

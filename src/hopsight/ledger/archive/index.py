@@ -1,0 +1,114 @@
+"""What the ledger knows of the archive: which place it is, which files it should have, and which of them are lost."""
+
+import contextlib
+import time
+from collections.abc import Iterator, Sequence
+
+from hopsight.base.config import Config
+from hopsight.ledger import keys
+from hopsight.ledger.archive import clock
+from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole, Segment
+from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, delete, get, get_under, put, rpc, written
+
+SEGMENTS_PER_READ = 2000
+
+
+class Expired(Exception):
+    """The file was dropped just now, for its age."""
+
+
+def as_read(key: bytes, stored: Sequence[Message]) -> Message:
+    """True while the key is as it was read. Once it has been put again, this is never true again."""
+    revision = stored[0].mod_revision if stored else 0
+    return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.EQUAL, mod_revision=revision)
+
+
+class ArchiveIndex:
+    """Thread-safe. Any method may raise LedgerUnavailable."""
+
+    def __init__(self, config: Config, etcd: Etcd) -> None:
+        self.archive = Archive(config.archive)
+        self._etcd, self._apis, self._retention_days = etcd, list(config.apis), config.archive.retention_days
+
+    def found(self, api: str) -> bool:
+        """Whether the ledger has an archive. It adopts one once two api nodes, or its only one, are seen to have it.
+
+        Each node leaves a new ID in its folder and offers it in the ledger. One that finds another's adopts it.
+        """
+        adopted, floor, offers = self._etcd.read(get(keys.ARCHIVE), get(keys.TRIMMED), get_under(keys.ARCHIVE_OFFER))
+        if adopted:
+            return True
+        own_key, trimmed, none_adopted = (
+            keys.named(keys.ARCHIVE_OFFER, api),
+            keys.number_held(floor),
+            written(keys.ARCHIVE, 0),
+        )
+        visible = [offer for offer in offers if self.archive.reaches(offer.value.decode(), trimmed)]
+        for offer in visible:
+            if offer.key != own_key or len(self._apis) == 1:
+                self._etcd.txn([none_adopted, as_read(offer.key, [offer])], [put(keys.ARCHIVE, offer.value)])
+                return self.found(api)
+        if visible:
+            return False
+        own, identity = [offer for offer in offers if offer.key == own_key], self.archive.new_identity(trimmed)
+        self._etcd.txn([none_adopted, as_read(own_key, own)], [put(own_key, identity.encode())])
+        return len(self._apis) == 1 and self.found(api)
+
+    def give_up(self) -> None:
+        """Lets the api nodes adopt the place that they now share. The files that it lacks become holes."""
+        adopted, offers = self._etcd.read(get(keys.ARCHIVE), get_under(keys.ARCHIVE_OFFER))
+        self._etcd.txn([as_read(keys.ARCHIVE, adopted)], [delete(entry.key) for entry in (*adopted, *offers)])
+
+    def prove(self) -> Message:
+        """The ledger's entry for the archive. Raises ArchiveUnavailable unless this node has that one, up to date."""
+        adopted, floor = self._etcd.read(get(keys.ARCHIVE), get(keys.TRIMMED))
+        where = self.archive.location
+        if not adopted:
+            raise ArchiveUnavailable(f"no two api nodes have been seen to share the archive at {where}")
+        if not self.archive.reaches(adopted[0].value.decode(), keys.number_held(floor)):
+            raise ArchiveUnavailable(f"{where} is not the ledger's archive: it is unmounted, unshared or an old copy")
+        return adopted[0]
+
+    def noted_clock(self) -> float:
+        """The time by which files have been dropped. Raises ArchiveUnavailable, as `prove` does."""
+        return self.archive.noted_clock(self.prove().value.decode())
+
+    def segments(self, start: int = 0, per_read: int = SEGMENTS_PER_READ) -> Iterator[Segment]:
+        """The files that have been written, from the one that holds or follows position `start`."""
+        while True:
+            page = get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, start), limit=per_read)
+            stored, floor = self._etcd.read(page, get(keys.TRIMMED))
+            segments = (Segment.model_validate_json(entry.value) for entry in stored)
+            yield from (segment for segment in segments if segment.first <= keys.number_held(floor))
+            if len(stored) < per_read:
+                return
+            start = keys.number_in(stored[-1].key) + 1
+
+    def read(self, segment: Segment) -> bytes:
+        """The file, exactly as it was written. Raises Expired, or Hole, which it also records.
+
+        A reader goes past a hole for good, so a file is called lost only with the true archive in view on both sides.
+        """
+        with contextlib.suppress(Hole):
+            return self.archive.read(segment)
+        self.prove()
+        try:
+            return self.archive.read(segment)
+        except Hole as hole:
+            now = max(clock.read(self._etcd) or time.time(), self.noted_clock())
+            if segment.is_older_than(self._retention_days, now):
+                raise Expired from hole
+            with contextlib.suppress(LedgerUnavailable):  # the archivers' own checks will come to it
+                self._record(segment, hole)
+            raise
+
+    def holes(self) -> list[Message]:
+        """Oldest first. Each value is a sentence."""
+        return list(self._etcd.read(get_under(keys.HOLE))[0])
+
+    def forget(self, hole: Message) -> None:
+        self._etcd.txn([as_read(hole.key, [hole])], [delete(hole.key)])
+
+    def _record(self, segment: Segment, hole: Hole) -> None:
+        key, indexed = keys.numbered(keys.HOLE, segment.last), written(keys.numbered(keys.SEGMENT, segment.last), 1)
+        self._etcd.txn([indexed, written(key, 0)], [put(key, str(hole).encode())])

@@ -1,0 +1,310 @@
+"""Calls to an etcd cluster that move on to the next member when one is dead, paused or cut off."""
+
+import contextlib
+import math
+import queue
+import threading
+import time
+import zlib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from aetcd.rpc import rpc_pb2
+
+from hopsight.ledger.etcd.channels import CallFailed, CallRefused, CallTimedOut, Connection, Credentials
+
+# The generated module builds its classes at import, so a type checker cannot see them.
+rpc: Any = rpc_pb2
+Message = Any
+Choice = tuple[Sequence[Message], Sequence[Message]]  # conditions, and what to do if they all hold
+
+# etcd's default, which a cluster that someone else runs may well have, less the two that `Etcd.txn` adds.
+MAX_TXN_OPS = 128 - 2
+GIVE_UP_S = 2.0
+# A write that reached a paused leader is never refused, only unanswered, so the first waits are short.
+# Later ones are longer, so that stores that are merely slow are not sent it too often.
+ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
+ELECTION_POLL_S = 0.025
+SILENT_S = 5.0  # then a connection is replaced: a proxy acknowledges what it is sent even if it has lost the far side
+LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
+LEASED_KEY = b"hopsight/leased"
+ABSENT_KEY = b"hopsight/nothing"  # never put
+# Clients act on the values under this, and write them back to every store. So each ends with a checksum.
+CHECKED = b"hopsight/checked/"
+GENERATION_KEY = CHECKED + b"generation"
+
+
+class LedgerUnavailable(Exception):
+    """No quorum answered in time. A write may or may not have applied."""
+
+
+@dataclass
+class _Shared:
+    connection: Connection
+    calls: int = 0  # in progress
+    replace_at: float = math.inf  # unless something is answered first
+
+
+class Member:
+    """One etcd node. Thread-safe.
+
+    All calls share one connection, which outlasts those that time out or are refused. New ones would pile up at a store
+    that hangs, or at a proxy before it, and keep it behind when it wakes.
+    """
+
+    def __init__(self, address: str, tls: Credentials = None) -> None:
+        self.address, self.tls = address, tls
+        self._shared: _Shared | None = None
+        self._lock = threading.Lock()
+
+    def call(self, method: str, request: Message, timeout_s: float) -> Message:
+        """`method` is as in etcd's API, such as "KV/Txn". Raises CallFailed."""
+        with self._connection() as connection:
+            reply = connection.reply(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s)
+        return _reply_type(request).FromString(reply)
+
+    def stream(self, method: str, request: Message, timeout_s: float) -> Iterator[Message]:
+        """For a method that answers with many messages."""
+        with contextlib.closing(Connection(self.address, self.tls)) as connection:
+            for reply in connection.replies(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s):
+                yield _reply_type(request).FromString(reply)
+
+    def close(self) -> None:
+        """Calls in progress go on."""
+        with self._lock:
+            self._give_up(self._shared)
+
+    @contextlib.contextmanager
+    def _connection(self) -> Iterator[Connection]:
+        with self._lock:
+            if self._shared and time.monotonic() > self._shared.replace_at:
+                self._give_up(self._shared)
+            shared = self._shared = self._shared or _Shared(Connection(self.address, self.tls, ends_at_a_cut=True))
+            shared.calls += 1
+        is_broken = False
+        try:
+            yield shared.connection
+            shared.replace_at = math.inf
+        except CallRefused:
+            shared.replace_at = math.inf
+            raise
+        except CallTimedOut:
+            shared.replace_at = min(shared.replace_at, time.monotonic() + SILENT_S)
+            raise
+        except CallFailed:
+            is_broken = True
+            raise
+        finally:
+            with self._lock:
+                shared.calls -= 1
+                if is_broken or shared is not self._shared:
+                    self._give_up(shared)
+
+    def _give_up(self, shared: _Shared | None) -> None:
+        """The last call that is in progress on it closes it."""
+        if shared is self._shared:
+            self._shared = None
+        if shared and not shared.calls:
+            shared.connection.close()
+
+
+def _reply_type(request: Message) -> Any:
+    return getattr(rpc, type(request).__name__.replace("Request", "Response"))
+
+
+class _Try:
+    """One sending of a request."""
+
+    def __init__(self, index: int, outcomes: "queue.SimpleQueue[_Try]") -> None:
+        self.index, self._outcomes, self._began_at = index, outcomes, time.monotonic()
+        self.reply: Message = None
+        self.error: Exception | None = None
+        self.took_s = 0.0
+
+    def make(self, member: Member, method: str, request: Message, timeout_s: float) -> None:
+        try:
+            self.reply = member.call(method, request, timeout_s)
+        except Exception as error:  # for the caller's thread
+            self.error = error
+        self.took_s = time.monotonic() - self._began_at
+        self._outcomes.put(self)
+
+    def await_any(self, wait_s: float) -> "_Try | None":
+        """This try, or an earlier one that has been answered. None if `wait_s` after its start there is neither."""
+        with contextlib.suppress(queue.Empty):
+            while True:
+                ended = self._outcomes.get(timeout=max(0.0, self._began_at + wait_s - time.monotonic()))
+                if ended is self or not ended.error:
+                    return ended
+        return None
+
+
+class Etcd:
+    """Thread-safe. A request may be sent more than once, and arrive late, so each must be harmless to repeat."""
+
+    def __init__(self, addresses: Sequence[str], tls: Credentials) -> None:
+        self.members = [Member(address, tls) for address in addresses]
+        self.seen: dict[bytes, int] = {}  # for each generation of the ledger, the last revision that an answer had
+        self._preferred, self._seeing = 0, threading.Lock()
+        self._is_slow = False  # the last answer took longer than a first try waits
+
+    def call(self, method: str, request: Message) -> Message:
+        """Once a try has gone unanswered, each runs in a thread and may still answer after the next has been sent."""
+        give_up_at, index, timeouts, problem = time.monotonic() + GIVE_UP_S, self._preferred, 0, ""
+        outcomes = queue.SimpleQueue[_Try]()
+        while (left_s := give_up_at - time.monotonic()) > 0:
+            wait_s, latest = min(left_s, ATTEMPT_S[min(timeouts, len(ATTEMPT_S) - 1)]), _Try(index, outcomes)
+            if timeouts or self._is_slow:
+                arguments = self.members[index], method, request, left_s
+                threading.Thread(target=latest.make, args=arguments, name="ledger-call", daemon=True).start()
+            else:
+                latest.make(self.members[index], method, request, wait_s)
+            ended = latest.await_any(wait_s)
+            if ended and not ended.error:
+                self._preferred, self._is_slow = ended.index, ended.took_s > ATTEMPT_S[0]
+                return ended.reply
+            error = (
+                ended.error if ended else CallTimedOut(f"{self.members[index].address}: no answer in {wait_s:.2g} s")
+            )
+            if error and not isinstance(error, CallFailed):
+                raise error
+            if not (problem and wait_s == left_s):  # a last try that is cut short would hide the true reason
+                problem = str(error)
+            index = self._preferred = (index + 1) % len(self.members)
+            if isinstance(error, CallTimedOut):
+                timeouts += 1
+            else:
+                time.sleep(ELECTION_POLL_S)
+        raise LedgerUnavailable(f"no quorum of the ledger answered in {GIVE_UP_S:g} s; last, {problem}")
+
+    def deadline(self) -> Message:
+        """An operation that makes etcd refuse its whole transaction from LEASE_S after now, whoever held it up.
+
+        Getting it takes a commit, so a write that needs it is not even sent to stores that have no quorum.
+        """
+        asked_at = time.monotonic()
+        lease = self.call("Lease/LeaseGrant", rpc.LeaseGrantRequest(TTL=LEASE_S)).ID
+        if time.monotonic() - asked_at > GIVE_UP_S:
+            raise LedgerUnavailable("this process was held up while it asked the ledger for a lease")
+        return rpc.RequestOp(request_put=rpc.PutRequest(key=LEASED_KEY, lease=lease))
+
+    def txn(self, when: Sequence[Message], then: Sequence[Message], otherwise: Sequence[Message] = ()) -> Message:
+        """It also reads the generation, so that every client is a witness to what was confirmed: see `rollback`."""
+        also = through_the_log(), get(GENERATION_KEY)
+        reply = self._sound_reply(rpc.TxnRequest(compare=when, success=[*then, *also], failure=[*otherwise, *also]))
+        generation = b"".join(stored.value for stored in reply.responses[-1].response_range.kvs)
+        del reply.responses[-len(also) :]
+        with self._seeing:
+            self.seen[generation] = max(self.seen.get(generation, 0), reply.header.revision)
+        return reply
+
+    def _sound_reply(self, request: Message) -> Message:
+        """From the next store, if one gives a value that fails its checksum."""
+        for _ in self.members:
+            reply = self.call("KV/Txn", request)
+            checked = (stored for stored in found(reply) if stored and stored[0].key.startswith(CHECKED))
+            if not any(fails_checksum(entry) for stored in checked for entry in stored):
+                return reply
+            self._preferred = (self._preferred + 1) % len(self.members)
+        raise LedgerUnavailable("a store gave a damaged record")
+
+    def first_of(self, choices: Sequence[Choice], otherwise: Sequence[Message]) -> Message:
+        """One commit, in which the first choice whose conditions hold is carried out. The reply is as from `txn`."""
+        for when, then in reversed(choices[1:]):
+            otherwise = [rpc.RequestOp(request_txn=rpc.TxnRequest(compare=when, success=then, failure=otherwise))]
+        reply = whole = self.txn(*choices[0], otherwise)
+        while reply.responses and reply.responses[0].HasField("response_txn"):
+            reply = reply.responses[0].response_txn
+        reply.header.revision = whole.header.revision  # a nested reply has none
+        return reply
+
+    def read(self, *gets: Message) -> list[Sequence[Message]]:
+        """The key-values of each `get`, all at one revision, and no older than any confirmed write."""
+        return found(self.txn((), gets))
+
+    def write(self, *operations: Message) -> None:
+        self.txn((), operations)
+
+    def close(self) -> None:
+        for member in self.members:
+            member.close()
+
+
+def with_checksum(value: bytes) -> bytes:
+    """It sorts as the value does, among values of one length."""
+    return b"%b#%08x" % (value, zlib.crc32(value))
+
+
+def without_checksum(value: bytes) -> bytes:
+    return value.partition(b"#")[0]
+
+
+def fails_checksum(entry: Message) -> bool:
+    return entry.key.startswith(CHECKED) and entry.value != with_checksum(without_checksum(entry.value))
+
+
+def found(txn_reply: Message) -> list[Sequence[Message]]:
+    return [response.response_range.kvs for response in txn_reply.responses]
+
+
+def end_of(prefix: bytes) -> bytes:
+    return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def get(key: bytes, **options: Any) -> Message:
+    return rpc.RequestOp(request_range=rpc.RangeRequest(key=key, **options))
+
+
+def get_under(prefix: bytes, start: bytes | None = None, **options: Any) -> Message:
+    return get(start or prefix, range_end=end_of(prefix), **options)
+
+
+def put(key: bytes, value: bytes = b"") -> Message:
+    return rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=value))
+
+
+def delete(key: bytes) -> Message:
+    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
+
+
+def delete_under(prefix: bytes, start: bytes | None = None) -> Message:
+    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start or prefix, range_end=end_of(prefix)))
+
+
+def through_the_log() -> Message:
+    """Changes nothing, but makes etcd commit its transaction as it would a write. etcd's own way to confirm a read lets
+    a leader that was paused and deposed answer with old values, before 3.4.42: see journal/bugs/B-G9.md."""
+    return delete(ABSENT_KEY)
+
+
+def written(key: bytes, times: int) -> Message:
+    """True if the key was put just so many times since it was created; 0 if it does not exist."""
+    return rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.EQUAL, version=times)
+
+
+def written_less_than(key: bytes, times: int) -> Message:
+    return rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.LESS, version=times)
+
+
+def unchanged_since(key: bytes, revision: int) -> Message:
+    return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.LESS, mod_revision=revision + 1)
+
+
+def holds(key: bytes, value: bytes) -> Message:
+    """False if the key does not exist."""
+    return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.EQUAL, value=value)
+
+
+def holds_less_than(key: bytes, value: bytes) -> Message:
+    """False if the key does not exist."""
+    return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=value)
+
+
+def holds_more_than(key: bytes, value: bytes) -> Message:
+    """False if the key does not exist."""
+    return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.GREATER, value=value)
+
+
+def times_written(key_values: Sequence[Message]) -> int:
+    return key_values[0].version if key_values else 0

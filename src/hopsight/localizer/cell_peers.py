@@ -1,0 +1,33 @@
+"""One cell's link to the other nodes and cells. All that it sends names the cell."""
+
+from collections.abc import Callable, Iterable
+
+from hopsight.cluster.holders import Holders
+from hopsight.cluster.messages import Peers
+
+
+class CellPeers:
+    def __init__(self, peers: Peers, holders: Holders, cell: int, ranked: Callable[[int], list[str]]) -> None:
+        """`ranked` gives a cell's holders, the preferred owner first."""
+        self.name, self.cell, self._peers, self._holders, self._ranked = peers.name, cell, peers, holders, ranked
+        self.cells = holders.cells  # how many there are
+
+    @classmethod
+    def of(cls, peers: Peers) -> "CellPeers":
+        """A node's own peers serve for a fabric of one cell."""
+        return peers if isinstance(peers, CellPeers) else cls(peers, holders := Holders(peers, 1), 0, holders.of)
+
+    def live(self, role: str) -> list[str]:
+        return self._peers.live(role)
+
+    def holders(self) -> list[str]:
+        """The live localizers that hold this cell. Of equally fit ones, the first is its owner."""
+        return self._ranked(self.cell)
+
+    def send(self, role: str, name: str, message: tuple) -> None:
+        self._holders.send_to(role, name, [(self.cell, message)])
+
+    def share(self, message: tuple, cells: Iterable[int] | None = None) -> None:
+        """Sends the message to each holder of those cells; by default, of every other cell."""
+        cells = range(self._holders.cells) if cells is None else cells
+        self._holders.send((cell, message) for cell in cells if cell != self.cell)

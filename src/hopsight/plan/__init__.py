@@ -1,0 +1,1 @@
+"""What is to be probed, how fast and by when, as every node works it out alike."""

@@ -1,0 +1,147 @@
+"""From the promise and the topology to probes a second."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from hopsight.base.config import Probing, Promise
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.routes import most_visits
+from hopsight.wire.probe import MTU
+
+CENSUS_SLACK = 1.01  # measured: for the slices that a busy prober skips
+FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
+FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
+MARKED_PER_SWITCH, LEAST_MARKED = 80, 250_000  # measured: the fleet's follow-up, a second (journal/suspects-at-size.md)
+FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
+
+# A marked probe that is large, or a loopback, costs the analyzers several times as much as another.
+MIRROR_TESTS_PER_SWITCH = 5.0  # chosen: marked loopbacks a second; only a pinned probe shows which switch lost a copy
+LARGE_CENSUS_SHARE = 1 / 8  # chosen
+MOST_MIRROR_TESTS, MOST_LARGE_CENSUS = 1700, 2000  # measured: a second, from one prober
+
+# A second probe shows a lost one's path. With next to no follow-up, the census must itself tell a fault from a full
+# queue.
+CENSUS_RUNS, LEAST_FOLLOW_UP = (2, 12), 5000  # measured (journal/queues.md)
+
+# A prober's work (journal/large-probes.md).
+LARGE_COST = 4.0  # measured: for a large probe, against a small one
+BUSY_RATE = 400_000  # measured: from so many promised probes a second, fewer system calls are worth a coarser spread
+HEADROOM_SHARE = 0.68  # measured: of `max_rate`; headroom is bought only up to here, so a prober has time in hand
+LOOPBACK_HEADROOM = 1.4  # chosen: at most, since switches may police loopbacks; a busy prober has none at the ToRs
+KEPT_LARGE_SHARE = 0.75  # derived: a switch is healthy with two thirds of its large probes, and some hosts are off
+LEAST_LARGE_SHARE = 0.25  # chosen: with so many, bit errors at a ToR still drop one in 3 s on average
+SPARING_LARGE_SHARE = 0.1  # measured: on a full machine a prober does the work of the needed rate with so many large
+SPARING_SHARE = 0.85  # measured: on a full machine, the last probes make more alerts late than they find faults
+
+
+@dataclass(frozen=True)
+class Rates:
+    """All in probes a second. Those of the baseline are for each class of traffic."""
+
+    needed: float  # through a switch, in each direction, to keep the promise
+    census: float  # marked, for each NIC, in all classes together
+    large_census: float  # how much of that is large
+    mirror_tests: float  # marked loopbacks, for each switch
+    large: float  # for each rack; under `needed` only if a cap does not allow that
+    small: float  # for each rack: they buy speed, and find one bad link among many
+    zigzags: list[tuple[float, float]]  # small and large, for the whole of each level; see hopsight.topology.routes
+    follow_up: float  # the fleet's allowance for boosts, repeats and the localizer's orders
+    marked: float  # how much of that the localizer may order
+    census_run: int
+    is_busy: bool  # each prober has so much to send that it saves on system calls
+
+
+def needed_rate(promise: Promise) -> float:
+    """The rate at which a fault drops no probe in the time available only with the promise's chance of a miss."""
+    return math.log(1 / promise.miss_chance) / (promise.loss * (promise.seconds - FOLLOW_UP_S) * FOLLOW_UP_SUCCESS)
+
+
+def large_per_second(probing: Probing) -> float:
+    """The most that one prober's baseline may send."""
+    return probing.max_gbit * 1e9 / 8 / MTU
+
+
+def _zigzags(fabric: Fabric, own: float, above: float) -> np.ndarray:
+    """For each level, enough to go into and out of the top of each of its switches at the first rate, and to cross each
+    switch above it east-west at the second. The zigzags of lower levels pass through on their way, and count."""
+    sizes, rates = np.bincount(fabric.level).tolist(), np.zeros(fabric.levels)
+    for level in range(fabric.levels - 1, 0, -1):
+        visits = most_visits(level)
+        rates[level] = max((own * sizes[level] - rates.sum()) / visits, above * sizes[level - 1] / (visits - 1))
+    rates[0] = max(0.0, own * sizes[0] - rates.sum())
+    return rates
+
+
+def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
+    """Under a cap the census comes first, then follow-up, without which little is alerted; headroom comes last.
+    Under `max_gbit`, small probes stand in for the large ones that do not fit."""
+    needed, nics, racks = needed_rate(promise), len(fabric.nic_address), len(fabric) - fabric.first_tor
+    classes, probers = len(probing.classes), len(fabric.prober_names)
+    cap = min(probing.max_rate * probers, 0.999 * (probing.budget or math.inf) * nics)
+    census = min(CENSUS_SLACK * probing.census, 0.99 * cap / nics)
+    mirror_tests = min(
+        MIRROR_TESTS_PER_SWITCH, min(MOST_MIRROR_TESTS * probers, 0.2 * (cap - census * nics)) / len(fabric)
+    )
+    spare = cap - census * nics - mirror_tests * len(fabric)
+
+    room, each = large_per_second(probing) * probers / classes, _zigzags(fabric, 1, 1)
+    is_busy = classes * needed * (racks + each.sum()) > BUSY_RATE * probers
+    large = min(needed, room / (racks + each.sum()))
+    large_zigzags = each * large * min(probing.headroom, LOOPBACK_HEADROOM)
+    if is_busy:
+        large_zigzags[-1] = each[-1] * large
+    large_zigzags *= min(1.0, (room - large * racks) / large_zigzags.sum())
+    small_zigzags, most_zigzags = (
+        np.maximum(0, _zigzags(fabric, needed, headroom * needed) - large_zigzags)
+        for headroom in (1, probing.headroom if is_busy else min(probing.headroom, LOOPBACK_HEADROOM))
+    )
+    promised = classes * (needed * racks + large_zigzags.sum() + small_zigzags.sum())
+    faster = classes * ((probing.headroom - 1) * needed * racks + (most_zigzags - small_zigzags).sum())
+    marked = max(LEAST_MARKED, MARKED_PER_SWITCH * len(fabric))
+
+    least_follow_up = min(FOLLOW_UP_SHARE * spare, 4 * marked)
+    share = min(1.0, (spare - least_follow_up) / promised)
+    easy = min(spare - least_follow_up, HEADROOM_SHARE * probing.max_rate * probers)
+    faster_share = min(1.0, max(0.0, easy - share * promised) / max(faster, 1.0))
+    left = spare - share * promised - faster_share * faster
+    follow_up = min(left, 2 * marked + FOLLOW_UP_SHARE * (promised + faster))
+    small_zigzags = share * small_zigzags + faster_share * (most_zigzags - small_zigzags)
+    return Rates(
+        needed=needed,
+        census=census,
+        large_census=min(LARGE_CENSUS_SHARE * census, MOST_LARGE_CENSUS * probers / nics),
+        mirror_tests=mirror_tests,
+        large=share * large,
+        small=share * (needed - large) + faster_share * (probing.headroom - 1) * needed,
+        zigzags=list(zip(small_zigzags.tolist(), (share * large_zigzags).tolist(), strict=True)),
+        follow_up=follow_up,
+        marked=min(marked, 0.6 * follow_up),
+        census_run=CENSUS_RUNS[bool(follow_up < LEAST_FOLLOW_UP)],
+        is_busy=bool(is_busy),
+    )
+
+
+def _pace_for(rates: Rates, large_share: float) -> float:
+    least = min(rates.needed, rates.small + rates.large) + (LARGE_COST - 1) * large_share * rates.large
+    return min(1.0, least / (rates.small + LARGE_COST * rates.large + 1e-9))
+
+
+def lean_pace(rates: Rates) -> float:
+    """The least pace at which `shed` leaves enough for switches to read healthy."""
+    return _pace_for(rates, KEPT_LARGE_SHARE)
+
+
+def sparing_pace(rates: Rates) -> float:
+    """For a busy prober, most of the needed rate, a quarter of it large. Any other would spare too little."""
+    return SPARING_SHARE * _pace_for(rates, SPARING_LARGE_SHARE) if rates.is_busy else lean_pace(rates)
+
+
+def shed(small: float, large: float, needed: float, pace: float) -> tuple[float, float]:
+    """Small and large probes, for that share of the work. Headroom goes first. Then small probes stand in for most of
+    the large, which keeps the promise for loss of every size, and only then are there fewer than that needs."""
+    least, work = min(needed, small + large), pace * (small + LARGE_COST * large)
+    kept = min(large, max((work - least) / (LARGE_COST - 1), LEAST_LARGE_SHARE * large))
+    kept *= min(1.0, work / max(least + (LARGE_COST - 1) * kept, 1e-9))
+    return max(0.0, work - LARGE_COST * kept), kept

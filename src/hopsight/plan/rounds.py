@@ -1,0 +1,357 @@
+"""A round's plan: a few rows from which any machine can work out every probe in it."""
+
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+from itertools import accumulate
+from typing import NamedTuple
+
+import msgpack
+import numpy as np
+
+from hopsight.base.jit import hot, signed, step
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.graph import NONE, Graph, build_graph
+from hopsight.topology.routes import MAX_HOPS, most_visits, open_ports, walk
+from hopsight.wire.octets import mix
+from hopsight.wire.probe import ID_BYTES, IP_BYTES, MAX_PAYLOAD
+
+# What a segment's items are. Probes to NICs and racks are routed as any packet is; the others are loopbacks.
+NICS, RACKS, SWITCHES = range(3)
+# Why it is sent. A boost tests again where a probe was lost. A repeat is a lost probe's flow again, marked, to learn
+# its path. Follow-up is what the localizer asks for.
+BASELINE, BOOST, REPEAT, FOLLOW_UP = range(4)
+OPEN_TO_ORDERS, OPEN_TO_ALL = 1, 2  # a port or a switch, for loopbacks
+LOWEST_PORT = 16384
+# Probes are spread over steps, so that short outages meet them. Each step costs a system call for each size of packet,
+# so most segments use only `every` fourth.
+# Those calls are much of a busy prober's work, so its segments use still fewer.
+STEP_S, EVERY_MS, THRIFTY, SELDOM = 0.00025, 4, 8, 40
+RUN = 24  # measured: follow-up probes that are sent back to back; a full queue seldom drops only one of so many
+
+# A segment is sent in runs of `run` probes. Run i has the key `key + i * stride`. Its item is `first + key % span`,
+# but see `rack_turn`. Its source port is `port`, or drawn from its key if that is 0. `visits` and `via` are as for
+# `routes.walk`.
+SEGMENT = np.dtype(
+    [
+        ("kind", "u1"),
+        ("purpose", "u1"),
+        ("marked", "u1"),
+        ("traffic", "u1"),
+        ("dscp", "u1"),
+        ("large", "u1"),
+        ("run", "u1"),
+        ("stride", "u1"),
+        ("visits", "u1"),
+        ("every", "u1"),
+        ("port", "u2"),
+        ("runs", "i4"),
+        ("first", "i4"),
+        ("span", "i4"),
+        ("via", "i4"),
+        ("ordered_by", "i4"),  # a cell, or NONE. Nothing reads it from a stored plan
+        ("key", "i8"),
+    ],
+    align=True,
+)
+# `nic` is NONE for a loopback, and `hops` is 0 for the others.
+PROBE = np.dtype(
+    [
+        ("nic", "i4"),
+        ("port", "u2"),
+        ("payload", "u2"),
+        ("marked", "u1"),
+        ("dscp", "u1"),
+        ("hops", "u1"),
+        ("route", "i4", MAX_HOPS),
+    ],
+    align=True,
+)
+
+
+def segment(
+    kind: int, first: int, runs: float, *, span: int = 1, purpose: int = FOLLOW_UP, marked: bool = True,
+    traffic: int = 0, large: bool = False, run: int = 1, visits: int = 0, via: int = NONE, port: int = 0, key: int = 0,
+    every: int = EVERY_MS,
+) -> tuple:  # fmt: skip
+    """A row of SEGMENT. The prober fills in its `dscp`."""
+    return kind, purpose, marked, traffic, 0, large, run, 1, visits, every, port, runs, first, span, via, NONE, key
+
+
+def join(tables: list[np.ndarray]) -> np.ndarray:
+    """As bytes, which NumPy joins many times faster than records."""
+    return np.concatenate([table.view(np.uint8) for table in tables]).view(tables[0].dtype)
+
+
+def pick(table: np.ndarray, which: np.ndarray) -> np.ndarray:
+    """`table[which]`, many times faster for records."""
+    return table.compress(which) if which.dtype == bool else table.take(which)
+
+
+class Avoided(NamedTuple):
+    """What loopback probes go round: links, each by one of its ports, and switches."""
+
+    ports: tuple[int, ...] = ()
+    switches: tuple[int, ...] = ()
+    spared: tuple[int, ...] = ()  # switches that only the localizer's orders may visit
+
+
+class Routing:
+    """The ports and switches that are left, for the last few lists of what is avoided."""
+
+    def __init__(self, graph: Graph) -> None:
+        self.graph = graph
+        self.left = lru_cache(maxsize=8)(self._left)
+
+    def _left(self, avoided: Avoided) -> tuple[np.ndarray, np.ndarray]:
+        ports, switches, spared = (np.array(numbers, np.int64) for numbers in avoided)
+        to_orders = open_ports(self.graph, ports, switches)
+        to_all = open_ports(self.graph, ports, np.append(switches, spared)) if len(spared) else to_orders
+        return to_orders[0].view(np.uint8) + to_all[0], to_orders[1].view(np.uint8) + to_all[1]
+
+
+_routings: dict[int, Routing] = {}
+
+
+def routing_of(fabric: Fabric) -> Routing:
+    """For readers of the ledger, which have no Site."""
+    if fabric.fingerprint not in _routings:
+        _routings.clear()
+        _routings[fabric.fingerprint] = Routing(build_graph(fabric)[0])
+    return _routings[fabric.fingerprint]
+
+
+@dataclass(frozen=True)
+class Plan:
+    """Marked segments come first, so the marked probes are indexes 0 to `marked` - 1.
+
+    A seal keeps one plan for its whole batch: that has no segments of its own, but `rounds`.
+    """
+
+    prober: int
+    segments: np.ndarray
+    steps: int = 1  # each segment is spread evenly over this many
+    avoided: Avoided = Avoided()  # noqa: RUF009
+    round: int = 0  # its number in its batch
+    topology: int = 0  # the fingerprint of the fabric that its numbers refer to; 0 for any
+    rounds: tuple["Plan", ...] = ()
+    is_old: bool = False  # made by the version before, which drew hosts, ports and routes otherwise. It is only read
+
+    @classmethod
+    def of(cls, prober: int, rows: list[tuple]) -> "Plan":
+        return cls(prober, np.array(rows, SEGMENT))
+
+    @classmethod
+    def joined(cls, rounds: list["Plan"]) -> "Plan":
+        if len(rounds) == 1:
+            return rounds[0]
+        prober, topology = (rounds[0].prober, rounds[0].topology) if rounds else (0, 0)
+        return cls(prober, np.zeros(0, SEGMENT), topology=topology, rounds=tuple(rounds))
+
+    def parts(self) -> list[tuple[int, "Plan"]]:
+        """Each round, with the index at which it starts."""
+        rounds = self.rounds or (self,)
+        return list(zip(accumulate((plan.count for plan in rounds), initial=0), rounds, strict=False))
+
+    def part_at(self, index: int) -> tuple[int, "Plan"]:
+        return [part for part in self.parts() if part[0] <= index][-1]
+
+    @cached_property
+    def counts(self) -> np.ndarray:
+        return self.segments["runs"].astype(np.int64) * self.segments["run"]
+
+    @cached_property
+    def count(self) -> int:
+        return int(self.counts.sum()) + sum(plan.count for plan in self.rounds)
+
+    @cached_property
+    def marked(self) -> int:
+        return int(self.counts @ self.segments["marked"])
+
+    @property
+    def seconds(self) -> float:
+        return self.steps * STEP_S
+
+    def probes(self, routing: Routing, indexes: np.ndarray) -> np.ndarray:
+        out = np.zeros(len(indexes), PROBE)
+        for start, plan in self.parts():
+            mine = np.flatnonzero((start <= indexes) & (indexes < start + plan.count))
+            found, ends = np.zeros(len(mine), PROBE), np.cumsum(plan.counts)
+            within = indexes[mine].astype(np.int64) - start
+            if plan.is_old:
+                _expand_old(routing.graph, plan.segments, ends, within, found)
+            else:
+                _expand(routing.graph, *routing.left(plan.avoided), plan.segments, ends, within, found)
+            out[mine] = found
+        return out
+
+    def encode(self) -> bytes:
+        rounds = [plan.encode() for plan in self.rounds]
+        fields = self.prober, self.segments.tobytes(), self.steps, self.avoided, self.round, self.topology, rounds
+        return msgpack.packb(fields)
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> "Plan":
+        prober, segments, steps, avoided, number, topology, rounds = msgpack.unpackb(encoded, use_list=False)
+        rows = np.frombuffer(bytearray(segments), SEGMENT)
+        if is_old := len(avoided) < len(Avoided._fields):
+            avoided, rows["via"] = (), NONE  # its ports had other numbers
+        return cls(prober, rows, steps, Avoided(*avoided), number, topology, tuple(map(cls.decode, rounds)), is_old)
+
+    def fits(self, fabric: Fabric, graph: Graph) -> bool:
+        """Whether every item is in this fabric. Compiled loops rely on it."""
+        if self.topology not in (0, fabric.fingerprint) or not 0 <= self.prober < len(fabric.prober_address):
+            return False
+        lists = (self.avoided.ports, len(graph.peer)), (self.avoided.switches + self.avoided.spared, len(fabric))
+        return (
+            self.steps > 0
+            and all(0 <= min(numbers) and max(numbers) < limit for numbers, limit in lists if numbers)  # noqa: SIM300
+            and _fits(graph, len(fabric), self.segments)
+            and all(plan.fits(fabric, graph) for plan in self.rounds)
+        )
+
+
+_most_visits = step(most_visits)
+
+
+@hot
+def _fits(graph, switches, segments):
+    may_be_marked = True
+    for row in segments:
+        kind, first, last = row["kind"], signed(row["first"]), signed(row["first"]) + signed(row["span"]) - 1
+        limit = len(graph.nic_port) if kind == NICS else len(graph.rack_start) - 1 if kind == RACKS else switches
+        if kind > SWITCHES or not 0 <= first <= last < limit or min(row["runs"], row["run"] - 1, row["key"]) < 0:
+            return False
+        if row["every"] not in (1, 2, EVERY_MS, THRIFTY, SELDOM):
+            return False
+        if kind == SWITCHES:
+            level, visits = graph.level[first], signed(row["visits"])
+            is_tor = level == graph.level[switches - 1]
+            if level != graph.level[last] or not is_tor <= visits <= (_most_visits(level) if level else 1):
+                return False
+        if row["marked"] > may_be_marked or not NONE <= row["via"] < len(graph.peer):
+            return False
+        may_be_marked = row["marked"] != 0
+    return True
+
+
+@step
+def key_of(row, run):
+    return row["key"] + run * signed(row["stride"])
+
+
+@step
+def _divide(number, by):
+    """`divmod` for numbers that are never negative, which is quicker."""
+    quotient = signed(np.uint64(number) // np.uint64(by))
+    return quotient, number - quotient * by
+
+
+@step
+def drawn_port(key):
+    bits = np.uint32(np.uint32(key) * np.uint32(0x9E3779B1))
+    bits = np.uint32(np.uint32(bits ^ bits >> np.uint32(15)) * np.uint32(0x85EBCA6B))
+    return LOWEST_PORT + (signed(bits >> np.uint32(16)) * 3 >> 2)
+
+
+@step
+def rack_turn(key, span):
+    """Which lap of `span` racks a key is in, and which of them it is for. Each lap starts at random. Otherwise every
+    7th ID of a segment for 7 racks is for the same one, and a sample of IDs shows it at seven times its rate."""
+    lap, place = _divide(key, span)
+    return lap, _divide(place + (mix(~lap) >> 8), span)[1]
+
+
+@step
+def nic_of(rack_start, rack, visit):
+    """Each turn through a rack starts at random, so that a probe's ID says nothing of its NIC. With a steady step,
+    every 31st probe to a rack of 11 went to the same one."""
+    lowest = signed(rack_start[np.uint64(rack)])
+    nics = signed(rack_start[np.uint64(rack + 1)]) - lowest
+    turn, place = _divide(visit, nics)
+    return lowest + _divide(place + (mix(turn) >> 8), nics)[1]
+
+
+@step
+def _openness(row):
+    return OPEN_TO_ORDERS if row["purpose"] >= FOLLOW_UP else OPEN_TO_ALL
+
+
+@step
+def item_of(graph, is_usable, row, key):
+    """A run's NIC, or for a loopback its first switch. A switch that is avoided leaves its turn to any other."""
+    span, first = signed(row["span"]), signed(row["first"])
+    if row["kind"] == RACKS:
+        lap, item = rack_turn(key, span)
+        return nic_of(graph.rack_start, first + item, lap + item)
+    item = _divide(key, span)[1]
+    for attempt in range(span + 8 if row["kind"] == SWITCHES and span > 1 else 0):
+        if is_usable[first + item] >= _openness(row):
+            break
+        item = (mix(~key - attempt) & 0xFFFFFFFF) * span >> 32 if attempt < 8 else (item + 1) % span
+    return first + item
+
+
+@step
+def port_of(row, key, place):
+    """`place` is the probe's in its run. Loopbacks keep their route on any flow, so each has its own."""
+    return signed(row["port"]) if row["port"] else drawn_port(key + (place << 24) * (row["kind"] == SWITCHES))
+
+
+@step
+def payload_of(row, layers):
+    return MAX_PAYLOAD - IP_BYTES * layers if row["large"] else ID_BYTES
+
+
+@step
+def _phase(row, steps):
+    """So that short segments do not all start in the same step."""
+    return (row["key"] * 40503 + row["first"] * 9973 & 0x7FFFFFFF) % steps
+
+
+@step
+def runs_before(row, at, steps):
+    """How many of a segment's runs are sent before step `at` of its round."""
+    return (at * signed(row["runs"]) + steps - 1 - _phase(row, steps)) // steps
+
+
+@step
+def step_of(row, run, steps):
+    return (run * steps + _phase(row, steps)) // signed(row["runs"])
+
+
+@step
+def aim(graph, is_open, is_usable, row, key, route):
+    """A run's NIC and 0; or for a loopback, NONE and the length of its route, which is filled in."""
+    item = item_of(graph, is_usable, row, key)
+    if row["kind"] != SWITCHES:
+        return item, 0
+    return NONE, walk(graph, is_open, _openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
+
+
+@hot
+def _expand(graph, is_open, is_usable, segments, ends, indexes, out):
+    for at in range(len(indexes)):
+        number = np.searchsorted(ends, indexes[at], side="right")
+        row, probe = segments[number], out[at]
+        back, place = divmod(indexes[at] - ends[number], signed(row["run"]))
+        key = key_of(row, signed(row["runs"]) + back)
+        probe["nic"], hops = aim(graph, is_open, is_usable, row, key, probe["route"])
+        probe["port"], probe["payload"], probe["hops"] = port_of(row, key, place), payload_of(row, hops), hops
+        probe["marked"], probe["dscp"] = row["marked"], row["dscp"]
+
+
+def _expand_old(graph: Graph, segments: np.ndarray, ends: np.ndarray, indexes: np.ndarray, out: np.ndarray) -> None:
+    """A loopback's route is not worked out, nor the size of a large one, which depends on it."""
+    number = np.searchsorted(ends, indexes, side="right")
+    rows = segments[number]
+    keys = rows["key"] + (rows["runs"] + (indexes - ends[number]) // rows["run"]) * rows["stride"]
+    lap, item = np.divmod(keys, rows["span"])
+    nics, in_rack, is_loopback = rows["first"] + item, rows["kind"] == RACKS, rows["kind"] == SWITCHES
+    lowest, end = graph.rack_start[nics[in_rack]], graph.rack_start[nics[in_rack] + 1]
+    turn, place = np.divmod((lap + item)[in_rack], end - lowest)
+    nics[in_rack] = lowest + (place + (turn * 40503 >> 5)) % (end - lowest)
+    bits = keys.astype(np.uint32) * np.uint32(0x9E3779B1)
+    bits = (bits ^ bits >> 15) * np.uint32(0x85EBCA6B)
+    out["nic"], out["marked"], out["dscp"] = np.where(is_loopback, NONE, nics), rows["marked"], rows["dscp"]
+    out["port"] = np.where(rows["port"], rows["port"], LOWEST_PORT + ((bits >> 16) * 3 >> 2))
+    out["payload"] = np.where(rows["large"], MAX_PAYLOAD * ~is_loopback, ID_BYTES)

@@ -1,0 +1,89 @@
+"""What every prober, analyzer and localizer works out alike from the configuration and the topology."""
+
+import zlib
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from hopsight.base.config import Alerting, Probing, Promise
+from hopsight.plan.rates import Rates, plan_rates
+from hopsight.plan.rounds import NICS, RACKS, Routing
+from hopsight.topology.cells import Cells, divide
+from hopsight.topology.fabric import TO_SWITCH, Fabric
+from hopsight.topology.graph import NONE, UPPER, Graph, build_graph
+from hopsight.topology.scope import Scope
+from hopsight.wire.tokens import Tokens
+
+
+@dataclass(frozen=True)
+class Site:
+    fabric: Fabric
+    graph: Graph
+    listed: np.ndarray  # for each of the graph's ports, its row in the fabric's tables
+    routing: Routing
+    promise: Promise
+    alerting: Alerting
+    probing: Probing
+    rates: Rates
+    tokens: Tokens
+    scope: Scope
+
+    @classmethod
+    def of(
+        cls, fabric: Fabric, promise: Promise, probing: Probing, secret: bytes, alerting: Alerting | None = None
+    ) -> "Site":
+        (graph, listed), rates = build_graph(fabric), plan_rates(promise, probing, fabric)
+        alerting, scope = alerting or Alerting(), Scope.whole(fabric)
+        return cls(fabric, graph, listed, Routing(graph), promise, alerting, probing, rates, Tokens(secret), scope)
+
+    @property
+    def nodes(self) -> int:
+        return len(self.graph.level)
+
+    @property
+    def classes(self) -> int:
+        return len(self.probing.classes)
+
+    @property
+    def fingerprint(self) -> int:
+        """Two nodes read each other's messages, and each other's probes, rightly only if this is equal."""
+        probes = self.probing.port, [(traffic.dscp, traffic.mark) for traffic in self.probing.classes.values()]
+        return self.fabric.fingerprint ^ zlib.crc32(repr((*probes, *self.cells.names[1:])).encode())
+
+    @cached_property
+    def cells(self) -> Cells:
+        return divide(self.fabric, self.graph, self.probing.cell_size)
+
+    @cached_property
+    def rack_of(self) -> np.ndarray:
+        """For each NIC."""
+        return (self.fabric.nic_switch - self.fabric.first_tor).astype(np.int32)
+
+    @cached_property
+    def ways(self) -> np.ndarray:
+        """For each port of a link: it carries at least one in so many of the flows between its lower switch and the
+        level above, whether parallel links are hashed over as one or each for itself."""
+        fabric, graph = self.fabric, self.graph
+        is_link = fabric.port_kind == TO_SWITCH
+        owners = np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start))
+        _, first, members = np.unique(
+            np.where(is_link, owners * len(fabric) + fabric.port_peer, NONE), return_index=True, return_counts=True
+        )
+        by_row = np.ones(len(is_link) + 1)  # the last is for a prober's ports
+        by_row[first[is_link[first]]] = members[is_link[first]]
+        cables, sides = by_row[self.listed], np.searchsorted(graph.sides, np.arange(len(graph.peer)), "right") - 1
+        ways = np.maximum(np.diff(graph.sides)[sides], np.bincount(sides, cables)[sides] / cables)
+        return np.where(sides % 2 == UPPER, ways, ways[graph.far_port])
+
+    def racks_of(self, segments: np.ndarray) -> np.ndarray:
+        """The rack of each one's first item. Loopbacks get the number after the last rack's."""
+        kind, first, beyond = segments["kind"], segments["first"], len(self.fabric.rack_start) - 1
+        return np.where(kind == NICS, self.rack_of[first * (kind == NICS)], np.where(kind == RACKS, first, beyond))
+
+    def name_of(self, node: int) -> str:
+        """Of a switch, a prober or, as in `Graph.peer`, a NIC's host."""
+        fabric = self.fabric
+        if node < len(fabric):
+            return fabric.names[node]
+        return fabric.prober_names[node - len(fabric)] if node < self.nodes else fabric.nic_host[node - self.nodes]

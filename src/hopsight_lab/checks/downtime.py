@@ -1,0 +1,78 @@
+"""When the system's own processes were failed, and what that excuses."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from hopsight_lab.checks.limits import RECOVERY_S
+from hopsight_lab.record.record import Episode, Record
+from hopsight_lab.scenario.schema import Machines, ProcessFailure
+
+
+@dataclass(frozen=True)
+class Spans:
+    """Stretches of a drill's time, in seconds."""
+
+    pairs: tuple[tuple[float, float], ...] = ()
+
+    @classmethod
+    def of(cls, episodes: Iterable[Episode]) -> "Spans":
+        return cls(tuple((episode.start, episode.end) for episode in episodes))
+
+    def __or__(self, other: "Spans") -> "Spans":
+        return Spans(self.pairs + other.pairs)
+
+    def near(self, times: ArrayLike, before_s: float = 0, after_s: float = RECOVERY_S) -> np.ndarray:
+        """Whether each time is in a span, or that close to one."""
+        starts = np.sort([start - before_s for start, _ in self.pairs])
+        ends = np.sort([end + after_s for _, end in self.pairs])
+        if not self.pairs:
+            return np.zeros(np.shape(times), bool)
+        return np.searchsorted(starts, times, "right") > np.searchsorted(ends, times, "left")
+
+    def seconds_clear(self, start: float, end: float) -> int:
+        """How many whole seconds between the two times touch no span, nor the recovery from one."""
+        return int(np.sum(~self.near(np.arange(start, end), before_s=1)))
+
+
+class Outages:
+    """One failed machine of a role excuses no deadline. Only these do: no quorum, no analyzer, no prober."""
+
+    def __init__(self, failures: list[Episode[ProcessFailure]], size: Machines) -> None:
+        self._failures = failures
+        self.any_process = Spans.of(self._failures)
+        self.an_analyzer = self._at_least(1, "analyzer")
+        self.all_analyzers = self._at_least(size.analyzers, "analyzer")
+        self.all_probers = self._at_least(size.probers, "prober")
+        self.no_quorum = self._at_least(size.stores - size.stores // 2, "store")
+        self.no_outcomes = self.no_quorum | self.all_analyzers
+        self.no_alerts = self.no_outcomes | self.all_probers
+        self.fewer_probes = self.no_outcomes | self._at_least(1, "prober")
+        self.patchy_api = self.no_outcomes | self._at_least(1, "store") | self._at_least(1, "api")
+
+    def deadline(self, start: float, allowed_s: float) -> float:
+        """The time allowed begins afresh once the system can alert again."""
+        due = start + allowed_s
+        for down, up in sorted(self.no_alerts.pairs):
+            if down <= due and start <= up + RECOVERY_S:
+                due = max(due, up + RECOVERY_S + allowed_s)
+        return due
+
+    def _at_least(self, count: int, role: str) -> Spans:
+        moments = sorted({moment for failure in self._failures for moment in (failure.start, failure.end)})
+        found = []
+        for start, end in pairwise(moments):
+            failed = {node for f in self._failures if f.start <= start < f.end for node in f.nodes}
+            if sum(node.startswith(role) for node in failed) >= count:
+                found.append((start, end))
+        return Spans(tuple(found))
+
+
+class Downtime(Outages):
+    """Those of a run that has been recorded."""
+
+    def __init__(self, record: Record) -> None:
+        super().__init__(record.failures, record.scenario.cluster)

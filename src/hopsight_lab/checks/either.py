@@ -1,0 +1,50 @@
+"""An alert that lists causes which bring the same packets is true only if one of them is really so."""
+
+from typing import Any
+
+from hopsight.base.records import Cause
+from hopsight_lab.checks.limits import AFTERMATH_S
+from hopsight_lab.record.record import Alert, Episode, Record
+
+NEARLY_EVERYTHING = 0.95  # a queue that drops no more than this while it is full can be told from an outage
+
+
+def sound_gear_behind(record: Record, alert: Alert) -> list[Episode[Any]]:
+    """The events by which one of its causes that is no fault is so; empty if none is."""
+    for cause in alert.either.causes if alert.either else ():
+        needed = [_lately(episodes, alert) for episodes in _needed_for(record, cause)]
+        at_each = any if cause.kind == "full_queue" else all  # a link's queue is at one of its ends
+        if needed and all(at_each(name in _places(each) for name in cause.switches) for each in needed):
+            return [episode for each in needed for episode in each if episode.switches & {*cause.switches}]
+    return []
+
+
+def is_group_cut_off(record: Record, alert: Alert) -> bool:
+    """A group's page says that all its switches are unreachable. A fault in just one of them does not make that so."""
+    stopped = _places(_lately([*filter(is_total, record.faults), *record.of_kind("switch_off")], alert))
+    return alert.either is not None and any({*cause.switches} <= stopped for cause in alert.either.causes)
+
+
+def is_total(fault: Episode[Any]) -> bool:
+    spec = fault.spec
+    return spec.kind != "corruption" and spec.rate == 1 and spec.queue == "any" and not spec.min_bytes
+
+
+def _needed_for(record: Record, cause: Cause) -> list[list[Episode[Any]]]:
+    """One event of each list. Hosts that answer late are not silent."""
+    racks = [it for it in record.of_kind("host_off", "host_down", "host_firewall", "host_stall") if it.spec.rack]
+    silent = [it for it in racks if it.spec.share == 1 and (it.spec.kind != "host_stall" or it.spec.drop == 1)]
+    return {
+        "switched_off": [record.of_kind("switch_off")],
+        "hosts_and_mirror": [silent, record.mirrors_off],
+        "hosts_and_ip_in_ip": [silent, [it for it in record.of_kind("decap_limit") if not it.spec.per_second]],
+        "full_queue": [[it for it in record.of_kind("congestion") if it.spec.drop > NEARLY_EVERYTHING]],
+    }.get(cause.kind, [])
+
+
+def _lately(episodes: list[Episode[Any]], alert: Alert) -> list[Episode[Any]]:
+    return [episode for episode in episodes if episode.start <= alert.seen_at <= episode.end + AFTERMATH_S]
+
+
+def _places(episodes: list[Episode[Any]]) -> set[str]:
+    return {switch for episode in episodes for switch in episode.switches}

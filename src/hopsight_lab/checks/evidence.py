@@ -1,0 +1,81 @@
+"""Promise 2: an alert names a switch that is at fault, on several marked probes and from mirrors that work."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight_lab.checks.either import is_group_cut_off, sound_gear_behind
+from hopsight_lab.checks.limits import QUIET_RATE
+from hopsight_lab.checks.matching import causes_of, names
+from hopsight_lab.checks.paging import pages_in_maintenance
+from hopsight_lab.record.record import CONDITIONS, Alert, Leg, Record, find
+from hopsight_lab.scenario.schema import OnHosts
+
+
+def false_alerts(record: Record) -> list[Alert]:
+    """The second reading has no times, so there any fault of the drill will do."""
+    seen = {alert.key for alert in record.alerts}
+    afterwards = [alert for alert in record.final_alerts if alert.is_claim and alert.key not in seen]
+    live = [alert for alert in record.claims if not _is_true(record, alert)]
+    return live + [alert for alert in afterwards if not any(names(alert, cause) for cause in record.alertable)]
+
+
+def _is_true(record: Record, alert: Alert) -> bool:
+    is_of_fault = causes_of(record, alert) and (not alert.is_of_group or is_group_cut_off(record, alert))
+    return bool(is_of_fault or sound_gear_behind(record, alert))
+
+
+def no_false_alerts(record: Record) -> Iterator[str]:
+    for alert in false_alerts(record):
+        begun = [episode for episode in record.alertable if episode.start <= alert.seen_at]
+        if own := [episode for episode in begun if alert.switch in episode.switches]:
+            yield f"{alert} is not true of {own[-1]}"
+        else:
+            near = [str(e.index) for e in begun if e.switches & record.layout.around([alert.switch])]
+            yield f"{alert} names a sound switch" + f", beside event {', '.join(near)}" * bool(near)
+    yield from pages_in_maintenance(record)
+
+
+def no_needless_pages(record: Record) -> Iterator[str]:
+    for alert in record.claims:
+        causes = causes_of(record, alert)
+        is_worth_it = alert.kind != "congestion" and any(cause.spec.rate > QUIET_RATE for cause in causes)
+        if alert.severity == "critical" and not is_worth_it and not sound_gear_behind(record, alert):
+            yield f"{alert} pages for {causes[-1] if causes else 'no fault'}"
+
+
+def no_blind_alerts(record: Record) -> Iterator[str]:
+    for alert in record.claims:
+        causes = [fault for fault in record.faults if names(alert, fault) and fault.start <= alert.seen_at]
+        hidden = [fault for fault in causes if alert.switch in fault.switches and record.is_hidden(fault)]
+        if alert.switch in record.layout.unmirrored or 0 < len(hidden) == len(causes):
+            yield f"{alert} names a switch that had no mirror coverage"
+
+
+def alert_evidence(record: Record) -> Iterator[str]:
+    """What sound gear drops proves nothing, unless it is a full queue."""
+    telling = record.wire.harmed & ~record.caused_by(*set(CONDITIONS) - {"congestion"})
+    for alert in record.claims:
+        yield from _borne_out(record, alert, telling)
+
+
+def _borne_out(record: Record, alert: Alert, telling: np.ndarray) -> Iterator[str]:
+    wire, listed = record.wire, {int(item.probe_id): item for item in alert.evidence}
+    rows, on_wire = find(np.array(list(listed), np.uint64), wire.probe_id)
+    true, sound_gear = 0, sound_gear_behind(record, alert)
+    by_hosts = any(isinstance(episode.spec, OnHosts) for episode in sound_gear)  # the wire has only a sample of those
+    by_sound_gear = np.where(on_wire, np.isin(wire.event[rows], [episode.index for episode in sound_gear]), by_hosts)
+    for item, row, harmed, is_by_sound_gear in zip(
+        listed.values(), rows, on_wire & telling[rows], by_sound_gear, strict=True
+    ):
+        culprit = record.layout.switches[wire.switch[row]]
+        open_ended = item.next is None and (item.last_seen in record.layout.number or alert.is_of_group)
+        at_boundary = open_ended or culprit in (item.last_seen, item.next)
+        is_named = culprit in (alert.switch, alert.peer, *alert.suspects)
+        if (harmed and is_named and at_boundary and wire.leg[row] == Leg[item.leg]) or is_by_sound_gear:
+            true += 1
+    # A lost copy can move a boundary, so a little of the list may mislead.
+    if true < 2 or len(listed) - true > max(1, len(listed) / 10):
+        yield f"{alert}: the wire bears out only {true} of its {len(listed)} probes"
+    if unmarked := np.count_nonzero(on_wire & ~wire.marked[rows]):
+        yield f"{alert} lists {unmarked} unmarked probes"

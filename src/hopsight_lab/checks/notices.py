@@ -1,0 +1,136 @@
+"""Notices: each is true of the scenario, and each lasting condition of sound gear gets one in time."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from hopsight_lab.checks.downtime import Downtime
+from hopsight_lab.checks.limits import AFTERMATH_S, CRITICAL_RATE, NOTICE_S
+from hopsight_lab.record.record import Episode, Fault, Record
+
+Notice = tuple[str, str]  # its kind and switch
+
+HOSTS_LOSE = ("host_off", "host_down", "host_stall", "host_policer", "host_firewall")
+NOTICE_OF = {
+    "host_off": "hosts_off",
+    "link_down": "link_shut",
+    "switch_off": "out_of_service",
+    "maintenance": "maintenance",
+    "decap_limit": "decap_limited",
+}
+LATE = ["hosts_overloaded", "slow_replies"]
+LONG_QUEUE_MS = 5  # a prober gives a reply at least this long
+MOST = 0.5  # a port that drops more than this may be taken for a silent host
+
+
+class Owed(NamedTuple):
+    what: str
+    start: float
+    end: float
+    any_of: set[Notice]
+
+
+def notices_true(record: Record) -> Iterator[str]:
+    downtime, false_at = Downtime(record), defaultdict[Notice, list[float]](list)
+    spans = defaultdict[Notice, list[tuple[float, float]]](list)
+    for episode in record.episodes:
+        for notice in _made_true(record, episode):
+            spans[notice].append((episode.start, downtime.deadline(episode.end, AFTERMATH_S)))
+    always = {("host_moved", tor) for tor in record.misplaced_racks}
+    always |= {(kind, tor) for kind in LATE for tor in record.layout.tiers["tor"] if record.scenario.noise.busy_hosts}
+    for reading in record.coverage:
+        for notice in sorted(reading.notices - always):
+            if (now := reading.seen_at) >= 0 and not any(start <= now <= end for start, end in spans[notice]):
+                false_at[notice].append(now)
+    for (kind, switch), times in false_at.items():
+        yield f"`{kind}` at {switch or 'no switch'} has no cause, from {times[0]:.0f} s to {times[-1]:.0f} s"
+
+
+def notices_in_time(record: Record) -> Iterator[str]:
+    downtime = Downtime(record)
+    for owed in _owed(record):
+        if (due := downtime.deadline(owed.start, NOTICE_S)) > owed.end:
+            continue
+        seen = (r.seen_at for r in record.coverage if r.seen_at >= owed.start and r.notices & owed.any_of)
+        first = next(seen, None)
+        # The notice may have come at any time since the reading before.
+        if first is None or first >= due + 1:
+            wanted = " or ".join(f"`{kind}` at {switch}" for kind, switch in sorted(owed.any_of))
+            when = "never" if first is None else f"after {first - owed.start:.0f} s"
+            yield f"{wanted} came {when}, for {owed.what}"
+
+
+def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
+    spec, layout = episode.spec, record.layout
+    if episode.nodes:
+        return {("blind", "")}
+    if spec.kind == "prober_loss":
+        return {("prober_loss", spec.prober)}
+    own = [NOTICE_OF[spec.kind]] if spec.kind in NOTICE_OF else []
+    beside = []
+    if spec.kind in HOSTS_LOSE:
+        own += ["hosts_silent", "last_hop_loss"] + LATE * (spec.kind in ("host_stall", "host_policer"))
+        own += ["hosts_off"] * (
+            spec.kind in ("host_down", "host_firewall") and not record.scenario.fabric.mirror_egress
+        )
+    elif spec.kind == "switch_off":
+        own, beside = [*own, "hosts_silent"], ["link_shut"]
+    elif episode in record.alertable:
+        own, beside = ["last_hop_loss"], ["unobserved_loss", "ambiguous_loss"]
+        if spec.kind != "congestion" and _silences_hosts(record, episode):
+            own += ["hosts_off", "hosts_silent", "host_port_silent"]
+    near = layout.around(episode.switches) if beside else ()
+    notices = {(kind, end) for kind in own for end in (episode.ends if spec.kind == "link_down" else episode.switches)}
+    notices |= {(kind, switch) for kind in beside for switch in near}
+    if spec.kind == "congestion" and spec.queue_ms >= LONG_QUEUE_MS:
+        behind = episode.switches.union(*map(layout.below, episode.switches))
+        notices |= {("slow_replies", tor) for tor in behind.intersection(layout.tiers["tor"])}
+    return notices | ({("prober_loss", spec.peer)} if layout.tier_of(episode.peer or "") == "prober" else set())
+
+
+def _silences_hosts(record: Record, fault: Fault) -> bool:
+    faces_hosts = fault.on_host_port or not fault.peer
+    return record.layout.tier_of(fault.spec.switch) == "tor" and fault.spec.rate > MOST and faces_hosts
+
+
+def _owed(record: Record) -> Iterator[Owed]:
+    for mistake in record.scenario.topology_mistakes:
+        racks = {*record.layout.racks_of(mistake.name)} ^ {*record.layout.racks_of(mistake.other)}
+        if racks and not all(_is_obscured(record, {rack}, 0) for rack in racks):
+            what = f"the swap of {mistake.name} and {mistake.other}"
+            yield Owed(what, 0, record.scenario.duration, {("host_moved", rack) for rack in racks})
+    for episode in record.episodes:
+        for any_of in _owed_for(record, episode):
+            yield Owed(str(episode), episode.start, episode.end, any_of)
+
+
+def _owed_for(record: Record, episode: Episode[Any]) -> Iterator[set[Notice]]:
+    spec, layout = episode.spec, record.layout
+    if spec.kind == "maintenance":
+        yield {("maintenance", spec.switch)}
+    elif spec.kind == "host_off":
+        # The lab chooses which hosts. Without egress copies, a host that is off looks like any silent one.
+        kinds = ["hosts_off"] + ["hosts_silent"] * (not record.scenario.fabric.mirror_egress)
+        for number in np.unique(record.wire.switch[record.wire.harmed & (record.wire.event == episode.index)]):
+            if not _is_obscured(record, {tor := layout.switches[number]}, episode.start):
+                yield {(kind, tor) for kind in kinds}
+    elif record.scenario.probe_budget:
+        return  # the rest take more probes than the base load
+    elif spec.kind == "switch_off":
+        yield {("out_of_service", spec.switch), ("maintenance", spec.switch)}
+    elif spec.kind == "link_down" and not _is_obscured(record, set(episode.ends), episode.start):
+        yield {("link_shut", end) for end in episode.ends}
+    elif spec.kind == "decap_limit" and spec.per_second == 0:
+        in_view = (switch for switch in sorted(episode.switches) if not _is_obscured(record, {switch}, episode.start))
+        yield from ({("decap_limited", switch)} for switch in in_view)
+    elif spec.kind == "prober_loss" and spec.rate >= CRITICAL_RATE and record.scenario.cluster.probers > 1:
+        yield {("prober_loss", spec.prober)}
+
+
+def _is_obscured(record: Record, switches: set[str], start: float) -> bool:
+    """Whether one of them is away, faulty or without a sound mirror in the time allowed for a notice."""
+    trouble = record.faults + record.mirror_trouble + record.of_kind("switch_off", "maintenance")
+    meanwhile = (other for other in trouble if other.start < start + NOTICE_S and start < other.end)
+    return bool(switches & record.layout.unmirrored) or any(switches & other.switches for other in meanwhile)

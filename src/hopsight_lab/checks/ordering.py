@@ -1,0 +1,67 @@
+"""Promise 5: each switch's alert events come in order, and none that was seen or acknowledged is ever lost."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import replace
+
+from hopsight_lab.checks.matching import causes_of
+from hopsight_lab.record.record import Alert, Record
+
+MAY_FOLLOW = {
+    None: {"firing"},
+    "firing": {"updated", "acknowledged", "resolved"},
+    "updated": {"updated", "acknowledged", "resolved"},
+    "acknowledged": {"updated", "resolved"},
+    "resolved": {"firing"},
+}
+
+
+def alerts_ordered(record: Record) -> Iterator[str]:
+    yield from _in_order(record.alerts, "first")
+    yield from _in_order(record.final_alerts, "second")
+
+
+def alerts_durable(record: Record) -> Iterator[str]:
+    kept = {alert.key: alert for alert in record.final_alerts}
+    for alert in record.alerts:
+        if alert.key not in kept:
+            yield f"{alert} was lost in the restart"
+        elif replace(kept[alert.key], seen_at=alert.seen_at) != alert:
+            yield f"{alert} changed in the restart"
+    for switch, seq in record.acks:
+        if (switch, seq) not in kept or kept[switch, seq].state != "acknowledged":
+            yield f"the confirmed acknowledgement {switch} #{seq} was lost"
+
+
+def alerts_acknowledged(record: Record) -> Iterator[str]:
+    fired = {alert.switch for alert in record.firing if alert.seen_at < record.scenario.duration}
+    for switch in sorted(fired - {switch for switch, _ in record.acks}):
+        yield f"the alert on {switch} could not be acknowledged"
+
+
+def alerts_fire_once(record: Record) -> Iterator[str]:
+    """Each firing of an open alert needs a fault of its own: one fault that is told in two ways pages twice."""
+    open_firings = defaultdict[str, list[Alert]](list)
+    for alert in record.alerts:
+        firings = open_firings[alert.switch]
+        if alert.state == "resolved":
+            firings.clear()
+        elif alert.state == "firing" and alert.key not in {firing.key for firing in firings}:
+            firings.append(alert)
+            causes = {cause.index for firing in firings for cause in causes_of(record, firing)}
+            if len(firings) > max(1, len(causes)):
+                yield f"{alert} fires again, as `{alert.kind}` after `{firings[-2].kind}`, with no other fault"
+
+
+def _in_order(alerts: list[Alert], reading: str) -> Iterator[str]:
+    """The feed has a cursor, so even an unchanged repeat is out of order. An open alert may fire again only for
+    another kind of fault, link or chip."""
+    last: dict[str, tuple[int, str | None]] = defaultdict(lambda: (0, None))
+    faults: defaultdict[str, set[tuple]] = defaultdict(set)  # what each switch has fired for since it last resolved
+    for alert in alerts:
+        (seq, state), fault = last[alert.switch], alert.part
+        another_fault = alert.state == "firing" and fault not in faults[alert.switch]
+        faults[alert.switch] = set() if alert.state == "resolved" else faults[alert.switch] | {fault}
+        if alert.seq != seq + 1 or not (alert.state in MAY_FOLLOW[state] or another_fault):
+            yield f"in the {reading} reading, {alert} is `{alert.state}` and follows #{seq}, `{state}`"
+        last[alert.switch] = alert.seq, alert.state

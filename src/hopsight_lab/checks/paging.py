@@ -1,0 +1,60 @@
+"""An alert calls on a person no more often than its fault gives cause for."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import Any
+
+from hopsight_lab.checks.matching import causes_of
+from hopsight_lab.record.record import Alert, Episode, Record
+
+MAINTENANCE_SLACK_S = 1
+MOST_UPDATES = 5  # one each for its severity, kind, part and rate, and one for its direction, class and size
+
+
+def pages_in_maintenance(record: Record) -> Iterator[str]:
+    """Neither a new alert nor a rise to critical, for the switch or for a link to it."""
+    rises = [
+        after
+        for history in record.history.values()
+        for before, after in pairwise(history)
+        if after.state == "updated" and (before.severity, after.severity) == ("warning", "critical")
+    ]
+    for work in record.of_kind("maintenance"):
+        start, end = work.start + MAINTENANCE_SLACK_S, work.end - MAINTENANCE_SLACK_S
+        for alert in record.firing + rises:
+            if work.switches & {alert.switch, alert.peer} and start <= alert.seen_at <= end:
+                yield f"{alert} {'fired' if alert.state == 'firing' else 'rose to critical'} during {work}"
+
+
+def link_alerted_once(record: Record) -> Iterator[str]:
+    """Either end may be named for a bad link. While one is, the other needs a fault of its own to fire."""
+    fired: dict[str, Alert] = {}  # each open alert's last firing
+    for alert in record.alerts:
+        if alert.state == "resolved":
+            fired.pop(alert.switch, None)
+        elif alert.state == "firing":
+            fired[alert.switch], causes = alert, causes_of(record, alert)
+            for far_end in sorted(_far_ends(causes[0], alert.switch) & fired.keys()) if len(causes) == 1 else ():
+                theirs = fired[far_end], record.open_alert(far_end, alert.seen_at)
+                if all(said and causes_of(record, said) == causes for said in theirs):
+                    yield f"{alert} is a second alert, after {fired[far_end]}, for {causes[0]}"
+
+
+def _far_ends(cause: Episode[Any], switch: str) -> frozenset[str]:
+    """An event on several switches is a fault on each, and they are not each other's far ends."""
+    return (cause.switches if switch == cause.peer else cause.ends - cause.switches) - {switch}
+
+
+def no_update_storms(record: Record) -> Iterator[str]:
+    """Each update is sent to whoever is on call. The count begins afresh when trouble at the switch begins or ends."""
+    for switch, history in record.history.items():
+        changes = sorted(at for cause in record.alertable if switch in cause.ends for at in (cause.start, cause.end))
+        updates = defaultdict[int, list[Alert]](list)
+        for alert in history:
+            if alert.state == "updated":
+                updates[bisect_right(changes, alert.seen_at)].append(alert)
+        for storm in updates.values():
+            if len(storm) > MOST_UPDATES:
+                yield f"{len(storm)} updates while nothing changed at the switch, from {storm[0]} to {storm[-1]}"

@@ -1,0 +1,157 @@
+"""A whole cluster and its lab on this machine's loopback. Several can run at once."""
+
+import secrets
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any, Self
+
+import yaml
+
+from hopsight.api.client import ApiUnavailable, Client
+from hopsight.base.config import load_config
+from hopsight.cluster.supervisor import Supervisor
+from hopsight.ledger.store.founding import allow_first_start
+from hopsight_lab.cluster.lockdown import Lockdown
+from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.cluster.relay import Relay
+from hopsight_lab.network.clos import topology_as_told
+from hopsight_lab.network.control import Lab
+from hopsight_lab.scenario.schema import Scenario
+
+CONFIG, TOPOLOGY, SECRET = "hopsight.yaml", "topology.json", "secret"
+READY_TIMEOUT_S = 240.0  # a first start may have to compile
+POLL_S = 0.1
+
+# For each section of the configuration: a node's TCP services, and its UDP ports.
+PORTS = {
+    "probers": (("transport",), ("replies", "gateway")),
+    "analyzers": (("transport", "localizer"), ("capture", "health")),
+    "stores": (("client", "peer", "guard"), ()),
+    "apis": (("http",), ()),
+}
+
+
+class NotReady(Exception):
+    """The cluster did not come up. The message says what it was waiting for."""
+
+
+def wait_until_ready(
+    nodes: Supervisor,
+    client: Client,
+    waiting: Callable[[str], None] = lambda _: None,
+    timeout_s: float = READY_TIMEOUT_S,
+) -> None:
+    """Tells `waiting` what is still missing."""
+    deadline = time.monotonic() + timeout_s
+    while True:
+        if crashed := nodes.crashed():
+            last_line = crashed[0].read_text(errors="replace").strip().rpartition("\n")[2]
+            raise NotReady(f"{crashed[0]}: the process ended: {last_line}")
+        try:
+            status = client.status()
+            if status.ready:
+                return
+            missing = "; ".join(status.waiting_for)
+        except ApiUnavailable:
+            missing = "the API"
+        if time.monotonic() > deadline:
+            raise NotReady(f"not ready after {timeout_s:.0f} s, waiting for: {missing}")
+        waiting(missing)
+        time.sleep(POLL_S)
+
+
+class Cluster:
+    """Entering starts the lab and every node; `wait_until_ready` says when they are of use.
+
+    The folder gets the configuration, the topology, the nodes' disks and the lab's control socket.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        folder: Path,
+        log_dir: Path | None = None,
+        secure: bool = False,
+        controls: bool = False,
+    ) -> None:
+        """With `controls` the console can reach the lab. In a drill nothing of the system may."""
+        self.scenario, self.folder = scenario, folder.resolve()
+        self.config_path = self.folder / CONFIG
+        self._ports, self._running = Ports(), ExitStack()
+        self._relayed: list[tuple[str, int, int]] = []
+        self._log_dir = log_dir or self.folder / "logs"
+        self.lockdown = Lockdown(self.folder, self._ports.take) if secure else None
+        self._write_files(controls)
+        self.config = load_config(self.config_path)
+        allow_first_start(self.config, self.config.stores)
+        self.addresses = [api.http.reach for api in self.config.apis.values()]
+        self.lab = Lab(scenario, self.config, self.folder)
+        token, environment = (self.lockdown.token, self.lockdown.objects.environment) if self.lockdown else (None, None)
+        self.nodes = Supervisor(self.config_path, self._log_dir, environment)
+        self.new_client = partial(Client.of, self.config, token)
+        self.client = self.new_client()
+        self._relay = Relay(self.nodes.process_groups)
+
+    def __enter__(self) -> Self:
+        with ExitStack() as started:
+            for close in (self._ports.close, self._relay.close, self.client.close, self.lab.stop, self.nodes.kill):
+                started.callback(close)
+            if self.lockdown:
+                started.callback(self.lockdown.objects.stop)
+                self.lockdown.objects.start(self._log_dir / "s3.log")
+            for route in self._relayed:
+                self._relay.forward(*route)
+            # The ledger forms while the lab loads. Probes sent before the lab listens would be lost for no reason.
+            self.nodes.start(*self.config.stores, *self.config.apis, *self.config.analyzers)
+            self.lab.start()
+            self.nodes.start()
+            self._running = started.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._running.close()
+
+    def wait_until_ready(
+        self, waiting: Callable[[str], None] = lambda _: None, timeout_s: float = READY_TIMEOUT_S
+    ) -> None:
+        wait_until_ready(self.nodes, self.client, waiting, timeout_s)
+
+    def cut(self, node: str) -> None:
+        """Only in a scenario that has a `cut`: otherwise the nodes call each other directly."""
+        self.lab.cut(node)
+        self._relay.cut(node)
+
+    def reconnect(self, node: str) -> None:
+        self._relay.heal(node)
+        self.lab.reconnect(node)
+
+    def _write_files(self, controls: bool) -> None:
+        self.folder.mkdir(parents=True, exist_ok=True)
+        (self.folder / TOPOLOGY).write_text(topology_as_told(self.scenario).model_dump_json())
+        (self.folder / SECRET).touch(mode=0o600)
+        (self.folder / SECRET).write_text(secrets.token_hex(32))
+        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET, **self.scenario.settings}
+        if controls:
+            config["lab"] = "."
+        config["probing"] = self.scenario.system_probing.model_dump(exclude_defaults=True)
+        for node in self.scenario.cluster.names():
+            section = node.partition("-")[0] + "s"
+            services, udp = PORTS[section]
+            ports = {name: self._service(node) for name in services} | {name: self._ports.take() for name in udp}
+            config.setdefault(section, {})[node] = ports
+            if section == "analyzers" and (more := self.scenario.localizers_each - 1):
+                config[section][node]["more_localizers"] = [self._service(node) for _ in range(more)]
+        if self.lockdown:
+            config = self.lockdown.secure(config)
+        self.config_path.write_text(yaml.safe_dump(config, sort_keys=False))
+
+    def _service(self, node: str) -> int | dict[str, int]:
+        listen = self._ports.take()
+        if not any(event.kind == "cut" for event in self.scenario.events):
+            return listen
+        advertise = self._ports.take()
+        self._relayed.append((node, advertise, listen))
+        return {"listen": listen, "advertise": advertise}

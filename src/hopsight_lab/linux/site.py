@@ -1,0 +1,122 @@
+"""The Linux Clos with a hopsight cluster on it, and the ways to break it."""
+
+import os
+import secrets
+import sys
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from itertools import count
+from pathlib import Path
+from typing import Any, Self
+
+import yaml
+
+from hopsight.api.client import Client
+from hopsight.base.config import load_config
+from hopsight.cluster.supervisor import ProcessGroup, Supervisor
+from hopsight.ledger.store.founding import allow_first_start
+from hopsight.topology.schema import Mirror, Switch, TopologyFile
+from hopsight_lab.cluster.local import CONFIG, SECRET
+from hopsight_lab.linux.clos import MANAGEMENT, LinuxClos
+from hopsight_lab.linux.namespaces import inside, isolate, shell
+from hopsight_lab.network.clos import mac_of
+
+PROBER, BORDERS, SPINES = "prober", ["west", "east"], ["spine-a", "spine-b"]
+RACKS = {f"tor-{rack}": [f"host-{rack}-{host}" for host in range(3)] for rack in range(3)}
+TOPOLOGY = "topology.yaml"
+# The prober's own core carries each probe through every switch, and Open vSwitch then copies it at each.
+MOST_PROBES_PER_S = 40_000
+
+
+def linux_topology() -> TopologyFile:
+    ports = {border: [PROBER, *SPINES] for border in BORDERS} | {spine: [*BORDERS, *RACKS] for spine in SPINES}
+    ports |= {tor: [*SPINES, *hosts] for tor, hosts in RACKS.items()}
+    switches = [
+        Switch(
+            name=name,
+            address=f"10.0.1.{number}",
+            mac=mac_of(number).to_bytes(6).hex(":"),
+            tier="border" if name in BORDERS else name.partition("-")[0],
+            mirror=Mirror(erspan=2 if number % 2 else 3, egress="none" if name in SPINES else "edge"),
+            ports=peers,
+        )
+        for number, (name, peers) in enumerate(ports.items(), 1)
+    ]
+    hosts = {host: [f"10.2.{r}.{h}"] for r, rack in enumerate(RACKS.values()) for h, host in enumerate(rack, 1)}
+    return TopologyFile(switches=switches, hosts=hosts, probers={PROBER: "10.0.0.1"})
+
+
+def _configuration() -> dict[str, Any]:
+    """The loopback is the lab's own, so every port is free."""
+    ports = count(7000)
+
+    def node(*services: str, **more: object) -> dict[str, object]:
+        return {service: next(ports) for service in services} | more
+
+    return {
+        "topology": TOPOLOGY,
+        "secret_file": SECRET,
+        "probing": {"max_rate": MOST_PROBES_PER_S},
+        "probers": {PROBER: node("transport", uplinks={border: border for border in BORDERS})},
+        "analyzers": {
+            f"analyzer-{n}": node("transport", "localizer", "health", interface=MANAGEMENT) for n in range(2)
+        },
+        "stores": {"store": node("client", "peer", "guard")},
+        "apis": {"api": node("http")},
+    }
+
+
+class LinuxSite:
+    """Entering moves this process into a network of its own, for good, and starts everything there."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, described = folder.resolve(), linux_topology()
+        (folder / TOPOLOGY).write_text(yaml.safe_dump(described.model_dump(), sort_keys=False))
+        (folder / SECRET).write_text(secrets.token_hex(32))
+        (folder / CONFIG).write_text(yaml.safe_dump(_configuration(), sort_keys=False))
+        self._config = load_config(folder / CONFIG)
+        self._hosts = described.hosts
+        self._clos = LinuxClos(described, self._config.probing.marks, self._folder / "switches")
+        self.nodes = Supervisor(folder / CONFIG, self._folder / "logs")
+        self.client = Client(api.http.reach for api in self._config.apis.values())
+
+    def __enter__(self) -> Self:
+        isolate()
+        with ExitStack() as started:
+            for close in (self.client.close, self._clos.close, self.nodes.kill):
+                started.callback(close)
+            self._clos.build()
+            allow_first_start(self._config, self._config.stores)
+            self.nodes.start()
+            self._running = started.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._running.close()
+
+    def send_customer_packets(self, source: str, target: str) -> None:
+        """From one host to another, with each DSCP that marks a probe. No switch may copy them."""
+        discard = self._hosts[target][0], 9
+        for mark in self._config.probing.marks:
+            script = (
+                "from socket import *; line = socket(type=SOCK_DGRAM);"
+                f"line.setsockopt(IPPROTO_IP, IP_TOS, {mark << 2}); line.sendto(bytes(100), {discard})"
+            )
+            shell(source, [f'{sys.executable} -c "{script}"'])
+
+    @contextmanager
+    def dropping(self, namespace: str, hook: str, which: str, one_in: int) -> Iterator[None]:
+        """Drops at random one in so many of the packets that pass an nftables hook and match `which`."""
+        chain = f"chain loss {{ type filter hook {hook} priority 0; {which} numgen random mod {one_in} 0 drop; }}"
+        shell(namespace, [f"nft 'table ip trouble {{ {chain}; }}'"])
+        yield
+        shell(namespace, ["nft delete table ip trouble"])
+
+    @contextmanager
+    def busy(self, hosts: list[str]) -> Iterator[None]:
+        """A spinning process for each core. Hosts share those cores with the switches and with hopsight."""
+        with ExitStack() as spinning:
+            for core in range(len(os.sched_getaffinity(0))):
+                command = [*inside(hosts[core % len(hosts)]), "sh", "-c", "while :; do :; done"]
+                spinning.callback(ProcessGroup(command, self._folder / "logs" / "load.log").kill)
+            yield

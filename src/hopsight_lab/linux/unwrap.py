@@ -1,0 +1,57 @@
+"""Ends IP-in-IP inside the kernel, with a dozen eBPF instructions: many kernels are built without `ipip`."""
+
+import ctypes
+import os
+import platform
+import struct
+from pathlib import Path
+
+from hopsight.wire.erspan import ETHERNET_BYTES
+from hopsight.wire.probe import IP_BYTES, IP_IN_IP
+from hopsight_lab.linux.namespaces import Unavailable
+
+SYS_BPF = {"x86_64": 321, "aarch64": 280}
+PROG_LOAD, OBJ_PIN, TC_CLASSIFIER = 5, 6, 3
+COPY, SET, LOAD_BYTE, LOAD_WORD, SKIP_UNLESS, CALL, EXIT = 0xBF, 0xB7, 0x30, 0x20, 0x56, 0x85, 0x95
+SKB_ADJUST_ROOM, AFTER_THE_MACS = 50, 1
+
+
+def _program(address: int) -> list[tuple[int, int, int, int, int]]:
+    """Operation, target register, source register, instructions to skip, operand."""
+    return [
+        (COPY, 6, 1, 0, 0),  # the loads find the packet in register 6
+        (LOAD_BYTE, 0, 0, 0, ETHERNET_BYTES + 9),
+        (SKIP_UNLESS, 0, 0, 7, IP_IN_IP),
+        (LOAD_WORD, 0, 0, 0, ETHERNET_BYTES + 16),
+        (SKIP_UNLESS, 0, 0, 5, address),
+        (COPY, 1, 6, 0, 0),
+        (SET, 2, 0, 0, -IP_BYTES),
+        (SET, 3, 0, 0, AFTER_THE_MACS),
+        (SET, 4, 0, 0, 0),
+        (CALL, 0, 0, 0, SKB_ADJUST_ROOM),
+        (SET, 0, 0, 0, 0),  # the packet goes on to be routed
+        (EXIT, 0, 0, 0, 0),
+    ]
+
+
+def pin_unwrapper(address: int, path: Path) -> None:
+    """Leaves at `path`, on a bpf file system, a tc filter that takes off a layer addressed to `address`."""
+    steps = [
+        struct.pack("<BBhI", operation, source << 4 | target, skip, operand & 0xFFFFFFFF)
+        for operation, target, source, skip, operand in _program(address)
+    ]
+    code, licence, name = map(ctypes.create_string_buffer, (b"".join(steps), b"", bytes(path)))
+    loaded = _bpf(PROG_LOAD, struct.pack("IIQQ", TC_CLASSIFIER, len(steps), *map(ctypes.addressof, (code, licence))))
+    try:
+        _bpf(OBJ_PIN, struct.pack("QI", ctypes.addressof(name), loaded))
+    finally:
+        os.close(loaded)
+
+
+def _bpf(command: int, attributes: bytes) -> int:
+    result = ctypes.CDLL(None, use_errno=True).syscall(
+        SYS_BPF[platform.machine()], command, attributes, len(attributes)
+    )
+    if result < 0:
+        raise Unavailable(f"bpf: {os.strerror(ctypes.get_errno())}")
+    return result

@@ -1,0 +1,105 @@
+"""What sound gear does to a packet: queues that fill, policers, and a prober's own NIC that loses some."""
+
+from hopsight.base.jit import inner
+from hopsight.wire.octets import mix
+from hopsight_lab.network.dataplane.dice import happens, is_in_burst
+from hopsight_lab.network.dataplane.tables import (
+    ANY,
+    DECAP_LIMIT,
+    DEFAULT_QUEUE,
+    EVENTS_PER_NODE,
+    NONE,
+    PRIORITY_QUEUE,
+    STORAGE_QUEUE,
+)
+
+LINK_BITS_PER_S = 100e9
+FRAMING_BYTES, SMALLEST_FRAME_BYTES, PREAMBLE_AND_GAP_BYTES = 18, 64, 20
+
+
+@inner
+def event_in(net, node, slot):
+    """The index of the event in one of a node's slots, or NONE."""
+    return net.node_events[node * EVENTS_PER_NODE + slot] if net.nodes[node].events >> slot & 1 else NONE
+
+
+@inner
+def frame_bytes(packet_bytes):
+    return max(SMALLEST_FRAME_BYTES, packet_bytes + FRAMING_BYTES)
+
+
+@inner
+def wire_seconds(packet_bytes):
+    """From one packet to the next, when they are sent together."""
+    return (frame_bytes(packet_bytes) + PREAMBLE_AND_GAP_BYTES) * (8 / LINK_BITS_PER_S)
+
+
+@inner
+def is_mark(marks, dscp):
+    return marks >> dscp & 1 == 1
+
+
+@inner
+def queue_of(dscp):
+    return PRIORITY_QUEUE if dscp == 46 else STORAGE_QUEUE if 26 <= dscp <= 27 else DEFAULT_QUEUE
+
+
+@inner
+def is_over_limit(net, node, slot, limit):
+    """A token bucket. Packets reach it a little out of order, so its time is kept from going back."""
+    if limit.per_second == 0:
+        return True
+    bucket = net.buckets[node * EVENTS_PER_NODE + slot]
+    at = max(bucket.at, net.current[0].wire_at + net.current[0].lag_s)
+    spent = max(0.0, bucket.spent - (at - bucket.at) * limit.per_second)
+    is_over = spent + 1 > limit.burst
+    bucket.at, bucket.spent = at, spent if is_over else spent + 1
+    return is_over
+
+
+@inner
+def refuses_to_unwrap(net, here):
+    """The event for which a switch drops the IP-in-IP packet that is addressed to it, or NONE."""
+    for slot in range(EVENTS_PER_NODE):
+        index = event_in(net, here, slot)
+        if (
+            index != NONE
+            and net.events[index].kind == DECAP_LIMIT
+            and is_over_limit(net, here, slot, net.events[index])
+        ):
+            return index
+    return NONE
+
+
+@inner
+def is_full(congestion, link, at):
+    return is_in_burst(congestion, mix(congestion.seed + link), at)
+
+
+@inner
+def pass_queue(net, here, link, queue):
+    """The event whose full queue drops the packet at that port, or NONE. A full queue holds those that it keeps."""
+    current, slots, slot = net.current[0], net.links[link].congested, 0
+    while slots >> slot:
+        index = net.node_events[here * EVENTS_PER_NODE + slot]
+        congestion = net.events[index]
+        if slots >> slot & 1 and congestion.queues & queue:
+            net.matched[index] += 1
+            if is_full(congestion, link, current.wire_at):
+                if happens(net, congestion.drop):
+                    return index
+                current.queued_s += congestion.queue_s
+        slot += 1
+    return NONE
+
+
+@inner
+def lost_at_prober(net, prober, direction):
+    """The event for which the prober's own NIC drops the packet, or NONE."""
+    for slot in range(EVENTS_PER_NODE if net.nodes[prober].events else 0):
+        index = event_in(net, prober, slot)
+        if index != NONE and (net.events[index].direction == ANY or net.events[index].direction == direction):
+            net.matched[index] += 1
+            if happens(net, net.events[index].rate):
+                return index
+    return NONE

@@ -1,0 +1,132 @@
+"""The end of the management path. A copy becomes ERSPAN as it leaves, beside others of its size for its analyzer."""
+
+import numpy as np
+
+from hopsight.base.jit import inner, signed
+from hopsight.base.memory import expect
+from hopsight.topology.fabric import look_up
+from hopsight.wire.octets import copy_bytes, put16, put32, put64
+from hopsight_lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
+from hopsight_lab.network.dataplane.tables import MAX_COPY_BYTES
+from hopsight_lab.network.dataplane.waiting import RUN, expect_packet, let_go, take_due
+
+ANYCAST_ADDRESS, SESSION, MAC_PREFIX = 0x0A0000FE, 1, 0x0200
+WRAPPING_BYTES = np.array([0, 4, 8 + 8, 8 + 12 + 8])  # GRE and ERSPAN, by type
+ETHERNET_BYTES = 14
+PORT_SUBHEADER = 3  # the platform whose subheader holds the port and the clock's upper half
+WRITE_AHEAD = 8
+
+
+@inner
+def copy_size(erspan, packet_bytes):
+    return IP_BYTES + WRAPPING_BYTES[erspan] + ETHERNET_BYTES + packet_bytes
+
+
+@inner
+def _write_wrapping(out, at, copy):
+    erspan = copy.erspan
+    if erspan == 1:
+        put32(out, at, 0x88BE)
+        return
+    put32(out, at, 0x1000_88BE if erspan == 2 else 0x1000_22EB)
+    put32(out, at + 4, copy.sequence)
+    put32(out, at + 8, (erspan - 1) << 28 | SESSION)
+    if erspan == 2:
+        put32(out, at + 12, copy.port)
+        return
+    put32(out, at + 12, copy.clock)
+    put32(out, at + 16, copy.chip << 4 | copy.at_egress << 3 | 1)
+    put32(out, at + 20, PORT_SUBHEADER << 26 | copy.port)
+    put32(out, at + 24, copy.clock >> 32)
+
+
+@inner
+def _mac_of(net, address):
+    if net.settings[0].is_listed:
+        return net.listed.macs[look_up(net.listed.node_at, address)]
+    return MAC_PREFIX << 32 | address
+
+
+@inner
+def _write_copy(net, copy, at, size):
+    out, own, other = net.to_analyzers.data, np.int64(copy.address), np.int64(copy.peer_address)
+    write_ip(out, at, size, 0, GRE, own, ANYCAST_ADDRESS)
+    _write_wrapping(out, at + IP_BYTES, copy)
+    at += IP_BYTES + WRAPPING_BYTES[copy.erspan]
+    receiver, sender = (other, own) if copy.at_egress else (own, other)
+    receiver, sender = _mac_of(net, receiver), _mac_of(net, sender)
+    put64(out, at, receiver << 16 | sender >> 32)
+    put32(out, at + 8, sender & 0xFFFFFFFF)
+    put16(out, at + 12, 0x0800)
+    copy_bytes(out, at + ETHERNET_BYTES, net.heap, copy.bytes_at, copy.length)
+    put32(out, at + ETHERNET_BYTES + 8, copy.hop_word)
+
+
+@inner
+def _choose_leaving(net, now):
+    """Takes due copies until the outbox would be full. Returns how many, and into how many trains they fall."""
+    wheel, leaving, room = net.copy_wheel, net.leaving, len(net.to_analyzers.data) - RUN * MAX_COPY_BYTES
+    chosen = trains = 0
+    while room >= 0:
+        first, stop = take_due(wheel, now)
+        if not first:
+            break
+        following = wheel.buckets[wheel.state[0].tick & (len(wheel.buckets) - 1)].first
+        for entry in range(np.uint32(first), np.uint32(stop)):
+            expect(net.copies, following + signed(entry) - first)
+            copy = net.copies[entry]
+            size = copy_size(copy.erspan, copy.length)
+            kind = np.uint32(signed(net.analyzer_of[copy.switch]) * MAX_COPY_BYTES + size)
+            leaving.chosen[np.uint32(chosen)], leaving.kinds[np.uint32(chosen)] = entry, kind
+            if not leaving.counts[kind]:
+                leaving.train_kinds[trains], trains = kind, trains + 1
+            leaving.counts[kind] += 1
+            chosen, room = chosen + 1, room - size
+    return chosen, trains
+
+
+@inner
+def _sort(values, count):
+    for done in range(1, count):
+        value, at = values[done], done
+        while at and values[at - 1] > value:
+            values[at], at = values[at - 1], at - 1
+        values[at] = value
+
+
+@inner
+def _line_up(net, chosen, trains, now):
+    """Lays out the trains, analyzer by analyzer, and puts the chosen copies in the order of their places."""
+    outbox, leaving, offset, place = net.to_analyzers, net.leaving, 0, 0
+    _sort(leaving.train_kinds, trains)
+    for number in range(trains):
+        train, kind = outbox.trains[number], leaving.train_kinds[number]
+        outbox.receivers[number], train["size"] = divmod(signed(kind), MAX_COPY_BYTES)
+        train.offset, train["count"], train.arrived_at = offset, leaving.counts[kind], now
+        leaving.counts[kind] = place
+        offset, place = offset + train["size"] * train["count"], place + train["count"]
+    outbox.used[0], outbox.used[1] = offset, trains
+    for number in range(chosen):
+        kind = leaving.kinds[number]
+        leaving.in_order[leaving.counts[kind]] = leaving.chosen[number]
+        leaving.counts[kind] += 1
+    for kind in leaving.train_kinds[:trains]:
+        leaving.counts[kind] = 0
+
+
+@inner
+def send_copies(net, now):
+    """Fills the empty outbox with copies whose time has come."""
+    chosen, trains = _choose_leaving(net, now)
+    _line_up(net, chosen, trains, now)
+    in_order, place = net.leaving.in_order, 0
+    for train in net.to_analyzers.trains[:trains]:
+        at, size = train.offset, signed(train["size"])
+        for _ in range(train["count"]):
+            expect(net.copies, in_order[np.uint32(min(place + 3 * WRITE_AHEAD, chosen - 1))])
+            coming = net.copies[in_order[np.uint32(min(place + WRITE_AHEAD, chosen - 1))]]
+            expect_packet(net, coming.stored, coming.bytes_at + coming.length - coming.stored)
+            copy = net.copies[in_order[np.uint32(place)]]
+            _write_copy(net, copy, at, size)
+            let_go(net, copy.stored)
+            at, place = at + size, place + 1

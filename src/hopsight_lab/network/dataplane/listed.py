@@ -1,0 +1,62 @@
+"""Routing by tables, for a fabric from a topology file: any wiring, addresses and MACs.
+
+A generated Clos needs none of this, since its ways follow from the switches' numbers, which is faster.
+"""
+
+import numpy as np
+
+from hopsight.base.jit import inner, kernel, signed
+from hopsight_lab.network.dataplane.tables import NONE, PROBER
+
+UNREACHABLE = 255
+
+
+@kernel
+def all_distances(port_start, peers):
+    """Links on the shortest path between each two switches, and the probers as one more. No path leads through a
+    prober or a host."""
+    probers = len(port_start) - 2
+    distances, queue = np.full((probers + 1, probers + 1), UNREACHABLE, np.uint8), np.empty(probers + 1, np.int64)
+    for goal in range(probers + 1):
+        row, done, found = distances[goal], 0, 1
+        row[goal], queue[0] = 0, goal
+        while done < found:
+            here, done = queue[done], done + 1
+            for peer in peers[port_start[here] : port_start[here + 1]]:
+                if peer >= probers:
+                    break
+                if row[peer] == UNREACHABLE and row[here] < UNREACHABLE - 1:
+                    row[peer], queue[found], found = row[here] + 1, peer, found + 1
+    distances[:, probers] = distances[probers]
+    distances[probers, probers] = 2  # from one prober to another
+    return distances
+
+
+@inner
+def listed_way(net, here, goal, number):
+    """That one of the next hops on a shortest path, or NONE; and how many there are. Each parallel link counts."""
+    listed, probers, target = net.listed, net.settings[0].first_nic, net.nodes[np.uint32(goal)]
+    row, column = min(np.int64(target.switch), probers), min(np.int64(here), probers)
+    if here == target.switch or (target.tier == PROBER and listed.distances[row, column] == 1):
+        return np.int64(goal if number == 0 else NONE), 1
+    nearer, way, count = np.int64(listed.distances[row, column]) - 1, NONE, 0
+    for port in range(listed.port_start[column], listed.port_start[column + 1]):
+        peer = signed(listed.peers[port])
+        if peer >= probers:
+            break
+        if listed.distances[row, peer] == nearer:
+            way, count = peer if count == number else way, count + 1
+    return way, count
+
+
+@inner
+def listed_link(net, here, neighbour):
+    """The row of `links` for a switch's port. Parallel links share the first one's."""
+    low, high = np.int64(net.listed.port_start[here]), np.int64(net.listed.port_start[here + 1])
+    while low < high:
+        middle = (low + high) >> 1
+        if net.listed.peers[middle] < neighbour:
+            low = middle + 1
+        else:
+            high = middle
+    return low

@@ -1,0 +1,123 @@
+"""A switch's next hop when links are shut, or when it spreads a flow over its equal ways.
+
+Only the flows of a way that is closed move, which is what lets the express way carry all the others.
+"""
+
+from hopsight.base.jit import inner
+from hopsight.wire.octets import mix
+from hopsight_lab.network.dataplane.conditions import event_in
+from hopsight_lab.network.dataplane.dice import fraction, roll
+from hopsight_lab.network.dataplane.routing import choose, equal_choices, link_to, nth_choice, way_to
+from hopsight_lab.network.dataplane.tables import (
+    BORDER,
+    EVENTS_PER_NODE,
+    NONE,
+    OFF,
+    PORT_EVENTS,
+    PROBER,
+    REBALANCE,
+    SPRAYS,
+)
+
+
+@inner
+def shut_by(net, switch, neighbour):
+    """The event that has shut the switch's link to that neighbour, or NONE."""
+    if not net.nodes[switch].traits & PORT_EVENTS:
+        return NONE
+    return net.links[link_to(net, switch, neighbour)].shut_by - 1
+
+
+@inner
+def off_by(net, switch):
+    """The event that has taken the switch out of service, or NONE."""
+    node = net.nodes[switch]
+    return net.links[node.first_link].shut_by - 1 if node.traits & OFF else NONE
+
+
+@inner
+def _closed_by(net, here, ahead, goal):
+    """NONE if a shortest path through `ahead` is left, or else an event that closes one. A depth-first search,
+    which ends at a host's ToR: a rack is announced whatever its hosts do."""
+    last, depth = net.nodes[goal].switch, 0
+    cause = off_by(net, last)
+    if cause != NONE:
+        return cause
+    while True:
+        shut = off_by(net, ahead) if net.nodes[here].tier == PROBER else shut_by(net, here, ahead)
+        if shut != NONE:
+            cause = shut
+        elif ahead == last:
+            return NONE
+        else:
+            net.search[depth].node, net.search[depth].tried = ahead, 0
+            depth += 1
+        ahead = NONE
+        while ahead == NONE:
+            if not depth:
+                return cause
+            step = net.search[depth - 1]
+            here, ahead = step.node, way_to(net, step.node, goal, step.tried)
+            step.tried += 1
+            depth -= ahead == NONE
+
+
+@inner
+def _sprayed(net, here, flow):
+    """What the switch hashes in place of the flow."""
+    for slot in range(EVENTS_PER_NODE):
+        index = event_in(net, here, slot)
+        if index != NONE and net.events[index].kind == REBALANCE:
+            event = net.events[index]
+            if event.every == 0:
+                return roll(net)
+            flow = mix(flow ^ mix(int(net.current[0].wire_at / event.every + fraction(mix(event.seed + here)))))
+    return flow
+
+
+@inner
+def _open_way(net, here, goal, flow, usual, count):
+    """The usual way if it is open, or else an even choice among the open ones: that with the highest hash.
+    The ways after the first `count` are a last resort."""
+    number, way, chosen, highest = NONE, usual, NONE, NONE
+    while way != NONE and not (number == count and chosen != NONE):
+        weight = mix(flow ^ way << 32 ^ net.nodes[here].seed)
+        if weight > highest:
+            cause = _closed_by(net, here, way, goal)
+            if cause != NONE:
+                net.current[0].refused_by = cause
+            elif way == usual:
+                return way
+            else:
+                chosen, highest = way, weight
+        number += 1
+        way = way_to(net, here, goal, number)
+    return chosen
+
+
+@inner
+def steer(net, here, goal, flow):
+    """The next hop; or NONE, with the event that left no way in `current.refused_by`."""
+    current, node = net.current[0], net.nodes[here]
+    first, count = equal_choices(net, here, goal)
+    if count > 1 and node.traits & SPRAYS:
+        flow = _sprayed(net, here, flow)
+    ahead = nth_choice(net, here, goal, first, choose(node, flow, count))
+    is_settled = count == 1 and current.open_to == goal  # the hop before has already found this way open
+    if net.settings[0].shut_events and not is_settled and here != net.nodes[goal].switch:
+        ahead = _open_way(net, here, goal, flow, ahead, count)
+        current.open_to = NONE if ahead == NONE else goal
+    return ahead
+
+
+@inner
+def default_border(net, prober, goal, flow):
+    """Where a prober sends what has no way: to a border that is in service, unless it is addressed to another."""
+    if goal != NONE and net.nodes[goal].tier == BORDER:
+        return goal
+    borders = net.settings[0].borders
+    usual = choose(net.nodes[prober], flow, borders)
+    for further in range(borders):
+        if not net.nodes[(usual + further) % borders].traits & OFF:
+            return (usual + further) % borders
+    return usual

@@ -1,0 +1,139 @@
+"""The whole stand-in network, without sockets or clocks: packets and the time go in, and packets come out."""
+
+import bisect
+import math
+from collections.abc import Callable, Collection, Iterator
+from typing import Any
+
+import numba
+import numpy as np
+
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.load import build_fabric
+from hopsight.wire.trains import TRAIN, Packets, pack
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.network.control import Counters
+from hopsight_lab.network.dataplane import loops
+from hopsight_lab.network.dataplane.tables import SENDER, Outbox
+from hopsight_lab.network.events import Events
+from hopsight_lab.network.garbage import PERIOD_S, GarbageMaker
+from hopsight_lab.network.recorder import Recorder
+from hopsight_lab.network.wiring import build_tables, zeros
+from hopsight_lab.scenario.conditions import HostJitter, Policer
+from hopsight_lab.scenario.schema import Scenario, Shape
+
+
+class Network:
+    """`fabric` is built from `topology_of(scenario)`. Time is in seconds, starts at `origin` and never goes back.
+
+    With several `workers`, each forked process calls `become` and then carries its share of the packets.
+    Events, sequence numbers, counters and the ground truth are common to them all.
+    """
+
+    def __init__(
+        self, scenario: Scenario, fabric: Fabric, marks: list[int] | None = None, origin: float = 0.0, workers: int = 1
+    ) -> None:
+        self.probers = fabric.prober_names
+        self.analyzers = [f"analyzer-{number}" for number in range(scenario.cluster.analyzers)]
+        self._has_jitter = any(isinstance(event, HostJitter) for event in scenario.events)
+        self.needs_time_order = self._has_jitter or any(isinstance(event, Policer) for event in scenario.events)
+        self.next_due_at = math.inf  # `due` has nothing before this, unless packets are carried or garbage begins
+        self.copy_gap_s, self._copies_at = 0.0, -math.inf  # copies leave no more often than this
+        self._workers = build_tables(scenario, fabric, marks or scenario.system_probing.marks, origin, workers)
+        self.events = Events(scenario, fabric, self._workers)
+        self.recorder = Recorder(fabric, self._workers)
+        self._number = {name: number for number, name in enumerate([*self.probers, *self.analyzers])}
+        self._is_cut = zeros(len(self._number), bool, shared=True)
+        self._liking = np.random.default_rng([scenario.seed, 0, 1]).random((len(fabric), len(self.analyzers)))
+        self.become(0)
+        self._carry = _compiled(loops.carry, self._tables, np.zeros(1, SENDER), *pack([b"example"]), 0.0)
+        self._release_replies = _compiled(loops.release_replies, self._tables, 0.0)
+        self._release_copies = _compiled(loops.release_copies, self._tables, 0.0)
+        self.steer(self.analyzers)
+
+    def become(self, worker: int) -> None:
+        self._tables = self._workers[worker]
+        self._garbage = GarbageMaker(int(self._tables.current["dice"][0]), list(self._number))
+
+    def carry(self, prober: str, packets: Packets, now: float) -> None:
+        """Takes a prober's packets into the fabric. They were sent at their `arrived_at`, or now if that is 0."""
+        if not self.is_cut(prober):
+            senders = np.zeros(len(packets.trains), SENDER)
+            senders["prober"] = self._number[prober]
+            self.carry_mixed(senders, packets, now)
+
+    def carry_mixed(self, senders: np.ndarray, packets: Packets, now: float) -> None:
+        """The same for the trains of several probers, each with its SENDER."""
+        data, trains = np.ascontiguousarray(packets.data, np.uint8), np.ascontiguousarray(packets.trains, TRAIN)
+        self._carry(self._tables, senders, data, trains, now)
+
+    def due(self, now: float, with_copies: bool = True) -> Iterator[tuple[str, Packets]]:
+        """All that reaches a prober or an analyzer by now, replies first. Each lot is valid until the next is taken."""
+        garbage_per_second = float(self.events.garbage_per_second[0]) / len(self._workers)
+        for receiver, packets in self._released(now, with_copies):
+            if garbage_per_second:
+                self._garbage.overhear(receiver, packets)
+            if not self.is_cut(receiver):
+                yield receiver, packets
+        yield from (lot for lot in self._garbage.due(garbage_per_second, now) if not self.is_cut(lot[0]))
+        if garbage_per_second:
+            self.next_due_at = min(self.next_due_at, now + PERIOD_S)
+
+    def _released(self, now: float, with_copies: bool) -> Iterator[tuple[str, Packets]]:
+        queued_until = self._release_replies(self._tables, now)
+        for prober, replies in _empty(self._tables.to_probers, self.probers):
+            yield prober, _by_time(replies) if self._has_jitter else replies
+        self.next_due_at = self._copies_at
+        while with_copies and self.next_due_at <= now:
+            self.next_due_at, self._copies_at = self._release_copies(self._tables, now), now + self.copy_gap_s
+            yield from _empty(self._tables.to_analyzers, self.analyzers)
+        self.next_due_at = min(self.next_due_at, queued_until)
+
+    def steer(self, analyzers: Collection[str]) -> None:
+        """Leads the anycast address to these analyzers alone. A switch moves only if its own has gone or come back."""
+        if analyzers:
+            reachable = np.array([name in analyzers for name in self.analyzers])
+            self._tables.analyzer_of[:] = (self._liking + reachable).argmax(axis=1)
+
+    def set_cut(self, node: str, cut: bool) -> None:
+        if node in self._number:
+            self._is_cut[self._number[node]] = cut
+
+    def is_cut(self, node: str) -> bool:
+        return bool(self._is_cut[self._number[node]])
+
+    def counters(self, overflows: int = 0) -> Counters:
+        """Only the owner of the sockets knows their `overflows`."""
+        tallies = np.concatenate([worker.tally for worker in self._workers])
+        totals = {name: tallies[name].sum().item() for name in Counters.__annotations__ if name != "overflows"}
+        return Counters(**totals | {"overflows": overflows, "worst_wait_ms": tallies["worst_wait_ms"].max().item()})
+
+
+def _compiled(kernel: Any, *examples: object) -> Callable[..., Any]:
+    """The kernel for arguments like these. Calling it directly skips working out the types of some 50 arrays."""
+    return kernel.compile(tuple(map(numba.typeof, examples)))
+
+
+def _by_time(packets: Packets) -> Packets:
+    return Packets(packets.data, packets.trains.take(np.argsort(packets.trains["arrived_at"], kind="stable")))
+
+
+def _empty(outbox: Outbox, names: list[str]) -> Iterator[tuple[str, Packets]]:
+    if count := int(outbox.used[1]):
+        outbox.used[:] = 0
+        trains, receivers = outbox.trains[:count], outbox.receivers[:count].tolist()
+        if receivers != sorted(receivers):
+            trains = trains[np.argsort(receivers, kind="stable")]
+            receivers.sort()
+        start = 0
+        while start < count:
+            stop = bisect.bisect_right(receivers, receivers[start])
+            yield names[receivers[start]], Packets(outbox.data, trains[start:stop])
+            start = stop
+
+
+def compile_kernels() -> None:
+    """Compiles the data plane, or loads it from the cache."""
+    shape = Shape(pods=1, tors_per_pod=1, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=(1, 1))
+    scenario = Scenario(duration=1, fabric=shape)
+    Network(scenario, build_fabric(topology_of(scenario)))

@@ -1,0 +1,1 @@
+"""What a drill or a simulation leaves behind, for the checks to read."""

@@ -1,0 +1,57 @@
+"""A scenario's switches by name, and which are next to which."""
+
+from collections.abc import Iterable
+from itertools import groupby
+
+from hopsight_lab.scenario.fabric_file import FabricFile
+from hopsight_lab.scenario.schema import Event, Shape
+
+
+def tier_of(switch: str) -> str:
+    """In a generated Clos, like `rack_of`. A Layout answers for any fabric."""
+    return Shape.tier_of(switch)
+
+
+def rack_of(host: str) -> str:
+    return Shape.racks_of(host)[0]
+
+
+class Layout:
+    def __init__(self, shape: Shape | FabricFile) -> None:
+        self._shape, self.tier_of, self.racks_of = shape, shape.tier_of, shape.racks_of
+        self.switches = shape.switches()
+        self.number = {name: number for number, name in enumerate(self.switches)}
+        self.tiers = {tier: list(names) for tier, names in groupby(self.switches, self.tier_of)}
+        self.unmirrored = frozenset(name for glob in shape.unmirrored for name in shape.matching(glob))
+        self.never_healthy = frozenset(shape.never_healthy if isinstance(shape, FabricFile) else ())
+        self.smallest_rack_nics = shape.smallest_rack_nics
+
+    def neighbours(self, switch: str) -> list[str]:
+        return self._shape.linked(switch)
+
+    def around(self, switches: Iterable[str]) -> frozenset[str]:
+        """These switches and their neighbours."""
+        return frozenset(near for switch in switches for near in (switch, *self.neighbours(switch)))
+
+    def sides(self, switch: str) -> list[frozenset[str]]:
+        """Its neighbours, tier by tier."""
+        near = self.neighbours(switch)
+        return [
+            frozenset(n for n in near if self.tier_of(n) == tier) for tier in dict.fromkeys(map(self.tier_of, near))
+        ]
+
+    def below(self, switch: str) -> frozenset[str]:
+        """The switches that lie between it and any host."""
+        lower = [near for near in self.neighbours(switch) if self.number[near] > self.number[switch]]
+        return frozenset(lower).union(*map(self.below, lower))
+
+    def is_on_host_port(self, event: Event) -> bool:
+        return self.tier_of(getattr(event, "peer", None) or "") == "host"
+
+    def place_of(self, event: Event) -> frozenset[str]:
+        """The switches at which an event happens; for one that happens to hosts, their ToRs."""
+        if host := getattr(event, "host", None):
+            return frozenset(self.racks_of(host))
+        if rack := getattr(event, "rack", None):
+            return frozenset(name for name in self._shape.matching(rack) if self.tier_of(name) == "tor")
+        return frozenset(self._shape.matching(event.switch) if hasattr(event, "switch") else ())

@@ -1,0 +1,1 @@
+"""The scenario file: a fabric, and what happens to it when."""

@@ -1,0 +1,106 @@
+"""A scenario's fabric when it comes from a topology file. It answers the same questions as `scenario.Shape`."""
+
+import fnmatch
+from collections import Counter, defaultdict
+from functools import cached_property
+from pathlib import Path
+
+from pydantic import Field
+
+from hopsight.base.inputs import Strict
+from hopsight.topology.check import check_files
+from hopsight.topology.rules import levels_of
+from hopsight.topology.schema import Switch, TopologyFile
+from hopsight.topology.watchable import Watchable, watchable
+
+# The checks' words for the levels, whatever the file calls them.
+TIERS = {2: ("border", "tor"), 3: ("border", "leaf", "tor"), 4: ("border", "spine", "leaf", "tor")}
+
+
+class FabricFile(Strict):
+    file: Path = Field(description="anything that `hopsight check` accepts; from the scenario's folder")
+
+    @cached_property
+    def topology(self) -> TopologyFile:
+        """Its probers take the names of the lab's machines, prober-0 onwards."""
+        described = check_files(self.file, None)[1]
+        machines = {name: f"prober-{number}" for number, name in enumerate(described.probers)}
+        described.probers = {machines[name]: address for name, address in described.probers.items()}
+        for switch in described.switches:
+            switch.ports = [machines.get(peer, peer) for peer in switch.ports]
+        return described
+
+    @cached_property
+    def _part(self) -> Watchable:
+        """The lab has only what probes can reach."""
+        return watchable(self.topology)
+
+    @property
+    def never_healthy(self) -> list[str]:
+        return self._part.with_unprobed_hosts
+
+    @cached_property
+    def _switches(self) -> dict[str, Switch]:
+        level = levels_of(self._part.clos)
+        return {switch.name: switch for switch in sorted(self._part.clos.switches, key=lambda s: level[s.name])}
+
+    @cached_property
+    def _tiers(self) -> dict[str, str]:
+        level = levels_of(self._part.clos)
+        words = TIERS[max(level.values()) + 1]
+        others = dict.fromkeys(self._part.clos.hosts, "host") | dict.fromkeys(self._part.clos.probers, "prober")
+        return {name: words[depth] for name, depth in level.items()} | others
+
+    @cached_property
+    def _racks(self) -> dict[str, list[str]]:
+        """For each host, the ToR of each of its NICs."""
+        racks = defaultdict(list)
+        for switch in self._part.clos.switches:
+            for host in filter(self._part.clos.hosts.__contains__, switch.ports):
+                racks[host].append(switch.name)
+        return racks
+
+    @cached_property
+    def unmirrored(self) -> list[str]:
+        return [switch.name for switch in self._part.clos.switches if switch.mirror is None]
+
+    @cached_property
+    def mirror_egress(self) -> bool:
+        """Whether every ToR that mirrors also copies what leaves for its hosts."""
+        return self.egress_copies("tor") > 0
+
+    @property
+    def nics_per_host(self) -> int:
+        """The fewest that a host has on one of its ToRs."""
+        return min(count for tors in self._racks.values() for count in Counter(tors).values())
+
+    @property
+    def smallest_rack_nics(self) -> int:
+        return min(Counter(tor for tors in self._racks.values() for tor in tors).values())
+
+    def egress_copies(self, tier: str) -> int:
+        """Of a probe to a host and its reply, at the switch of that tier which makes the fewest."""
+        copies = {"none": 0, "edge": int(tier in ("border", "tor")), "all": 2}
+        mirrors = (switch.mirror for switch in self._part.clos.switches if self._tiers[switch.name] == tier)
+        return min((copies[mirror.egress] for mirror in mirrors if mirror), default=0)
+
+    def switches(self) -> list[str]:
+        return list(self._switches)
+
+    def has(self, name: str) -> bool:
+        return name in self._switches or name in self._part.clos.hosts
+
+    def tier_of(self, name: str) -> str:
+        return self._tiers.get(name, "")
+
+    def racks_of(self, host: str) -> list[str]:
+        return self._racks[host]
+
+    def has_chip(self, switch: str, chip: int) -> bool:
+        return chip in (self._switches[switch].chips or [0])
+
+    def linked(self, switch: str) -> list[str]:
+        return [peer for peer in dict.fromkeys(self._switches[switch].ports) if peer in self._switches]
+
+    def matching(self, glob: str) -> list[str]:
+        return [glob] if glob in self._switches else fnmatch.filter(self._switches, glob)

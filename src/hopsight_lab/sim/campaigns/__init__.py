@@ -1,0 +1,30 @@
+"""The campaigns. Each makes a whole scenario from a seed and nothing else."""
+
+from collections.abc import Callable
+from random import Random
+
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.campaigns import beside_loud, failures, hard_cases, innocent, production, real_gear
+from hopsight_lab.sim.campaigns.draft import Draft
+
+CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
+    "production": production.production,
+    "links": production.links,
+    "loud": production.loud,
+    "whisper": production.whisper,
+    "never-pages": production.never_pages,
+    "real-gear": real_gear.real_gear,
+    "innocent": innocent.innocent,
+    "failures": failures.failures,
+    "flickering-mirrors": innocent.flickering_mirrors,
+    "neighbours": hard_cases.neighbours,
+    "quiet-neighbours": hard_cases.quiet_neighbours,
+    "stalled-racks": hard_cases.stalled_racks,
+    "loud-above-quiet": hard_cases.loud_above_quiet,
+    "blind-spots": hard_cases.blind_spots,
+    "beside-loud": beside_loud.beside_loud,
+}
+
+
+def draw_scenario(campaign: str, seed: int) -> Scenario:
+    return CAMPAIGNS[campaign](Random(f"{campaign} {seed}")).scenario(f"{campaign}-{seed}")

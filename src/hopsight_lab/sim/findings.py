@@ -1,0 +1,124 @@
+"""What a simulated run showed: how each fault was told, and whatever the checks find wrong."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from hopsight_lab.checks import coverage, detection, evidence, failover, load, notices, ordering, precision, staleness
+from hopsight_lab.checks.catalogue import EVERY_CHECK, Check, Problem, problems_in
+from hopsight_lab.checks.downtime import Downtime
+from hopsight_lab.checks.matching import names
+from hopsight_lab.record.record import Alert, Episode, Fault, Record
+from hopsight_lab.scenario.schema import Scenario, Shape, SwitchFault
+
+NEED_REAL_PROCESSES = (load.copies_taken_in, ordering.alerts_acknowledged)
+CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
+CHECKS += [precision.alert_kinds_true, notices.notices_true, notices.notices_in_time]
+CHECKS += [staleness.no_stale_alerts, staleness.no_blind_all_clear]
+CAMPAIGN_CHECKS = [*CHECKS, failover.watched_after_return]
+# These say that an answer was slow to come. Any other check that fails has found a wrong one.
+LATENESS = {"alerts_in_time", "notices_in_time", "outcomes_in_time", "healthy_when_quiet", "watched_after_return"}
+
+HOST_PORT, LINK = "host port", "link"
+
+
+@dataclass(frozen=True)
+class Timing:
+    event: str
+    shape: str
+    rate: float
+    required: bool
+    allowed_s: float
+    seconds: float  # until its alert had the severity that is due; infinite if it never had
+    alert: str  # what that said once it had had time to narrow
+    names_part: bool  # and whether that was the faulty link, chip or switch
+    read_healthy: bool  # after the time allowed
+
+    @property
+    def late(self) -> bool:
+        return self.required and self.seconds > self.allowed_s
+
+    @property
+    def never(self) -> bool:
+        return self.required and math.isinf(self.seconds)
+
+    def __str__(self) -> str:
+        found = f"{self.seconds:6.2f} s" if math.isfinite(self.seconds) else "   never" if self.required else "       -"
+        return f"{found} {'LATE' if self.late else '    '} {self.event}" + f" -> {self.alert}" * bool(self.alert)
+
+
+@dataclass(frozen=True)
+class Findings:
+    scenario: str
+    timings: list[Timing]
+    false_alerts: int
+    sound_switches_named: int
+    problems: list[Problem]
+    node_failures: int = 0
+
+
+def findings_of(record: Record, checks: list[Check] = CHECKS) -> Findings:
+    required = {episode.index for episode, _ in detection.times_to_alert(record)}
+    judged = list(precision.judged_for_precision(record))
+    timings = [_timing(record, fault, fault.index in required, judged) for fault in record.faults]
+    false = evidence.false_alerts(record)
+    sound = {a.switch for a in false if not any(a.switch in f.switches and f.start <= a.seen_at for f in record.faults)}
+    return Findings(
+        record.scenario.name, timings, len(false), len(sound), problems_in(record, checks), len(record.failures)
+    )
+
+
+def nothing_found(scenario: Scenario, problem: Problem) -> Findings:
+    """For a run that crashed or did not end. Leaving its due faults out would flatter the figures."""
+    timings = [
+        Timing(
+            event=str(Episode(index, fault, fault.at, fault.ends_at(scenario.duration), frozenset())),
+            shape=shape_of(fault, scenario.fabric.tier_of),
+            rate=fault.rate,
+            required=fault.expect == "alert",
+            allowed_s=fault.within,
+            seconds=math.inf,
+            alert="",
+            names_part=False,
+            read_healthy=False,
+        )
+        for index, fault in enumerate(scenario.events)
+        if isinstance(fault, SwitchFault)
+    ]
+    return Findings(scenario.name, timings, 0, 0, [problem])
+
+
+def shape_of(fault: SwitchFault, tier_of: Callable[[str], str] = Shape.tier_of) -> str:
+    """What most sets it apart from steady loss on a whole switch."""
+    if fault.peer:
+        return HOST_PORT if tier_of(fault.peer) == "host" else LINK
+    shapes = {
+        fault.kind: fault.kind != "loss",
+        "chip": fault.chip is not None,
+        "flapping": fault.every,
+        "burst_ms": fault.burst_ms,
+        "per_bytes": fault.per_bytes,
+        "min_bytes": fault.min_bytes,
+        "queue": fault.queue != "any",
+        "across": fault.direction == "across",
+        "eats_mirror": fault.eats_mirror,
+    }
+    return next((shape for shape, applies in shapes.items() if applies), "plain")
+
+
+def _timing(record: Record, fault: Fault, required: bool, judged: list[tuple[Fault, list[Alert]]]) -> Timing:
+    alerts = precision.alerts_for(record, fault, min(precision.narrowed_by(record, fault), fault.end))
+    alerts = next((said for each, said in judged if each is fault), alerts)
+    too_late = (alert for alert in record.claims if alert.seen_at > fault.end and names(alert, fault))
+    shown = alerts[0] if alerts else next(too_late, None)
+    return Timing(
+        event=str(fault),
+        shape=shape_of(fault.spec, record.layout.tier_of),
+        rate=fault.spec.rate,
+        required=required,
+        allowed_s=Downtime(record).deadline(fault.start, fault.spec.within) - fault.start,
+        seconds=detection.time_to_alert(record, fault),
+        alert=shown.says if shown else "",
+        names_part=bool(alerts) and not any(precision.wrong_part(record, alert, fault.spec) for alert in alerts),
+        read_healthy=record.must_alert(fault) and bool(coverage.healthy_though_overdue(record, fault)),
+    )

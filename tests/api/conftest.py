@@ -1,0 +1,137 @@
+"""A real etcd and two real api nodes. The tests stand in for the probers and localizers, by writing to the ledger."""
+
+import json
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from hopsight.api.client import ApiUnavailable, Client
+from hopsight.base.config import load_config
+from hopsight.base.records import AlertEvent, Coverage, Evidence, Loss
+from hopsight.cluster.supervisor import ProcessGroup, Supervisor
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.topology.load import load_fabric
+from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
+
+SHAPE = {"pods": 2, "tors_per_pod": 8, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 2}
+
+
+class Desk:
+    def __init__(self, folder: Path, stack: ExitStack, shape: dict[str, int] = SHAPE) -> None:
+        port = stack.enter_context(closing(Ports())).take
+        etcd_port, self.config_file = port(), folder / "hopsight.json"
+        scenario = Scenario.model_validate({"duration": 1, "fabric": shape})
+        (folder / "topology.json").write_text(topology_of(scenario).model_dump_json())
+        (folder / "secret").write_text("sixteen bytes, or a few more")
+        settings = {
+            "topology": "topology.json",
+            "secret_file": "secret",
+            "probers": {"prober-0": {role: port() for role in ("transport", "replies", "gateway")}},
+            "analyzers": {"analyzer-0": {role: port() for role in ("transport", "localizer", "capture", "health")}},
+            "etcd": [etcd_port],
+            "apis": {"api-0": {"http": port()}, "api-1": {"http": port()}},
+        }
+        self.config_file.write_text(json.dumps(settings))
+        config = load_config(self.config_file)
+        url = f"http://127.0.0.1:{etcd_port}"
+        flags = [f"--data-dir={folder / 'etcd'}", f"--listen-peer-urls=http://127.0.0.1:{port()}"]
+        flags += [f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
+        self.etcd = ProcessGroup(["etcd", *flags], folder / "etcd.log")
+        stack.callback(self.etcd.kill)
+        self.supervisor = stack.enter_context(Supervisor(self.config_file, folder))
+        self.supervisor.start(*config.apis)
+        self.ledger = stack.enter_context(closing(Ledger(config)))
+        self.addresses = [api.http.reach for api in config.apis.values()]
+        self.fabric = load_fabric(config.topology)
+        self.view: Coverage | None = self.healthy_view()  # what the stand-in localizer publishes
+        stopped = threading.Event()
+        publisher = threading.Thread(target=self._publish, args=(stopped,), daemon=True)
+        publisher.start()
+        stack.callback(publisher.join)  # before its ledger is closed
+        stack.callback(stopped.set)
+
+    def healthy_view(self) -> Coverage:
+        nodes = {"prober-0": {"started_at": 1.0, "probes_sent": 1234.0}, "analyzer-0": {"started_at": 1.0}}
+        floors = np.full(len(self.fabric), 5e-4, np.float32)
+        return Coverage(np.zeros(len(self.fabric), np.uint8), floors, [], nodes, port_floors=8 * floors)
+
+    def append(self, switch: str, state: str = "firing", loss: float = 0.001, **fields: object) -> AlertEvent:
+        last = self.ledger.latest_alerts().get(switch)
+        event = AlertEvent.model_validate(
+            {
+                "switch": switch,
+                "seq": last.seq + 1 if last else 1,
+                "state": state,
+                "kind": "loss",
+                "direction": "down",
+                "at": time.time(),
+                "loss": Loss(estimate=loss, low=loss / 2, high=loss * 2, lost=9, of=round(9 / loss)),
+                "evidence": [Evidence(probe_id=str(2**60 + 1), leg="probe", last_seen=switch, next=switch)],
+            }
+            | fields
+        )
+        assert self.ledger.append_alert(event)
+        return event
+
+    def await_ready(self) -> None:
+        self.supervisor.start("api-0", "api-1")
+        for address in self.addresses:
+            with Client([address]) as client:
+                self.until(lambda client=client: client.status().ready, 60)
+
+    def reset(self) -> None:
+        self.view = self.healthy_view()
+        self.await_ready()
+        for switch, event in self.ledger.latest_alerts().items():
+            if event.state != "resolved":
+                self.append(switch, "resolved")
+
+    @staticmethod
+    def until(holds: Callable[..., object], limit_s: float = 10) -> None:
+        deadline = time.monotonic() + limit_s
+        while True:
+            with suppress(ApiUnavailable):
+                if holds():
+                    return
+            assert time.monotonic() < deadline, "it never came true"
+            time.sleep(0.05)
+
+    def _publish(self, stopped: threading.Event) -> None:
+        while not stopped.wait(0.5):
+            with suppress(LedgerUnavailable):
+                if view := self.view:
+                    seen = self.ledger.read_coverage()[0].revision
+                    self.ledger.publish_coverage(replace(view, after_revision=seen))
+
+
+@pytest.fixture(scope="module")
+def running_desk(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Desk]:
+    with ExitStack() as stack:
+        yield Desk(tmp_path_factory.mktemp("desk"), stack)
+
+
+@pytest.fixture
+def desk(running_desk: Desk) -> Desk:
+    """Ready, with no alert open."""
+    running_desk.reset()
+    return running_desk
+
+
+@pytest.fixture
+def client(desk: Desk) -> Iterator[Client]:
+    with Client(desk.addresses) as client:
+        yield client
+
+
+@pytest.fixture
+def until() -> Callable[..., None]:
+    """For a test that brings its own cluster."""
+    return Desk.until

@@ -1,0 +1,96 @@
+"""History that was planned under another topology than today's."""
+
+import json
+import subprocess
+import sys
+from dataclasses import replace
+
+import httpx
+import numpy as np
+import pytest
+
+from hopsight.api.curves import Curves
+from hopsight.base.config import load_config
+from hopsight.base.records import Evidence, Intent, Outcome, Seal, Tally, batch_id
+from hopsight.ledger import topologies
+from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archive.index import ArchiveIndex
+from hopsight.plan.rounds import NICS, Plan, segment
+from hopsight.topology.fabric import Fabric
+
+pytestmark = pytest.mark.cluster
+
+
+def former(desk, name: str) -> Fabric:
+    return replace(desk.fabric, nic_host=[f"{name}-{host}" for host in desk.fabric.nic_host])
+
+
+def store(desk, fabric: Fabric) -> None:
+    topologies.store(desk.ledger.etcd, fabric.fingerprint, topologies.encode(fabric))
+
+
+def lose_a_probe(desk, fabric: Fabric, switch: str) -> int:
+    """To the first host. An alert on that switch lists it, and it is archived."""
+    batch, none = batch_id(desk.ledger.new_epoch("prober-0"), 0), np.zeros(0, np.uint32)
+    intent = Intent(batch, 1, replace(Plan.of(0, [segment(NICS, 0, 1)]), topology=fabric.fingerprint).encode())
+    assert desk.ledger.commit_intent(intent) and desk.ledger.seal(Seal(intent, Outcome.network_timeout, none, none))
+    desk.append(switch, evidence=[Evidence(probe_id=str(batch), leg="probe", last_seen=None, next=None, path=[switch])])
+    archiver = Archiver(load_config(desk.config_file), desk.ledger)
+    desk.until(lambda: ArchiveIndex(load_config(desk.config_file), desk.ledger.etcd).found("api-0"))
+    archiver.archive_next()
+    return batch
+
+
+def host_of(desk, probe_id: int, column: str = "host") -> subprocess.CompletedProcess[str]:
+    sql = f"SELECT {column} FROM unanswered WHERE probe_id = {probe_id}"
+    command = [sys.executable, "-m", "hopsight", "query", sql, "--config", desk.config_file, "--json"]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+
+def capture(desk, switch: str) -> httpx.Response:
+    url = f"http://{desk.addresses[1]}/console/alert.pcapng"
+    return httpx.get(url, params={"switch": switch, "seq": 1}, timeout=60)
+
+
+def test_it_is_read_with_its_own_topology_from_the_ledger_and_then_from_the_archive(desk, client, monkeypatch):
+    monkeypatch.setattr(topologies, "PART_BYTES", 100)
+    old = [former(desk, f"era{n}") for n in range(topologies.KEPT_IN_LEDGER + 1)]
+    for fabric in old:
+        store(desk, fabric)
+    probes = {lose_a_probe(desk, fabric, f"tor-0-{n}"): fabric for n, fabric in enumerate([old[0], old[-1]])}
+    etcd = desk.ledger.etcd
+    topologies.TopologyArchiver(etcd, ArchiveIndex(load_config(desk.config_file), etcd)).step()
+    assert [bool(topologies.from_ledger(etcd, fabric.fingerprint)) for fabric in probes.values()] == [False, True]
+    for n, (probe_id, fabric) in enumerate(probes.items()):
+        answer = host_of(desk, probe_id)
+        assert (answer.returncode, json.loads(answer.stdout)) == (0, {"host": fabric.nic_host[0]}), answer.stderr
+        assert client.probe(probe_id).target == fabric.nic_host[0]
+        assert capture(desk, f"tor-0-{n}").status_code == 200
+
+
+def test_if_that_was_never_stored_every_reader_is_told(desk, client):
+    probe_id = lose_a_probe(desk, former(desk, "unstored"), "tor-1-0")
+    answer = host_of(desk, probe_id)
+    assert (answer.returncode, json.loads(answer.stdout)) == (3, {"host": None})
+    assert topologies.NOT_STORED in answer.stderr and topologies.NOT_STORED in capture(desk, "tor-1-0").text
+    assert host_of(desk, probe_id, "outcome").returncode == 0, "it needs no topology"
+    assert client.probe(probe_id).topology_missing
+
+
+def test_a_node_that_starts_later_has_the_whole_curve_of_an_alert(desk):
+    def watch(curves: Curves, seconds: range) -> Curves:
+        for second in seconds:
+            curves.add(replace(desk.healthy_view(), rechecks={"tor": Tally(second, 1000 * second)}), {"tor": 4}, second)
+            curves.save(desk.ledger.etcd, 0)
+        return curves
+
+    behind = watch(Curves(), range(100, 111))
+    watch(Curves(), range(100, 201))
+    restarted = watch(Curves(), range(210, 241))
+    watch(behind, range(111, 121))
+    (reader := Curves()).load(desk.ledger.etcd, "tor", 4)
+    for curves in (restarted, reader):
+        points = curves.points("tor", 4)
+        assert points[0].start == 100 and 130 - 10 <= sum(point.own.lost for point in points) <= 130
+    reader.load(desk.ledger.etcd, "tor", 9)
+    assert reader.points("tor", 9) == []

@@ -1,0 +1,92 @@
+"""The console in Chromium, over a whole cluster and its lab."""
+
+import re
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+
+import httpx
+import pytest
+from playwright.sync_api import expect
+
+from hopsight.base.records import AlertEvent
+from hopsight.cli.kernels import compile_all
+from hopsight.cli.sandbox import FAULT, SMALL_FABRIC
+from hopsight_lab.cluster.local import Cluster
+
+pytestmark = pytest.mark.cluster
+PROMISE_S = 10  # for an alert, and for an outcome
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    compile_all()
+    with Cluster(SMALL_FABRIC, tmp_path_factory.mktemp("night"), controls=True) as cluster:
+        cluster.wait_until_ready()
+        yield cluster
+
+
+def test_inject_see_the_alert_open_its_evidence_acknowledge_and_lose_the_api(page, cluster):
+    page.goto(cluster.config.api_urls[1])
+    expect(page.locator("h1")).to_have_text("No open alerts")
+
+    page.get_by_role("link", name="Lab").click()
+    form = page.get_by_role("form", name="Inject fault")
+    form.get_by_label("Switch").fill("tor-1-3")
+    form.get_by_role("button").click()
+    expect(page.get_by_text("Drops packets: 0.1%, for 30 s")).to_be_visible()
+    page.get_by_role("link", name="Watch the overview").click()
+    alert = page.get_by_role("link", name=re.compile(r"tor-1-3 drops .* for \d+\ss; 20 servers affected"))
+    alert.click(timeout=PROMISE_S * 1000)
+
+    expect(page.locator(".ladder .boundary").first).to_contain_text("tor-1-3")
+    expect(page.get_by_text("Busy or silent hosts")).to_be_visible()
+    expect(page.locator(".chart g.own:not(.claim)").first).to_be_attached()
+    page.locator("a[href^='#/probe/']").first.click()
+    expect(page.get_by_text("network_timeout")).to_be_visible(timeout=PROMISE_S * 1000)
+    page.go_back()
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download pcapng").click()
+    assert download.value.path().read_bytes().startswith(b"\n\r\r\n")
+
+    page.get_by_label("Your name").fill("ada")
+    page.get_by_label("Note on tor-1-3").fill("draining it")
+    page.get_by_role("button", name="Acknowledge").click()
+    expect(page.get_by_text("Acknowledged by ada: draining it")).to_be_visible()
+    assert cluster.client.switch("tor-1-3").alerts[-1].by == "ada"
+
+    page.get_by_role("link", name="Overview").click()
+    expect(page.locator(".legend")).to_contain_text(re.compile(r"[1-9]\d* healthy"))
+    cluster.nodes.kill("api-1")
+    expect(page.get_by_role("alert")).to_contain_text("This page is stale", timeout=3500)
+    expect(page.locator(".legend")).to_contain_text(re.compile(r"(?<!\d)0 healthy"))
+    expect(alert).to_be_visible()
+    page.get_by_role("link", name="Try http").click()
+    expect(page.locator("#pulse")).to_have_text("Live")
+
+
+@pytest.mark.skipif(not shutil.which("tshark"), reason="needs `tshark` on PATH (apt-get install tshark)")
+def test_tshark_reads_every_probe_of_the_evidence_with_good_checksums(cluster, tmp_path):
+    cluster.lab.inject(FAULT.model_copy(update={"switch": "leaf-0-1", "rate": 0.01, "direction": "up"}))
+    time.sleep(PROMISE_S)
+
+    def newest_evidence() -> AlertEvent:
+        return [event for event in cluster.client.switch("leaf-0-1").alerts if event.evidence][-1]
+
+    firing, claim = cluster.client.switch("leaf-0-1").alerts[0], None
+    while claim != (claim := newest_evidence()):  # an update lists new probes, whose outcomes take time too
+        time.sleep(PROMISE_S)
+    query = {"switch": firing.switch, "seq": firing.seq}
+    reply = httpx.get(f"{cluster.config.api_urls[0]}/console/alert.pcapng", params=query, timeout=30, trust_env=False)
+    (tmp_path / "evidence.pcapng").write_bytes(reply.raise_for_status().content)
+
+    command = ["tshark", "-r", tmp_path / "evidence.pcapng", "-oip.check_checksum:TRUE", "-otcp.check_checksum:TRUE"]
+    fields = ("frame.interface_name", "frame.comment", "ip.checksum.status", "tcp.checksum.status", "tcp.payload")
+    table = subprocess.check_output([*command, "-Tfields", *(f"-e{field}" for field in fields)], text=True)
+    rows = [line.split("\t") for line in table.splitlines()]
+    assert {status for row in rows for status in ",".join(row[2:4]).split(",")} == {"1"}
+    sent = {str(int(payload[:16], 16)) for interface, *_, payload in rows if interface == "prober"}
+    assert sent == {probe.probe_id for probe in claim.evidence}
+    last_seen = [interface.split()[0] for interface, comment, *_ in rows if "LAST SEEN" in comment]
+    assert last_seen == [probe.last_seen for probe in claim.evidence]

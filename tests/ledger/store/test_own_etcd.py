@@ -1,0 +1,37 @@
+"""An etcd that the operator runs, on etcd's own defaults."""
+
+import random
+from contextlib import ExitStack, closing
+from functools import partial
+
+import pytest
+import yaml
+
+from hopsight.base.config import load_config
+from hopsight.cluster.supervisor import ProcessGroup
+from hopsight.ledger.archive import archiver
+from hopsight.ledger.client import Ledger
+from hopsight.ledger.etcd.calls import put
+from hopsight.ledger.store.node import find_program
+from hopsight_lab.cluster.ports import Ports
+
+pytestmark = pytest.mark.cluster
+
+
+def test_its_old_revisions_do_not_stop_probing_for_good(start_stores, tmp_path):
+    stores = start_stores(how_many=1, backlog_mb=3, file_seconds=1)
+    stores.supervisor.kill()
+    with ExitStack() as stack:
+        port = stack.enter_context(closing(Ports())).take
+        settings = yaml.safe_load(stores.config_file.read_text()) | {"stores": {}, "etcd": [client := port()]}
+        stores.config_file.write_text(yaml.safe_dump(settings))
+        flags = [f"--{use}-client-urls=http://127.0.0.1:{client}" for use in ("listen", "advertise")]
+        flags += [f"--data-dir={stores.config.state_dir / 'own'}", f"--listen-peer-urls=http://127.0.0.1:{port()}"]
+        stack.callback(ProcessGroup([find_program("etcd"), *flags], tmp_path / "etcd.log").kill)
+        config = load_config(stores.config_file)
+        ledger = stack.enter_context(closing(Ledger(config)))
+        for _ in range(50):
+            stores.eventually(partial(ledger.etcd.txn, (), [put(b"one key", random.randbytes(100_000))]))
+        stores.eventually(lambda: ledger.room().refusal)
+        stack.callback(archiver.start(config, ledger).stop)
+        stores.eventually(lambda: ledger.etcd.write(put(b"one key")) or not ledger.room().refusal)
