@@ -1,0 +1,29 @@
+# One test run that fills the machine
+
+The suite is one pytest run with two workers for each core. Tests that run against the clock lease cores of their own.
+Simulations run at idle priority in whatever time those leave. Both kinds start longest first.
+
+## The problem
+
+CI took 46 minutes and failed by chance. 2,206 tests ran on three workers, whole files at a time, and the simulations began only
+after them. Three workers were all that the real-process tests tolerated, since they were unpinned and starved each other.
+
+## Options
+
+| option | result |
+| --- | --- |
+| more workers, unpinned | not tried again: it was the cause of the chance failures |
+| one pinned worker for each core, with six cores kept for whole clusters | by arithmetic only: timed tests sleep most of the time, so their cores would idle while about 13,000 s of simulation waited |
+| leases for timed tests, and simulations under `SCHED_IDLE` on all cores | chosen. A waking test preempts an idle-priority process at once |
+
+## What it took
+
+The first whole run, on 32 cores that eight other jobs were also using, took 21 min 58 s, for 278 CPU-minutes: a floor of 8.7 minutes.
+All timed tests were over after about 6 minutes, and none failed for timing.
+
+- A wrong guess: the review put the simulations at 6,900 s. They are nearly twice that, so they set the floor, and sharing stores
+  among timed tests would gain nothing. That was not done.
+- Workers grew to 2 GB each: a finished simulation is a few cyclic objects that hold large arrays, too few to start Python's collector.
+  They now collect after each test.
+- xdist starts a test only once the worker has its next one too, so each worker is dealt two groups, the second in reverse order.
+- A module with a module-scoped fixture or a `@cache` stays on one worker, or its costly set-up would be repeated.
