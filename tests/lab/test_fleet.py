@@ -1,10 +1,12 @@
 """A drill on separate machines, with a loopback address standing in for each."""
 
 import random
+import socket
 import subprocess
 import sys
 from contextlib import ExitStack
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -12,11 +14,13 @@ import pyarrow.parquet as pq
 import pytest
 import yaml
 
+from hopsight.base.config import split_address
 from hopsight.base.inputs import BadInput, validate
 from hopsight.topology.load import build_fabric
 from hopsight_lab.fleet.growth import grown_scenario
 from hopsight_lab.fleet.packing import TICK_S, pack, unpack
 from hopsight_lab.fleet.plan import FleetPlan
+from hopsight_lab.network.anycast import PATIENCE_S, HealthCheck
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.record.reading import read_rows
 
@@ -42,6 +46,26 @@ def test_the_scenarios_settings_reach_every_machine(tmp_path: Path) -> None:
     config = plan_for(["10.0.0.1", "10.0.0.2"], scenario=scenario).write_config(tmp_path, "10.0.0.1")
     assert (list(config.probing.classes), config.probing.nic_cap) == (["default", "storage"], 700)
     assert len({service.reach for service in config.localizers.values()}) == 6
+
+
+def test_probers_are_dealt_out_to_the_analyzers_machines() -> None:
+    scenario = grown_scenario(2, 1, 20, 30, 2, 15, 1) | {"cluster": {"probers": 3, "analyzers": 2}}
+    plan = plan_for(["10.0.0.1", "10.0.0.2"], scenario=scenario)
+    assert plan.nodes_on("10.0.0.1") == ["prober-0", "prober-2", "analyzer-0"]
+
+
+def test_copies_leave_their_machine_only_while_its_analyzer_is_silent(tmp_path: Path) -> None:
+    block = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+    config = plan_for([f"{block}.1", f"{block}.2"]).write_config(tmp_path, f"{block}.1")
+    del config.probers["prober-1"]
+    network = Mock(is_cut=lambda name: False)
+    with socket.socket(type=socket.SOCK_DGRAM) as other:
+        other.bind(split_address(str(config.analyzers["analyzer-1"].health)))
+        health = HealthCheck(network, config, 0)
+        health.check(0)
+        other.sendto(*other.recvfrom(256))
+        health.check(PATIENCE_S)
+    assert [{*call.args[0]} for call in network.steer.call_args_list] == [{"analyzer-0"}, {"analyzer-1"}]
 
 
 def test_the_machines_must_fit_the_scenario() -> None:

@@ -45,7 +45,7 @@ def scenario(
 @app.command()
 def plan(
     scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO")],
-    edges: Annotated[str, typer.Option(help="IP addresses with commas between. Each gets a prober and an analyzer.")],
+    edges: Annotated[str, typer.Option(help="IP addresses with commas between. One for each of the analyzers.")],
     stores: Annotated[str, typer.Option(help="IP addresses with commas between.")],
     api: Annotated[str, typer.Option(help="The IP address of the machine for the API nodes.")],
     out: Annotated[Path, typer.Option(help="The plan, to be copied to every machine. It holds the drill's keys.")],

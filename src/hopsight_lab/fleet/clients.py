@@ -1,6 +1,6 @@
 """The drill's clients, on a machine whose clock stays true."""
 
-import lzma
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -12,15 +12,20 @@ from hopsight_lab.cluster.local import NotReady
 from hopsight_lab.drill.planned_work import work_on
 from hopsight_lab.drill.watchers import Watchers, read_again
 from hopsight_lab.fleet.plan import READ_AGAIN_S, DrillClock, FleetPlan
-from hopsight_lab.record import files
 from hopsight_lab.scenario.conditions import PlannedWork
 
-PACKED_COVERAGE = files.COVERAGE + ".xz"  # each second's reading may list thousands of switches
+READINGS = "readings.tar.xz"
 
 
 def watch(plan: FleetPlan, out: Path) -> None:
-    """Writes both readings. Raises NotReady if the cluster is not ready by second 0."""
+    """Writes both readings, packed into one file. Raises NotReady if the cluster is not ready by second 0."""
+    out.mkdir(parents=True, exist_ok=True)
+    with TemporaryDirectory() as folder:
+        _read(plan, Path(folder))
+        shutil.make_archive(str(out / READINGS.removesuffix(".tar.xz")), "xztar", folder)
 
+
+def _read(plan: FleetPlan, out: Path) -> None:
     def operate(work: PlannedWork) -> None:
         clock.sleep_until(work.at)
         with new_client() as operator:
@@ -30,7 +35,6 @@ def watch(plan: FleetPlan, out: Path) -> None:
     clock, sample = DrillClock(plan.zero), plan.scenario.record.sample
     with TemporaryDirectory() as folder:
         new_client = partial(Client.of, plan.write_config(Path(folder), plan.api), plan.token)
-    out.mkdir(parents=True, exist_ok=True)
     with new_client() as client:
         with Watchers(new_client, out, sample):
             clock.sleep_until(0)
@@ -44,5 +48,3 @@ def watch(plan: FleetPlan, out: Path) -> None:
             clock.sleep_until(plan.first_reading_ends_at)
         clock.sleep_until(plan.first_reading_ends_at + READ_AGAIN_S)
         read_again(client, out, sample)
-    (out / PACKED_COVERAGE).write_bytes(lzma.compress((out / files.COVERAGE).read_bytes()))
-    (out / files.COVERAGE).unlink()

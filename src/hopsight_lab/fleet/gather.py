@@ -1,7 +1,6 @@
 """Joins what each machine wrote into one record, like that of a drill on one machine."""
 
 import json
-import lzma
 import shutil
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
@@ -15,7 +14,7 @@ import yaml
 from hopsight.base.inputs import BadInput, Strict, read_model
 from hopsight.topology.load import build_fabric
 from hopsight_lab.drill.runner import copies_received
-from hopsight_lab.fleet.clients import PACKED_COVERAGE
+from hopsight_lab.fleet.clients import READINGS
 from hopsight_lab.fleet.machine import PACKED_WIRE, PART, Part
 from hopsight_lab.fleet.packing import unpack
 from hopsight_lab.fleet.plan import FleetPlan
@@ -24,14 +23,6 @@ from hopsight_lab.record import files
 from hopsight_lab.record.record import Run
 
 MACHINES = "machines.jsonl"
-READINGS = (
-    files.OUTCOMES,
-    files.FINAL_OUTCOMES,
-    files.ALERTS,
-    files.FINAL_ALERTS,
-    files.ACKS,
-    files.COUNTERS,
-)
 
 
 class Outage(Strict):
@@ -45,16 +36,14 @@ class Outage(Strict):
 
 def gather(plan: FleetPlan, found_in: Path, outages: list[Outage], out: Path) -> list[Part]:
     """`found_in` holds, at any depth, the folders that the machines and the clients wrote."""
-    paths, readings = sorted(found_in.rglob(PART)), next(found_in.rglob(PACKED_COVERAGE), None)
+    paths, readings = sorted(found_in.rglob(PART)), next(found_in.rglob(READINGS), None)
     parts = [read_model(path, Part) for path in paths]
     if missing := {*plan.addresses().values()} - {part.address for part in parts}:
         raise BadInput(f"{found_in}: has no {PART} from {min(missing)}")
     if readings is None:
-        raise BadInput(f"{found_in}: has no {PACKED_COVERAGE} from the clients")
+        raise BadInput(f"{found_in}: has no {READINGS} from the clients")
     out.mkdir(parents=True, exist_ok=True)
-    for name in READINGS:
-        shutil.copyfile(readings.with_name(name), out / name)
-    (out / files.COVERAGE).write_bytes(lzma.decompress(readings.read_bytes()))
+    shutil.unpack_archive(readings, out)
     for path in paths:
         shutil.copytree(path.with_name(files.LOGS), out / files.LOGS, dirs_exist_ok=True)
     wires = [path.with_name(PACKED_WIRE) for path, part in zip(paths, parts, strict=True) if part.recording]

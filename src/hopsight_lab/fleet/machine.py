@@ -1,7 +1,7 @@
 """One machine's part in a drill: its nodes, its share of the lab, and its part of the record.
 
-A share of the lab has every switch and every event, but carries only its own prober's packets, and hands their
-copies to its own analyzer. So only the system's own traffic crosses the network between the machines.
+A share of the lab has every switch and every event, but carries only its own probers' packets, and hands their
+copies to its own analyzer. So only the system's own traffic crosses the network, unless that analyzer has failed.
 """
 
 from collections.abc import Callable
@@ -65,11 +65,10 @@ class Machine:
             allow_first_start(config, empty)
         self._nodes = Supervisor(state / CONFIG, out / files.LOGS)
         config.probers = {name: prober for name, prober in config.probers.items() if name in self._own}
-        config.analyzers = {name: analyzer for name, analyzer in config.analyzers.items() if name in self._own}
         self._lab = Lab(plan.scenario, config, state) if config.probers else None
         self._wire, self._packer = state / files.WIRE, ThreadPoolExecutor(1)
         self._written: Future[None] | None = None
-        self._killed_at: dict[int, float] = {}
+        self._failed_at: dict[int, float] = {}
         self._localizers_s: dict[str, float] = {}  # their CPU time at second 0
 
     def run(self, linger_s: float) -> None:
@@ -94,8 +93,8 @@ class Machine:
             ends_at = event.ends_at(plan.scenario.duration)
             if isinstance(event, ProcessFailure):
                 if event.process in self._own:
-                    steps += [(event.at, partial(self._kill, index, event.process))]
-                    steps += [(ends_at, partial(self._bring_back, index, event.process))]
+                    steps += [(event.at, partial(self._fail, index, event))]
+                    steps += [(ends_at, partial(self._bring_back, index, event))]
             elif self._lab:
                 steps += [(event.at, partial(self._lab.begin, index)), (ends_at, partial(self._end, self._lab, index))]
         return [
@@ -113,14 +112,14 @@ class Machine:
                 self._written.result()  # raises what went wrong
             self._clock.sleep_until(min(second, now + TICK_S))
 
-    def _kill(self, index: int, node: str) -> None:
-        self._killed_at[index] = self._clock.unix()
-        self._nodes.kill(node)
+    def _fail(self, index: int, event: ProcessFailure) -> None:
+        self._failed_at[index] = self._clock.unix()
+        (self._nodes.kill if event.kind == "kill" else self._nodes.pause)(event.process)
 
-    def _bring_back(self, index: int, node: str) -> None:
-        self._nodes.start(node)
-        times = {"started_at": self._killed_at[index], "ended_at": self._clock.unix()}
-        self._part.events.append({"index": index, **times, "nodes": [node]})
+    def _bring_back(self, index: int, event: ProcessFailure) -> None:
+        (self._nodes.start if event.kind == "kill" else self._nodes.resume)(event.process)
+        times = {"started_at": self._failed_at[index], "ended_at": self._clock.unix()}
+        self._part.events.append({"index": index, **times, "nodes": [event.process]})
 
     def _end(self, lab: Lab, index: int) -> None:
         self._part.events.append(asdict(lab.end(index)))

@@ -1,7 +1,7 @@
 """Which machine runs what, and when. One small file, copied to every machine."""
 
 import time
-from itertools import count
+from itertools import count, cycle, islice
 from pathlib import Path
 from typing import Any, Self
 
@@ -25,7 +25,7 @@ KILL_ALL_S, START_ALL_S, READ_AGAIN_S = 2.0, 4.0, 5.0
 class FleetPlan(Strict):
     scenario: Scenario
     zero: float = Field(description="second 0, in Unix time")
-    edges: list[str] = Field(description="each runs a prober, an analyzer, and the share of the lab between them")
+    edges: list[str] = Field(description="each runs an analyzer, its share of the probers, and the lab between them")
     stores: list[str]
     api: str = Field(description="runs every API node, since they share the archive's folder")
     first_port: int
@@ -36,13 +36,16 @@ class FleetPlan(Strict):
     @model_validator(mode="after")
     def _fits_the_scenario(self) -> Self:
         size = self.scenario.cluster
-        if not len(self.edges) == size.probers == size.analyzers:
-            raise ValueError("edges: the scenario needs one prober and one analyzer for each")
+        if len(self.edges) != size.analyzers:
+            raise ValueError(f"edges: the scenario needs {size.analyzers}, one for each of its analyzers")
         if len(self.stores) != size.stores:
             raise ValueError(f"stores: the scenario has {size.stores}")
         for index, event in enumerate(self.scenario.events):
-            if isinstance(event, ProcessFailure) and (event.kind != "kill" or event.process not in size.names()):
-                raise ValueError(f"scenario.events.{index}: a machine can only `kill` a node that is named")
+            if not isinstance(event, ProcessFailure):
+                continue
+            is_plain = event.disk == "kept" and not event.every and not event.needs_simulator
+            if event.kind == "cut" or not is_plain or event.process not in size.names():
+                raise ValueError(f"scenario.events.{index}: a machine can only `kill` or `pause` a named node, plainly")
         return self
 
     @property
@@ -51,8 +54,9 @@ class FleetPlan(Strict):
 
     def addresses(self) -> dict[str, str]:
         """Each node's machine."""
-        apis = [self.api] * self.scenario.cluster.apis
-        roles = {"prober": self.edges, "analyzer": self.edges, "store": self.stores, "api": apis}
+        size = self.scenario.cluster
+        apis, probers = [self.api] * size.apis, list(islice(cycle(self.edges), size.probers))
+        roles = {"prober": probers, "analyzer": self.edges, "store": self.stores, "api": apis}
         return {f"{role}-{number}": at for role, machines in roles.items() for number, at in enumerate(machines)}
 
     def nodes_on(self, address: str) -> list[str]:

@@ -1,4 +1,7 @@
-"""The management path's health check: an analyzer that has been silent for a second loses its switches."""
+"""The management path's health check: an analyzer that has been silent for a second loses its switches.
+
+A share of the lab on a machine of its own sends its copies to another machine only while its own analyzer is silent.
+"""
 
 import contextlib
 import socket
@@ -14,6 +17,9 @@ class HealthCheck:
         self._network, self._healthy = network, list(config.analyzers)
         self._heard_at = dict.fromkeys(config.analyzers, now)
         self._addresses = {name: split_address(str(config.analyzers[name].health)) for name in config.analyzers}
+        own = {split_address(str(prober.gateway))[0] for prober in config.probers.values()}
+        self._nearby = {name for name, (host, _) in self._addresses.items() if host in own}
+        self._steer()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.setblocking(False)
         if all(is_loopback(str(config.analyzers[name].health)) for name in config.analyzers):
@@ -29,8 +35,11 @@ class HealthCheck:
         healthy = [name for name, heard_at in self._heard_at.items() if now - heard_at < PATIENCE_S]
         if healthy != self._healthy:
             self._healthy = healthy
-            self._network.steer(healthy)
+            self._steer()
         for name, address in self._addresses.items():
             if not self._network.is_cut(name):
                 with contextlib.suppress(OSError):
                     self._socket.sendto(name.encode(), address)
+
+    def _steer(self) -> None:
+        self._network.steer(self._nearby.intersection(self._healthy) or self._healthy)
