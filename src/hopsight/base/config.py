@@ -117,6 +117,9 @@ class Probing(Strict):
     # Gains localizers that share the fleet's work. Off until it is measured to page as many faults in time as one cell
     # does. Set it to about 1000 where one localizer's core is full. journal/cells.md
     cell_size: int | None = Field(None, ge=1, description="divide the fabric into cells of so many switches at most")
+    # Gains more faults paged in time, for about a quarter of the mirror copies. Off until it is shown to be as free of
+    # false statements as the other core. Turn it on only to compare the two. journal/marks-by-segment.md
+    experiments: bool = Field(False, description="decide by a controlled experiment on each suspect")
 
     @field_validator("classes")
     @classmethod

@@ -5,13 +5,15 @@ from typing import Any, NoReturn
 import msgpack
 import numpy as np
 
+from hopsight.cluster import experiments
 from hopsight.cluster.holders import ByCell, Holding
 from hopsight.cluster.messages import DTYPES, MESSAGES, RECORDS
 from hopsight.cluster.shared import Referral, Shared, SharedFault
 
 MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
-_TUPLES = (tuple, *RECORDS, *MESSAGES, ByCell, Holding, Shared, SharedFault, Referral)
+_TUPLES = (tuple, *RECORDS, *MESSAGES, ByCell, Holding, Shared, SharedFault, Referral, *experiments.MESSAGES)
+_DTYPES = (*DTYPES, *experiments.DTYPES)
 _TUPLE, _ARRAY = "(", "["  # no counter has such a name
 
 
@@ -21,7 +23,7 @@ def encode(message: tuple) -> bytes:
 
 def _flatten(value: Any) -> object:
     if isinstance(value, np.ndarray):
-        return {_ARRAY: [DTYPES.index(value.dtype), list(value.shape), value.tobytes()]}
+        return {_ARRAY: [_DTYPES.index(value.dtype), list(value.shape), value.tobytes()]}
     if isinstance(value, np.generic):
         return value.item()
     return {_TUPLE: [_TUPLES.index(type(value)), *value]}
@@ -37,7 +39,7 @@ def _restore(mapping: dict[str, Any]) -> object:
         return _TUPLES[kind](*fields) if kind else tuple(fields)
     if _ARRAY in mapping:
         dtype, shape, items = mapping[_ARRAY]
-        return np.frombuffer(bytearray(memoryview(items)), DTYPES[dtype]).reshape(shape)
+        return np.frombuffer(bytearray(memoryview(items)), _DTYPES[dtype]).reshape(shape)
     return mapping
 
 

@@ -49,7 +49,8 @@ class Site:
     def fingerprint(self) -> int:
         """Two nodes read each other's messages, and each other's probes, rightly only if this is equal."""
         probes = self.probing.port, [(traffic.dscp, traffic.mark) for traffic in self.probing.classes.values()]
-        return self.fabric.fingerprint ^ zlib.crc32(repr((*probes, *self.cells.names[1:])).encode())
+        core = ["experiments"] * self.probing.experiments
+        return self.fabric.fingerprint ^ zlib.crc32(repr((*probes, *self.cells.names[1:], *core)).encode())
 
     @cached_property
     def cells(self) -> Cells:

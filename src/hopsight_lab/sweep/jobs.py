@@ -8,7 +8,10 @@ A variant takes part of a campaign's scenario away, which shows what a miss or a
     no-KIND     no event of that kind
     only-KIND   only faults, and events of that kind
 
-The variant `cells-SIZE` takes nothing away, but divides the fabric into cells of that size.
+These take nothing away:
+
+    cells-SIZE   the fabric is divided into cells of that size
+    experiments  `probing.experiments` is on
 """
 
 from pathlib import Path
@@ -21,6 +24,7 @@ from hopsight_lab.scenario.schema import Event, Scenario, SwitchFault, load_scen
 from hopsight_lab.sim.campaigns import CAMPAIGNS, draw_scenario
 
 EVENT_KINDS = {*KINDS, "host_off", "link_down", "switch_off", "maintenance", "garbage", "kill", "pause", "cut", "flaky"}
+VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE and experiments"
 APART_S = 1  # between two faults that are `alone`
 
 
@@ -73,6 +77,8 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     kept: list[Event]
     if how == "cells" and kind.isdigit() and int(kind):
         kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"cell_size": int(kind)})
+    elif variant == "experiments":
+        kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"experiments": True})
     elif variant == "alone":
         kept = [*_apart(random.sample(faults, len(faults)), scenario.duration), *others]
     elif variant == "sound":
@@ -82,7 +88,7 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     elif how == "no" and kind in EVENT_KINDS:
         kept = [event for event in scenario.events if event.kind != kind]
     else:
-        raise BadInput(f"no variant {variant}: there are alone, calm, sound, no-KIND, only-KIND and cells-SIZE")
+        raise BadInput(f"no variant {variant}: there are {VARIANTS}")
     scenario.events = [event for event in scenario.events if any(event is other for other in kept)]
 
 

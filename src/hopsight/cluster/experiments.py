@@ -1,0 +1,120 @@
+"""What is said only if `probing.experiments` is on: orders for arms, and what became of them.
+
+Each message is to or from one cell, and all its numbers are those of that cell's own small fabric
+(`topology/folding.py`), unless a field's name begins with `fleet_`. Probers and analyzers translate them.
+`Baseline` and `MirrorHealth` are sent as well; `Evidence` and `Boosted` are not.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.plan.arms import ARM
+from hopsight.plan.rounds import Avoided
+from hopsight.topology.routes import MAX_HOPS
+
+# Mirror point 2h is hop h's ingress, and 2h + 1 its egress. A gap lies between two points in a row that copy the arm.
+# A passage through a switch has one gap BEFORE its ingress copy and one AFTER it.
+BEFORE, AFTER = 0, 1
+LONG = 8  # chosen: in a run of so many probes, most have witnesses on both sides
+# What is counted at a gap.
+(
+    RUNS,  # of two probes or more, that reached it
+    LONG_RUNS,  # those of them with LONG probes or more
+    PROBES,
+    LONG_PROBES,  # those of long runs, less the last two of each, which have too few witnesses
+    DIED,  # probes that were last seen as they entered it
+    LONG_DIED,  # those of them in runs that count as SINGLE or SEVERAL
+    SINGLE,  # long runs that lost one probe there, while those on either side of it left a copy beyond the gap
+    SEVERAL,  # that lost more, amid such witnesses
+    TAIL,  # runs whose start passed and whose end did not, as at a token bucket
+    ENTIRE,  # runs that were lost from their start on
+    PARTIAL,  # runs with any other loss
+    DAMAGED,  # runs in which a probe entered it intact and left it changed
+    LONELY,  # for SINGLE runs: the log of the odds against a full queue taking just one
+    NEXT,  # probes that were last seen at its far point. A lost copy moves one from here to DIED
+    DUE,  # copies at its far point, of probes that are known to have got further
+    MISSED,  # those of them that did not come
+    DUE_BESIDE,  # the same two, in runs that have any DIED or NEXT
+    MISSED_BESIDE,
+    DARK,  # runs that passed, and left no copy at its far point
+    CUT,  # long runs that passed and whose last copies there are missing, less those whose first are
+) = range(COUNTS := 20)
+
+HOST = -2
+# An arm's runs, in one round, that passed `node` at one of its foci on the way from `behind` to `ahead`. Each of those
+# is a switch, a prober, HOST, or NONE where no copy shows which switch it was.
+PASSAGE = np.dtype([("arm", "i4"), ("behind", "i4"), ("node", "i4"), ("ahead", "i4"), ("counts", "f4", (2, COUNTS))])
+# A probe that was lost or damaged after mirror point `last`, which is -1 if none copied it, and before point `limit`,
+# which is twice `hops` if none was to copy it again. One row stands for all that its run lost there.
+LOST_PROBE = np.dtype(
+    [
+        ("probe_id", "u8"),
+        ("arm", "i4"),  # 0 unless it is one of this cell's
+        ("nic", "i4"),  # NONE for a loopback
+        ("fleet_nic", "i4"),
+        ("probes", "f4"),  # over 1 where only a sample is told
+        ("port", "u2"),
+        ("traffic", "u1"),
+        ("large", "u1"),
+        ("shape", "u1"),  # SINGLE, SEVERAL, TAIL, ENTIRE or DAMAGED, as its run was counted; or else DIED
+        ("last", "i1"),
+        ("limit", "i1"),
+        ("outward_hops", "u1"),
+        ("hops", "u1"),
+        ("path", "i4", MAX_HOPS),  # NONE where neither the plan nor a copy shows the switch
+        ("fleet_path", "i4", MAX_HOPS),  # an alert lists these, since `path` may have stand-ins
+    ],
+    align=True,
+)
+# What the marked probes of a baseline round showed of one switch.
+COPIES_DUE, COPIES_MISSED = 0, 1  # at its ingress, where the plan says that a probe which got further had to pass it
+ROUTED_PAST, LOOPED_PAST = 2, 3  # probes that it is known to have passed on
+UNDELIVERED, DELIVERED = 4, 5  # runs to a ToR's hosts that got no reply, without and with an egress copy
+MIRROR = np.dtype([("node", "i4"), ("counts", "i4", DELIVERED + 1)])
+# Unmarked probes of an arm, since the last `Missing`. Their losses are counted a little later than they are.
+PLAIN = np.dtype([("arm", "i4"), ("sent", "i4"), ("lost", "i4")])
+
+
+class ArmOrders(NamedTuple):
+    """A cell's owner to each prober. They hold until the next, or until they grow old. A prober picks out its own arms,
+    and leaves out any whose route the fleet does not have."""
+
+    arms: np.ndarray  # ARM
+    avoided: Avoided = Avoided()  # by the baseline's loopbacks; only the cell's own switches and their links count
+    limited_racks: tuple[tuple[int, float], ...] = ()  # whose NICs answer only so many probes a second
+    deaf: bool = False  # no copy at all is arriving
+    probers: tuple[str, ...] = ()  # all that get these, though they may not reach each other
+
+
+class Readings(NamedTuple):
+    """Analyzer to a cell: what is new of its arms in one look at a round. A later look tells only of late replies."""
+
+    prober: int
+    passages: np.ndarray  # PASSAGE
+    losses: np.ndarray  # LOST_PROBE: a few for each arm and point, anywhere on its way
+    age_s: float  # since the round began
+    seconds: float  # for which it was sent
+    is_later: bool = False
+
+
+class Census(NamedTuple):
+    """Analyzer to each cell whose small fabric they crossed: the marked probes of a baseline round."""
+
+    prober: int
+    mirrors: np.ndarray  # MIRROR
+    damaged: np.ndarray  # LOST_PROBE: those that were changed beside one of the cell's own switches
+    age_s: float
+
+
+class Missing(NamedTuple):
+    """Prober to a cell: unmarked probes that were lost, of those that `Baseline` counts for it. Those are the steady
+    ones, and unmarked arms. One is sent with each `Baseline`, even if it is empty."""
+
+    losses: np.ndarray  # LOST_PROBE. Its path is what was pinned, so a plain probe to a host has no hops
+    arms: np.ndarray  # PLAIN, for the cell's own arms
+    number: int  # counts those from this prober to this cell. After a gap, its next `Baseline` lacks some losses
+
+
+DTYPES = (ARM, PASSAGE, LOST_PROBE, MIRROR, PLAIN)
+MESSAGES = (ArmOrders, Readings, Census, Missing)
