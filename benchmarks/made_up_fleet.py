@@ -20,6 +20,7 @@ from hopsight.analyzer.join import TRACE
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COUNT, LOST, OVERDUE, PROMPT, QUEUED
+from hopsight.plan.arms import NO_ARMS
 from hopsight.plan.rounds import NICS, RACKS, SEGMENT, STEP_S, Avoided, Plan, aim, item_of, key_of, port_of, step_of
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner, share_of
@@ -56,6 +57,7 @@ class World(NamedTuple):
     busy_share: float
     copies: np.ndarray  # random masks of the copies that come in time
     salt: int
+    arms: np.ndarray = NO_ARMS  # of the round in hand
 
 
 def draw_world(site: Site, scenario: Scenario, random: np.random.Generator) -> World:
@@ -187,7 +189,7 @@ def _uniform(bits):
 def _route(world, row, key, path):
     """Fills in the path, which for a routed probe and for its reply follows from its flow. Returns NIC and hops."""
     graph, levels = world.graph, world.levels
-    nic, hops = aim(graph, world.is_open, world.is_usable, row, key, path)
+    nic, hops = aim(graph, world.is_open, world.is_usable, world.arms, row, key, path)
     for leg in range(0 if hops else 2):
         node, bits = (
             signed(graph.owner[graph.nic_port[nic]]),

@@ -62,7 +62,7 @@ class Join:
         traces = self._ring.claim(first, plan.prober, slot_of(first, plan.round), plan.marked, site.tokens.mask(first))
         if traces is not None:
             _start_traces(
-                site.graph, *site.routing.left(plan.avoided), plan.segments, first,
+                site.graph, *site.routing.left(plan.avoided), plan.arms, plan.segments, first,
                 int(fabric.prober_address[plan.prober]), fabric.nic_address, self._tor_of, fabric.levels, traces,
             )  # fmt: skip
         return traces
@@ -82,19 +82,19 @@ class Join:
 
 
 @hot
-def _start_traces(graph, is_open, is_usable, segments, first, prober_address, nic_address, tor_of, levels, traces):
+def _start_traces(graph, is_open, is_usable, arms, segments, first, home, nic_address, tor_of, levels, traces):
     index = 0
     for row in segments:
         for run in range(row["runs"] if row["marked"] else 0):
             trace, key = traces[index], key_of(row, run)
             for hop in range(MAX_HOPS):
                 trace["path"][hop] = NONE
-            nic, layers = aim(graph, is_open, is_usable, row, key, trace["path"])
-            if not layers:
+            nic, layers = aim(graph, is_open, is_usable, arms, row, key, trace["path"])
+            if nic >= 0:
                 trace["path"][levels - 1] = trace["path"][levels] = tor_of[nic]
-            target = prober_address if layers else signed(nic_address[nic])
+            target, looped = (home, layers) if nic < 0 else (signed(nic_address[nic]), 0)
             trace["seen"], trace["changed"], trace["intact"], trace["told"], trace["nic"] = 0, 0, 0, 0, nic
-            trace["outward_hops"], trace["hops"], trace["spoilt"] = layers or levels, layers or 2 * levels, 0
+            trace["outward_hops"], trace["hops"], trace["spoilt"] = looped or levels, looped or 2 * levels, 0
             for place in range(row["run"]):
                 traces[index] = trace
                 traces[index]["flow"] = flow_check(target, port_of(row, key, place))

@@ -13,6 +13,8 @@ from hopsight.analyzer.mirrors import LEAVES, Counts, copies_large, is_lossy, is
 from hopsight.analyzer.runs import never_got_to_tor, stopped_at_tor
 from hopsight.base.jit import hot, signed, step
 from hopsight.base.records import Outcome
+from hopsight.plan.arms import NO_ARMS
+from hopsight.plan.rounds import unmarked_points
 from hopsight.topology.fabric import EGRESS_NONE
 
 # Where the trace of an unanswered, marked probe ends.
@@ -46,6 +48,7 @@ class Round(NamedTuple):
     captured: bool  # every copy that reached an analyzer in time has been joined
     reported_beat: int
     beat: int  # now
+    arms: np.ndarray = NO_ARMS
 
 
 @step
@@ -120,9 +123,9 @@ def _would_have_copied(counts, traces, switch, point, start, stop, later, is_lar
 
 
 @step
-def _ending_near_host(sent, counts, egress, index, start, stop, later, is_large):
+def _ending_near_host(sent, counts, egress, index, start, stop, later, row):
     """For a routed probe of whose reply there is no copy."""
-    traces, last = sent.traces, last_point(sent.traces[index]["seen"])
+    traces, last, is_large = sent.traces, last_point(sent.traces[index]["seen"]), row["large"] != 0
     to_host = 2 * signed(traces[index]["outward_hops"]) - 1
     tor = signed(traces[index]["path"][to_host >> 1])
     if not sent.captured:
@@ -142,12 +145,13 @@ def _ending_near_host(sent, counts, egress, index, start, stop, later, is_large)
         return SHORT_OF_HOST
     # If too few probes got as far as the ToR to test its mirror, then those of the switches above it must do.
     is_above = 0 <= to_host - 3 > last and not is_lossy(counts, tor, False)
+    is_above = is_above and not unmarked_points(row, sent.arms) >> to_host - 3 & 1
     is_sure = is_above and _would_have_copied(counts, traces, LEAVES, to_host - 3, start, stop, later, is_large)
     return SHORT_OF_HOST if is_sure else MAYBE_AT_HOST
 
 
 @step
-def _ending(sent, counts, egress, index, start, stop, later, is_large, has_left):
+def _ending(sent, counts, egress, index, start, stop, later, row, has_left):
     trace = sent.traces[index]
     last, is_routed = last_point(trace["seen"]), trace["nic"] >= 0
     if last < 0 and not has_left:
@@ -156,7 +160,7 @@ def _ending(sent, counts, egress, index, start, stop, later, is_large, has_left)
     if last_point(trace["changed"]) > last_point(trace["intact"]) and (trace["spoilt"] or not is_routed):
         return CHANGED
     if is_routed and last < 2 * signed(trace["outward_hops"]):
-        return _ending_near_host(sent, counts, egress, index, start, stop, later, is_large)
+        return _ending_near_host(sent, counts, egress, index, start, stop, later, row)
     since_reply = (sent.beat - signed(trace["reply_beat"])) % BEATS
     if is_routed and since_reply <= (sent.beat - sent.reported_beat) % BEATS + RECENT_BEATS:
         return JUST_REPLIED
@@ -173,7 +177,7 @@ def judge(sent: Round, counts: Counts, egress: np.ndarray, outcomes: np.ndarray)
             for index in range(stop - 1, start - 1, -1):
                 if sent.unanswered[index]:
                     has_left = sent.sound and sent.smooth and (singly or _left_in_company(sent, start, stop))
-                    ending = _ending(sent, counts, egress, index, start, stop, later, row["large"] != 0, has_left)
+                    ending = _ending(sent, counts, egress, index, start, stop, later, row, has_left)
                     outcomes[index] = OUTCOME_OF[ending]
                 later |= signed(sent.traces[index]["seen"])
             start = stop

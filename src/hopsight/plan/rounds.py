@@ -1,6 +1,6 @@
 """A round's plan: a few rows from which any machine can work out every probe in it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from itertools import accumulate
 from typing import NamedTuple
@@ -9,6 +9,7 @@ import msgpack
 import numpy as np
 
 from hopsight.base.jit import hot, signed, step
+from hopsight.plan.arms import ARM, LONGEST_RUN, NO_ARMS
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
 from hopsight.topology.routes import MAX_HOPS, most_visits, open_ports, walk
@@ -18,8 +19,8 @@ from hopsight.wire.probe import ID_BYTES, IP_BYTES, MAX_PAYLOAD
 # What a segment's items are. Probes to NICs and racks are routed as any packet is; the others are loopbacks.
 NICS, RACKS, SWITCHES = range(3)
 # Why it is sent. A boost tests again where a probe was lost. A repeat is a lost probe's flow again, marked, to learn
-# its path. Follow-up is what the localizer asks for.
-BASELINE, BOOST, REPEAT, FOLLOW_UP = range(4)
+# its path. Follow-up is what the localizer asks for. So is an arm, whose `via` is its row in `Plan.arms`.
+BASELINE, BOOST, REPEAT, FOLLOW_UP, OF_ARM = range(5)
 OPEN_TO_ORDERS, OPEN_TO_ALL = 1, 2  # a port or a switch, for loopbacks
 LOWEST_PORT = 16384
 # Probes are spread over steps, so that short outages meet them. Each step costs a system call for each size of packet,
@@ -53,7 +54,7 @@ SEGMENT = np.dtype(
     ],
     align=True,
 )
-# `nic` is NONE for a loopback, and `hops` is 0 for the others.
+# `nic` is NONE for a loopback. `hops` is 0 for the others, unless they are an arm's.
 PROBE = np.dtype(
     [
         ("nic", "i4"),
@@ -75,6 +76,16 @@ def segment(
 ) -> tuple:  # fmt: skip
     """A row of SEGMENT. The prober fills in its `dscp`."""
     return kind, purpose, marked, traffic, 0, large, run, 1, visits, every, port, runs, first, span, via, NONE, key
+
+
+def segments_of(arms: np.ndarray) -> np.ndarray:
+    """One for each, with its `runs` still to be filled in."""
+    rows = np.zeros(len(arms), SEGMENT)
+    for name in ("kind", "marked", "traffic", "large", "run", "every", "port"):
+        rows[name] = arms[name]
+    rows["first"] = np.where(arms["kind"] == SWITCHES, arms["route"][:, 0], arms["first"])
+    rows["purpose"], rows["via"], rows["stride"], rows["span"] = OF_ARM, np.arange(len(arms)), 1, 1
+    return rows
 
 
 def join(tables: list[np.ndarray]) -> np.ndarray:
@@ -135,6 +146,7 @@ class Plan:
     topology: int = 0  # the fingerprint of the fabric that its numbers refer to; 0 for any
     rounds: tuple["Plan", ...] = ()
     is_old: bool = False  # made by the version before, which drew hosts, ports and routes otherwise. It is only read
+    arms: np.ndarray = field(default_factory=lambda: NO_ARMS)  # ARM
 
     @classmethod
     def of(cls, prober: int, rows: list[tuple]) -> "Plan":
@@ -180,22 +192,23 @@ class Plan:
             if plan.is_old:
                 _expand_old(routing.graph, plan.segments, ends, within, found)
             else:
-                _expand(routing.graph, *routing.left(plan.avoided), plan.segments, ends, within, found)
+                _expand(routing.graph, *routing.left(plan.avoided), plan.segments, plan.arms, ends, within, found)
             out[mine] = found
         return out
 
     def encode(self) -> bytes:
         rounds = [plan.encode() for plan in self.rounds]
         fields = self.prober, self.segments.tobytes(), self.steps, self.avoided, self.round, self.topology, rounds
-        return msgpack.packb(fields)
+        return msgpack.packb((*fields, self.arms.tobytes()) if len(self.arms) else fields)
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Plan":
-        prober, segments, steps, avoided, number, topology, rounds = msgpack.unpackb(encoded, use_list=False)
+        prober, segments, steps, avoided, number, topology, rounds, *more = msgpack.unpackb(encoded, use_list=False)
         rows = np.frombuffer(bytearray(segments), SEGMENT)
         if is_old := len(avoided) < len(Avoided._fields):
             avoided, rows["via"] = (), NONE  # its ports had other numbers
-        return cls(prober, rows, steps, Avoided(*avoided), number, topology, tuple(map(cls.decode, rounds)), is_old)
+        rounds, arms = tuple(map(cls.decode, rounds)), np.frombuffer(bytearray(more[0]), ARM) if more else NO_ARMS
+        return cls(prober, rows, steps, Avoided(*avoided), number, topology, rounds, is_old, arms)
 
     def fits(self, fabric: Fabric, graph: Graph) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""
@@ -205,16 +218,39 @@ class Plan:
         return (
             self.steps > 0
             and all(0 <= min(numbers) and max(numbers) < limit for numbers, limit in lists if numbers)  # noqa: SIM300
-            and _fits(graph, len(fabric), self.segments)
+            and _fits(graph, len(fabric), self.segments, self.arms)
             and all(plan.fits(fabric, graph) for plan in self.rounds)
         )
+
+
+def side_by_side(plans: list[Plan]) -> tuple[np.ndarray, np.ndarray]:
+    """Their segments as one table, and their arms as another."""
+    segments, start, arms = join([plan.segments for plan in plans]), 0, NO_ARMS
+    for plan in plans:
+        own, start = segments[start : start + len(plan.segments)], start + len(plan.segments)
+        if len(plan.arms):
+            own["via"] += len(arms) * (own["purpose"] == OF_ARM)
+            arms = join([arms, plan.arms])
+    return segments, arms
 
 
 _most_visits = step(most_visits)
 
 
+@step
+def route_fits(graph, switches, arm, kind):
+    """A loopback's begins and ends at a top switch. Any other goes straight down."""
+    hops, route = signed(arm["hops"]), arm["route"]
+    if hops > MAX_HOPS or (kind == SWITCHES and not hops):
+        return False
+    for hop in range(hops):
+        if not 0 <= route[hop] < switches or (kind != SWITCHES and graph.level[route[hop]] != hop):
+            return False
+    return kind != SWITCHES or graph.level[route[0]] == graph.level[route[hops - 1]] == 0
+
+
 @hot
-def _fits(graph, switches, segments):
+def _fits(graph, switches, segments, arms):
     may_be_marked = True
     for row in segments:
         kind, first, last = row["kind"], signed(row["first"]), signed(row["first"]) + signed(row["span"]) - 1
@@ -223,12 +259,18 @@ def _fits(graph, switches, segments):
             return False
         if row["every"] not in (1, 2, EVERY_MS, THRIFTY, SELDOM):
             return False
-        if kind == SWITCHES:
+        if row["purpose"] == OF_ARM:
+            is_listed = 0 <= row["via"] < len(arms) and row["run"] <= LONGEST_RUN
+            if not (is_listed and route_fits(graph, switches, arms[row["via"]], kind)):
+                return False
+        elif not NONE <= row["via"] < len(graph.peer):
+            return False
+        elif kind == SWITCHES:
             level, visits = graph.level[first], signed(row["visits"])
             is_tor = level == graph.level[switches - 1]
             if level != graph.level[last] or not is_tor <= visits <= (_most_visits(level) if level else 1):
                 return False
-        if row["marked"] > may_be_marked or not NONE <= row["via"] < len(graph.peer):
+        if row["marked"] > may_be_marked:
             return False
         may_be_marked = row["marked"] != 0
     return True
@@ -320,22 +362,54 @@ def step_of(row, run, steps):
 
 
 @step
-def aim(graph, is_open, is_usable, row, key, route):
-    """A run's NIC and 0; or for a loopback, NONE and the length of its route, which is filled in."""
+def is_counted(row):
+    """Whether a prober's reports of unmarked probes count the segment."""
+    return not row["marked"] and row["purpose"] in (BASELINE, OF_ARM)
+
+
+@step
+def unmarked_layers(row, arms):
+    """Those that lack the segment's `dscp`, a bit for each."""
+    return signed(arms[row["via"]]["unmarked"]) if row["purpose"] == OF_ARM else 0
+
+
+@step
+def unmarked_points(row, arms):
+    """The mirror points that are not to copy the segment's probes: bit 2h is hop h's ingress, and 2h + 1 its egress."""
+    layers, points = unmarked_layers(row, arms), 0
+    for layer in range(MAX_HOPS + 1 if layers else 0):
+        points |= (layers >> layer & 1) * (3 << 2 * layer >> 1)
+    return points
+
+
+@step
+def dscp_of(row, arms, layer):
+    return signed(arms[row["via"]]["plain_dscp"] if unmarked_layers(row, arms) >> layer & 1 else row["dscp"])
+
+
+@step
+def aim(graph, is_open, is_usable, arms, row, key, route):
+    """A run's NIC, or NONE for a loopback; and the length of its route, which is filled in. Of the probes to a NIC,
+    only an arm may have one."""
     item = item_of(graph, is_usable, row, key)
+    if row["purpose"] == OF_ARM:
+        arm = arms[row["via"]]
+        for hop in range(arm["hops"]):
+            route[hop] = arm["route"][hop]
+        return signed(NONE) if row["kind"] == SWITCHES else item, signed(arm["hops"])
     if row["kind"] != SWITCHES:
         return item, 0
     return NONE, walk(graph, is_open, _openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
 
 
 @hot
-def _expand(graph, is_open, is_usable, segments, ends, indexes, out):
+def _expand(graph, is_open, is_usable, segments, arms, ends, indexes, out):
     for at in range(len(indexes)):
         number = np.searchsorted(ends, indexes[at], side="right")
         row, probe = segments[number], out[at]
         back, place = divmod(indexes[at] - ends[number], signed(row["run"]))
         key = key_of(row, signed(row["runs"]) + back)
-        probe["nic"], hops = aim(graph, is_open, is_usable, row, key, probe["route"])
+        probe["nic"], hops = aim(graph, is_open, is_usable, arms, row, key, probe["route"])
         probe["port"], probe["payload"], probe["hops"] = port_of(row, key, place), payload_of(row, hops), hops
         probe["marked"], probe["dscp"] = row["marked"], row["dscp"]
 

@@ -266,7 +266,10 @@ def admit(net, size, sent_at):
         return False
     current.start, current.innermost, current.end, current.leg = 0, at, size, PROBE_LEG
     target = addressee(net, net.frame, at)
-    start_probe(net, sent_at, _is_marked(net))
+    is_marked = False  # in any layer
+    for header in range(0, at + 1, IP_BYTES):
+        is_marked |= is_mark(net.settings[0].marks, dscp(frame, header))
+    start_probe(net, sent_at, is_marked)
     probe.probe_id = get64(frame, payload)
     probe.nic = target - net.settings[0].first_nic if target != NONE and net.nodes[target].tier == NIC else NONE
     return True
