@@ -7,7 +7,7 @@ from random import Random
 from hopsight.base.config import Probing, Promise
 from hopsight.cluster.holders import Holders
 from hopsight.cluster.messages import LOCALIZER, PROBER, Resting
-from hopsight.localizer.localizer import PASS_S
+from hopsight.localizer.decider import PASS_S
 from hopsight.localizer.node import LocalizerNode
 from hopsight.localizer.tuning import WINDOW_S
 from hopsight.plan.site import Site

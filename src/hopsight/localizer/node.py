@@ -17,8 +17,9 @@ from hopsight.cluster.liveness import STALE_S
 from hopsight.cluster.messages import LedgerClient, Peers, aged
 from hopsight.localizer.cell import site_of
 from hopsight.localizer.cell_peers import CellPeers
+from hopsight.localizer.decider import PASS_S, PUBLISH_S, Decider
 from hopsight.localizer.fence import CellLedgerClient, Tenure
-from hopsight.localizer.localizer import PASS_S, PUBLISH_S, Localizer
+from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
 from hopsight.plan.site import Site
 
@@ -35,7 +36,7 @@ class HeldCell:
 
     def __init__(self, site: Site, tenure: Tenure) -> None:
         self.number, self.site, self.tenure = tenure.owner.cell, site, tenure
-        self.decider: Localizer | None = None
+        self.decider: Decider | None = None
         self.received: list[tuple[str, tuple, float]] = []  # each with the time at which it came
         self.due_at = self.started_at = self.rests_until = self._charged_at = -math.inf
         self._rest_s, self._spent_s = FIRST_REST_S, 0.0
@@ -60,7 +61,7 @@ class LocalizerNode:
         peers: Peers,
         ledger_client: LedgerClient,
         alerts_client: LedgerClient,
-        decider: Callable[..., Localizer] = Localizer,
+        decider: Callable[..., Decider] = Localizer,
         stopwatch: Callable[[], float] = float,
         survives_errors: bool = False,
     ) -> None:
@@ -121,7 +122,7 @@ class LocalizerNode:
         received = [(sender, aged(message, now - at) if at < now else message) for sender, message, at in waiting]
         cell.due_at = decider.tick(received, now)
 
-    def _start(self, cell: HeldCell, now: float) -> Localizer:
+    def _start(self, cell: HeldCell, now: float) -> Decider:
         def deliver(answer: Callable[[], None]) -> None:
             if cell.decider is decider and self.cells.get(cell.number) is cell:
                 self._guarded(cell, answer)
@@ -133,9 +134,7 @@ class LocalizerNode:
             CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver) for ledger_client in self._ledger_clients
         ]
         owns = partial(self._owns, cell.number)
-        decider: Localizer = self._new_decider(
-            cell.site, peers, *ledger_clients, self.counters, owns, cell.tenure.renew
-        )
+        decider: Decider = self._new_decider(cell.site, peers, *ledger_clients, self.counters, owns, cell.tenure.renew)
         cell.decider = decider
         return decider
 
