@@ -13,13 +13,14 @@ from hopsight.plan.arms import ARM
 from hopsight.plan.rounds import Avoided
 from hopsight.topology.routes import MAX_HOPS
 
-# Mirror point 2h is hop h's ingress, and 2h + 1 its egress. A gap lies between two points in a row that copy the arm.
-# A passage through a switch has one gap BEFORE its ingress copy and one AFTER it.
+# Mirror point 2h is hop h's ingress, and 2h + 1 its egress. A gap runs from one ingress that copies the arm to the
+# next. The only egress that also ends one is a ToR's towards a host. A passage through a switch has one gap BEFORE its
+# ingress copy and one AFTER it.
 BEFORE, AFTER = 0, 1
 LONG = 8  # chosen: in a run of so many probes, most have witnesses on both sides
 # What is counted at a gap.
 (
-    RUNS,  # of two probes or more, that reached it
+    RUNS,  # that reached it
     LONG_RUNS,  # those of them with LONG probes or more
     PROBES,
     LONG_PROBES,  # those of long runs, less the last two of each, which have too few witnesses
@@ -43,18 +44,31 @@ LONG = 8  # chosen: in a run of so many probes, most have witnesses on both side
 
 HOST = -2
 # An arm's runs, in one round, that passed `node` at one of its foci on the way from `behind` to `ahead`. Each of those
-# is a switch, a prober, HOST, or NONE where no copy shows which switch it was.
-PASSAGE = np.dtype([("arm", "i4"), ("behind", "i4"), ("node", "i4"), ("ahead", "i4"), ("counts", "f4", (2, COUNTS))])
+# is a switch, a prober, HOST, or NONE where no copy shows which switch it was. Several rows may be alike.
+PASSAGE = np.dtype(
+    [
+        ("arm", "i4"),
+        ("behind", "i4"),
+        ("node", "i4"),
+        ("ahead", "i4"),
+        ("rack", "i4"),  # NONE for a loopback
+        ("nic", "i4"),  # only for an arm to one NIC, and at the ToR for runs with any DIED, NEXT or DAMAGED there
+        ("hop", "u1"),
+        ("counts", "f4", (2, COUNTS)),
+    ],
+    align=True,
+)
 # A probe that was lost or damaged after mirror point `last`, which is -1 if none copied it, and before point `limit`,
 # which is twice `hops` if none was to copy it again. One row stands for all that its run lost there.
 LOST_PROBE = np.dtype(
     [
-        ("probe_id", "u8"),
-        ("arm", "i4"),  # 0 unless it is one of this cell's
+        ("probe_id", "u8"),  # 0 if it is unmarked
+        ("arm", "i4"),  # 0 for the baseline
         ("nic", "i4"),  # NONE for a loopback
         ("fleet_nic", "i4"),
         ("probes", "f4"),  # over 1 where only a sample is told
         ("port", "u2"),
+        ("prober", "u1"),
         ("traffic", "u1"),
         ("large", "u1"),
         ("shape", "u1"),  # SINGLE, SEVERAL, TAIL, ENTIRE or DAMAGED, as its run was counted; or else DIED
@@ -68,12 +82,32 @@ LOST_PROBE = np.dtype(
     align=True,
 )
 # What the marked probes of a baseline round showed of one switch.
-COPIES_DUE, COPIES_MISSED = 0, 1  # at its ingress, where the plan says that a probe which got further had to pass it
-ROUTED_PAST, LOOPED_PAST = 2, 3  # probes that it is known to have passed on
-UNDELIVERED, DELIVERED = 4, 5  # runs to a ToR's hosts that got no reply, without and with an egress copy
-MIRROR = np.dtype([("node", "i4"), ("counts", "i4", DELIVERED + 1)])
-# Unmarked probes of an arm, since the last `Missing`. Their losses are counted a little later than they are.
-PLAIN = np.dtype([("arm", "i4"), ("sent", "i4"), ("lost", "i4")])
+MIRROR = np.dtype(
+    [
+        ("node", "i4"),
+        ("due", "i4", 2),  # small and large copies at its ingress, where a probe that got further had to pass it
+        ("missed", "i4", 2),  # those of them that did not come
+        ("routed", "i4"),  # probes and replies that it is known to have passed on
+        ("looped", "i4"),  # the same of loopbacks
+        ("undelivered", "i4"),  # runs that a ToR copied whole on their way in, with no reply and no egress copy
+        ("delivered", "i4"),  # the same with an egress copy
+    ]
+)
+# The probes of an unmarked arm in one round, once they have had their time. Its losses are told a little later.
+TALLY = np.dtype(
+    [
+        ("arm", "i4"),
+        ("rack", "i4"),  # NONE for a loopback
+        ("nic", "i4"),  # only for an arm to one NIC
+        ("answered", "i4"),
+        ("unanswered", "i4"),  # for whatever reason
+        ("telling", "i4"),  # of those answered, the ones whose loss would have been told
+        ("prober", "u1"),
+        ("hops", "u1"),
+        ("path", "i4", MAX_HOPS),  # its route
+    ],
+    align=True,
+)
 
 
 class ArmOrders(NamedTuple):
@@ -107,14 +141,17 @@ class Census(NamedTuple):
     age_s: float
 
 
-class Missing(NamedTuple):
-    """Prober to a cell: unmarked probes that were lost, of those that `Baseline` counts for it. Those are the steady
-    ones, and unmarked arms. One is sent with each `Baseline`, even if it is empty."""
+class Unmarked(NamedTuple):
+    """Prober to a cell: what became of unmarked probes. One comes before each `Baseline`, even if it is empty.
 
-    losses: np.ndarray  # LOST_PROBE. Its path is what was pinned, so a plain probe to a host has no hops
-    arms: np.ndarray  # PLAIN, for the cell's own arms
+    The losses are those of its own arms, which `Baseline` does not count; of steady loopbacks that crossed any of its
+    own switches; and of steady probes to its own racks. A path is what was pinned, so the last of these have no hops.
+    """
+
+    tallies: np.ndarray  # TALLY
+    losses: np.ndarray  # LOST_PROBE
     number: int  # counts those from this prober to this cell. After a gap, its next `Baseline` lacks some losses
 
 
-DTYPES = (ARM, PASSAGE, LOST_PROBE, MIRROR, PLAIN)
-MESSAGES = (ArmOrders, Readings, Census, Missing)
+DTYPES = (ARM, PASSAGE, LOST_PROBE, MIRROR, TALLY)
+MESSAGES = (ArmOrders, Readings, Census, Unmarked)

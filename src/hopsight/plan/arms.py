@@ -13,7 +13,7 @@ ANY_PROBER = 255
 LONGEST_RUN = 32  # derived: the analyzers keep a bit for each probe of a run
 ARM = np.dtype(
     [
-        ("number", "i4"),  # its cell's name for it, above 0. Readings and losses carry it
+        ("number", "i4"),  # its cell's tag for it, anything but 0. Readings and losses carry it
         ("group", "i4"),  # loopbacks of one group that leave the choice of prober open are all sent by the same one
         ("rate", "f4"),  # probes a second
         ("first", "i4"),  # for the kinds RACKS and NICS, the rack or NIC to which it goes on after its route

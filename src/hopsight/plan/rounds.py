@@ -363,8 +363,8 @@ def step_of(row, run, steps):
 
 @step
 def is_counted(row):
-    """Whether a prober's reports of unmarked probes count the segment."""
-    return not row["marked"] and row["purpose"] in (BASELINE, OF_ARM)
+    """Whether a prober's reports of its baseline count the segment."""
+    return not row["marked"] and row["purpose"] == BASELINE
 
 
 @step
