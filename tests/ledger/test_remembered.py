@@ -1,8 +1,10 @@
 """What localizers cannot measure again, in real stores."""
 
+from collections import ChainMap
+
 import numpy as np
 
-from hopsight.base.records import Coverage, LostWrites, Publication, Reason
+from hopsight.base.records import Coverage, LostWrites, Owner, Publication, Reason
 from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd.calls import get, put
 from hopsight.ledger.remembered import Fact, Memory
@@ -50,6 +52,27 @@ def test_it_outlives_a_loss_of_writes_and_then_says_so(stores):
     assert [memory.is_outdated for memory in stores.ledger.read_memories()] == [False]
 
 
+def publish_cell(ledger, topology: int, cell: int, **facts: int) -> None:
+    """One of two cells."""
+    record = Memory([*facts], np.array([*facts.values()]), np.zeros(len(facts)), np.zeros((len(facts), 2))).encode()
+    fields = {"topology": topology, "cell_size": 1, "after_revision": ledger.read_coverage()[0].revision}
+    view = Coverage(np.zeros(len(facts)), np.ones(len(facts)), memory=record, **fields)
+    assert ledger.publish_coverage(view, Owner(cell, 2, 1, "analyzer-0")).view is None
+
+
+def test_a_cell_that_starts_late_after_a_renumbering_finds_its_switches(stores):
+    ledger = stores.ledger
+    publish(ledger, record_of(1, 2))
+    publish_cell(ledger, 7, 0, a=1)
+    assert ChainMap(*facts_in(ledger)[::-1]) == {"a": 1, "b": 2}
+    publish_cell(ledger, 7, 1, b=3)
+    publish_cell(ledger, 8, 0, b=4)
+    assert ChainMap(*facts_in(ledger)[::-1]) == {"a": 1, "b": 4}
+    publish_cell(ledger, 8, 1, a=5)
+    facts_in(ledger)
+    assert facts_in(ledger) == [{"b": 4}, {"a": 5}], "the older records are gone"
+
+
 def test_one_that_is_damaged_or_of_a_later_version_is_passed_over():
     assert Memory.decode(record_of(0, 1)[:-1]) is Memory.decode(codec.pack(2, "other fields")) is None
 
@@ -63,3 +86,5 @@ def test_the_last_release_kept_it_in_its_view(stores):
     wanted = {"off": Fact.off | Fact.mirrored, "in work": Fact.off, "sound": Fact.reached | Fact.mirrored, "unheard": 0}
     assert facts_in(stores.ledger) == [wanted]
     assert stores.ledger.read_memories()[0].addresses.tolist() == [1, 2, 3, 4]
+    publish_cell(stores.ledger, 7, 0, off=0)
+    assert facts_in(stores.ledger) == [wanted, {"off": 0}], "a cell that starts after the first has written"

@@ -46,7 +46,7 @@ from hopsight.ledger.etcd.calls import (
 from hopsight.ledger.etcd.channels import credentials
 from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.ledger.owners import write_as
-from hopsight.ledger.remembered import Memory, MemoryWrites, read_memories
+from hopsight.ledger.remembered import Memory, MemoryWrites, memory_name, read_memories
 from hopsight.ledger.rollback import Rollbacks, in_generation
 from hopsight.ledger.room import Room, measure_room
 
@@ -275,7 +275,7 @@ class Ledger:
         """Refused if the cell has a later owner, or has had a view since `view.after_revision`. The answer then has the
         view that stands. The first cell's writer also removes the views of cells that there no longer are."""
         cell, cells = (owner.cell, owner.cells) if owner else (0, 1)
-        key, name = (keys.numbered(keys.CELL_COVERAGE, cell), str(cell)) if cell else (keys.COVERAGE, "")
+        key, name = keys.numbered(keys.CELL_COVERAGE, cell) if cell else keys.COVERAGE, memory_name(view, cell, cells)
         writes = [put(key, codec.encode_coverage(view)), *self._memory_writes.puts(name, view.memory)]
         if not cell:
             writes.append(delete_under(keys.CELL_COVERAGE, keys.numbered(keys.CELL_COVERAGE, cells)))

@@ -2,21 +2,26 @@
 
 The record goes by name, so that it holds in another topology. It is written with a view of coverage, under the same
 fence, but in a key of its own: it seldom changes, and it outlives a restore, which deletes the views.
+
+Each division of the fabric into cells has keys of its own. So after a change, no cell overwrites what another has yet
+to read, and the old records go only once every new cell has written its own.
 """
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntFlag
 
 import numpy as np
 
-from hopsight.base.records import Reason
+from hopsight.base.records import Coverage, Reason
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd.calls import Etcd, Message, get, get_under, put
+from hopsight.ledger.etcd.calls import Etcd, Message, delete, get, get_under, put, unchanged_since, written
 
 VERSION = 1
+DELETED_AT_ONCE = 32  # chosen: etcd takes at most 128 operations in a transaction
 REWRITE_S = 5.0  # chosen: an unchanged record is written again so often, since the ledger may have gone back
 
 
@@ -72,11 +77,32 @@ class MemoryWrites:
         self._written[cell] = self._sent[cell]
 
 
+def memory_name(view: Coverage, cell: int, cells: int) -> str:
+    return f"{view.topology}-{view.cell_size}-{cells}/{cell}" if cells > 1 else ""
+
+
+def _superseded(stored: Sequence[Message]) -> list[Message]:
+    """The records that are older than every record of some division, all of whose cells have one."""
+    revisions = defaultdict(list)
+    for entry in stored:
+        revisions[keys.name_in(keys.MEMORY, entry.key).rpartition("/")[0]].append(entry.mod_revision)
+    whole = (min(each) for division, each in revisions.items() if len(each) >= int(division.rpartition("-")[2] or 1))
+    since = max(whole, default=0)
+    return [entry for entry in stored if entry.mod_revision < since]
+
+
 def read_memories(etcd: Etcd) -> list[Memory]:
-    """Every cell's record, the last written last."""
-    stored, lost = etcd.read(get_under(keys.MEMORY), get(keys.LOST))
+    """Every cell's record, the last written last. It also removes those that are no longer needed."""
+    stored, lost, *old_view = etcd.read(
+        get_under(keys.MEMORY), *map(get, (keys.LOST, keys.COVERAGE, keys.COVERAGE_NAMES))
+    )
     if not stored:
-        return _from_old_view(*etcd.read(get(keys.COVERAGE), get(keys.COVERAGE_NAMES)))
+        memories, key = _from_old_view(*old_view), keys.named(keys.MEMORY, "")
+        for memory in memories:  # the first cell's view will replace that one, perhaps before another cell has started
+            etcd.txn([written(key, 0)], [put(key, memory.encode())])
+        return memories
+    if old := _superseded(stored)[:DELETED_AT_ONCE]:
+        etcd.txn([unchanged_since(entry.key, entry.mod_revision) for entry in old], [delete(it.key) for it in old])
     lost_at, in_order = lost[0].mod_revision if lost else 0, sorted(stored, key=lambda entry: entry.mod_revision)
     return [memory for entry in in_order if (memory := Memory.decode(entry.value, entry.mod_revision < lost_at))]
 
