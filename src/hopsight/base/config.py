@@ -69,7 +69,8 @@ class Service(Strict):
 
 def services_of(node: Strict) -> dict[str, Service]:
     """A node's TCP ports, by their place in its section of the file."""
-    more = {f"more_localizers.{at}": service for at, service in enumerate(getattr(node, "more_localizers", ()))}
+    listed = getattr(node, "more_localizers", None) or ()
+    more = {f"more_localizers.{at}": service for at, service in enumerate(listed)}
     return {field: service for field, service in node if isinstance(service, Service)} | more
 
 
@@ -154,7 +155,9 @@ class Prober(Strict):
 class Analyzer(Strict):
     transport: Service
     localizer: Service
-    more_localizers: list[Service] = Field([], max_length=63, description="a port for each further localizer process")
+    more_localizers: list[Service] | None = Field(
+        None, max_length=63, description="a port for each further localizer; by default as many as the fabric needs"
+    )
     interface: str | None = Field(None, description="where the switches' GRE arrives; analyzers may share one")
     capture: Address | None = Field(None, description="or the UDP port at which the lab's mirror copies arrive")
     health: Address = Field(description="UDP port that echoes while copies are being read")
@@ -167,7 +170,7 @@ class Analyzer(Strict):
 
     @property
     def localizers(self) -> list[Service]:
-        return [self.localizer, *self.more_localizers]
+        return [self.localizer, *(self.more_localizers or ())]
 
 
 class Store(Strict):

@@ -66,10 +66,8 @@ def localizer(
     """Raise alerts and report coverage, beside an analyzer."""
     prepare_process(own := localizer_name(name, process or 0))
     config = _configuration(config_file, "analyzers", name)
-    processes = len(config.analyzers[name].localizers)
-    if process is None and processes > 1:
-        importlib.import_module("hopsight.localizer.machine").run(config, name)
-    elif (process or 0) < processes:
-        _run("localizer", "hopsight.localizer.process", config, own)
+    machine = importlib.import_module("hopsight.localizer.machine")
+    if process is None and (processes := machine.processes(config, name)) > 1:
+        machine.run(config, name, processes)
     else:
-        raise BadInput(f"{config_file}: analyzers.{name}.more_localizers: has no port for process {process}")
+        _run("localizer", "hopsight.localizer.process", config, own)

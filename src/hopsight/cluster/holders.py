@@ -4,6 +4,7 @@ Each localizer says which cells it holds, and senders go by that alone. So one t
 that it reaches, even while the nodes differ on who is live. localizer/placement.py decides who holds what.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
@@ -11,6 +12,7 @@ from typing import NamedTuple
 from hopsight.cluster.messages import LOCALIZER, Peers, aged
 
 HOLDERS_OF_ONLY_CELL = 3  # chosen: a fabric of one cell is small, so a second standby costs little
+SWITCHES_PER_LOCALIZER = 1000  # measured: see docs/sizing.md
 
 
 class ByCell(NamedTuple):
@@ -31,6 +33,11 @@ class Holding(NamedTuple):
 def machine_of(localizer: str) -> str:
     """A machine's first localizer has the name of its analyzer. The others are NAME/1, NAME/2 and so on."""
     return localizer.partition("/")[0]
+
+
+def localizers_each(switches: int, cell_size: int | None, machines: int) -> int:
+    """How many localizers a fabric needs on each analyzer's machine."""
+    return math.ceil(switches / SWITCHES_PER_LOCALIZER / machines) if cell_size and switches > cell_size else 1
 
 
 def across_machines(localizers: Iterable[str]) -> list[str]:

@@ -108,6 +108,7 @@ class Supervisor:
         self._commands = {name: [role] for name, role in self.roles.items()}
         for name, analyzer in config.analyzers.items():
             self._commands[name] += ["localizer", *(f"localizer-{n}" for n in range(1, len(analyzer.localizers)))]
+        self._listed = {name for name, analyzer in config.analyzers.items() if analyzer.more_localizers is not None}
         self._config_path, self._log_dir, self._environment = config_path.absolute(), log_dir, environment
         self._groups: dict[tuple[str, str], ProcessGroup] = {}  # by node and command
         self._cpu_of_dead_s: dict[tuple[str, str], float] = defaultdict(float)
@@ -200,7 +201,7 @@ class Supervisor:
     def _spawn(self, name: str, command: str) -> None:
         role, _, process = command.partition("-")
         arguments = [sys.executable, "-m", "hopsight", role, name, "--config", str(self._config_path)]
-        arguments += ["--process", process or "0"] if role == "localizer" else []
+        arguments += ["--process", process or "0"] if role == "localizer" and name in self._listed else []
         log = name if command == self.roles[name] else f"{name}-{command}"
         self._groups[name, command] = ProcessGroup(arguments, self._log_dir / f"{log}.log", self._environment)
 

@@ -140,10 +140,11 @@ class Cluster:
         for node in self.scenario.cluster.names():
             section = node.partition("-")[0] + "s"
             services, udp = PORTS[section]
-            ports = {name: self._service(node) for name in services} | {name: self._ports.take() for name in udp}
+            ports: dict[str, object] = {name: self._service(node) for name in services}
+            ports |= {name: self._ports.take() for name in udp}
             config.setdefault(section, {})[node] = ports
-            if section == "analyzers" and (more := self.scenario.localizers_each - 1):
-                config[section][node]["more_localizers"] = [self._service(node) for _ in range(more)]
+            if section == "analyzers" and self.scenario.lists_localizers:
+                ports["more_localizers"] = [self._service(node) for _ in range(self.scenario.localizers_each - 1)]
         if self.lockdown:
             config = self.lockdown.secure(config)
         self.config_path.write_text(yaml.safe_dump(config, sort_keys=False))

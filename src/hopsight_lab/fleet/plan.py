@@ -78,7 +78,8 @@ class FleetPlan(Strict):
                 section = node.partition("-")[0] + "s"
                 names = [name for kind in PORTS[section] for name in kind]
                 config.setdefault(section, {})[node] = {name: f"{machine}:{next(ports[machine])}" for name in names}
-                if section == "analyzers" and (more := range(self.scenario.localizers_each - 1)):
+                if section == "analyzers" and self.scenario.lists_localizers:
+                    more = range(self.scenario.localizers_each - 1)
                     config[section][node]["more_localizers"] = [f"{machine}:{next(ports[machine])}" for _ in more]
         folder.mkdir(parents=True, exist_ok=True)
         write_whole(folder / SECRET, self.secret.encode(), PRIVATE)

@@ -12,6 +12,7 @@ from pydantic import AfterValidator, Field, RootModel, ValidationInfo, field_val
 
 from hopsight.base.config import Probing, TrafficClass
 from hopsight.base.inputs import Strict, read_data, validate
+from hopsight.cluster.holders import SWITCHES_PER_LOCALIZER, localizers_each
 from hopsight_lab.scenario.conditions import (
     Chance,
     ChipDesign,
@@ -32,7 +33,6 @@ from hopsight_lab.scenario.conditions import (
 from hopsight_lab.scenario.fabric_file import FabricFile
 
 CLASSES = {"default": TrafficClass(dscp=0, mark=1), "storage": TrafficClass(dscp=26, mark=27)}
-SWITCHES_PER_LOCALIZER = 1000  # as docs/sizing.md advises
 
 
 def _rising(pair: tuple[float, float]) -> tuple[float, float]:
@@ -329,9 +329,13 @@ class Scenario(Strict):
     @property
     def localizers_each(self) -> int:
         """The localizer processes beside each analyzer."""
-        switches, cell_size = len(self.fabric.switches()), self.probing.cell_size
-        needed = math.ceil(switches / SWITCHES_PER_LOCALIZER) if cell_size and switches > cell_size else 1
-        return self.cluster.localizers or math.ceil(needed / self.cluster.analyzers)
+        needed = localizers_each(len(self.fabric.switches()), self.probing.cell_size, self.cluster.analyzers)
+        return self.cluster.localizers or needed
+
+    @property
+    def lists_localizers(self) -> bool:
+        """Whether a real cluster's configuration needs `more_localizers`, so that each process can be metered."""
+        return bool(self.cluster.localizers) or len(self.fabric.switches()) > SWITCHES_PER_LOCALIZER
 
     @model_validator(mode="before")
     @classmethod
