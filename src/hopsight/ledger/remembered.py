@@ -98,8 +98,8 @@ def read_memories(etcd: Etcd) -> list[Memory]:
     )
     if not stored:
         memories, key = _from_old_view(*old_view), keys.named(keys.MEMORY, "")
-        for memory in memories:  # the first cell's view will replace that one, perhaps before another cell has started
-            etcd.txn([written(key, 0)], [put(key, memory.encode())])
+        for found in memories:  # the first cell's view will replace that one, perhaps before another cell has started
+            etcd.txn([written(key, 0)], [put(key, found.encode())])
         return memories
     if old := _superseded(stored)[:DELETED_AT_ONCE]:
         etcd.txn([unchanged_since(entry.key, entry.mod_revision) for entry in old], [delete(it.key) for it in old])
