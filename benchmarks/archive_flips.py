@@ -36,8 +36,8 @@ def start_ledger(folder: Path, stack: ExitStack) -> tuple[Config, Ledger]:
     settings = {
         "topology": "unused",
         "secret_file": "unused",
-        "probers": {"prober-0": {"transport": 1, "replies": 1, "gateway": 1}},
-        "analyzers": {"analyzer-0": {"transport": 1, "localizer": 1, "capture": 1, "health": 1}},
+        "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
+        "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
         "etcd": [port()],
         "apis": {"api": {"http": 1}},
     }

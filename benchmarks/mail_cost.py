@@ -22,8 +22,8 @@ def configure(secret_file: Path, ports: Ports) -> Config:
     settings = {
         "topology": "unused",
         "secret_file": secret_file,
-        "probers": {"prober-0": {"transport": ports.take(), "replies": 1, "gateway": 1}},
-        "analyzers": {"a": {"transport": ports.take(), "localizer": ports.take(), "capture": 1, "health": 1}},
+        "probers": {"prober-0": {"mailbox": ports.take(), "replies": 1, "gateway": 1}},
+        "analyzers": {"a": {"mailbox": ports.take(), "localizer": ports.take(), "capture": 1, "health": 1}},
         "etcd": [1],
         "apis": {"api": {"http": 1}},
     }

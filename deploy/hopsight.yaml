@@ -13,13 +13,13 @@ probing:
     default: {dscp: 0, mark: 1}
 
 probers:
-  prober-0: {transport: 192.0.2.11:7400, uplinks: {border-0: eth1, border-1: eth2}}
-  prober-1: {transport: 192.0.2.12:7400, uplinks: {border-0: eth1, border-1: eth2}}
+  prober-0: {mailbox: 192.0.2.11:7400, uplinks: {border-0: eth1, border-1: eth2}}
+  prober-1: {mailbox: 192.0.2.12:7400, uplinks: {border-0: eth1, border-1: eth2}}
 
 analyzers:
-  analyzer-0: {transport: 192.0.2.21:7401, localizer: 192.0.2.21:7402, health: 192.0.2.21:7403, interface: eth1}
-  analyzer-1: {transport: 192.0.2.22:7401, localizer: 192.0.2.22:7402, health: 192.0.2.22:7403, interface: eth1}
-  analyzer-2: {transport: 192.0.2.23:7401, localizer: 192.0.2.23:7402, health: 192.0.2.23:7403, interface: eth1}
+  analyzer-0: {mailbox: 192.0.2.21:7401, localizer: 192.0.2.21:7402, health: 192.0.2.21:7403, interface: eth1}
+  analyzer-1: {mailbox: 192.0.2.22:7401, localizer: 192.0.2.22:7402, health: 192.0.2.22:7403, interface: eth1}
+  analyzer-2: {mailbox: 192.0.2.23:7401, localizer: 192.0.2.23:7402, health: 192.0.2.23:7403, interface: eth1}
 
 stores:
   store-0: {client: 192.0.2.31:2379, peer: 192.0.2.31:2380, guard: 192.0.2.31:7404}

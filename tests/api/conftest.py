@@ -34,8 +34,8 @@ class Desk:
         settings = {
             "topology": "topology.json",
             "secret_file": "secret",
-            "probers": {"prober-0": {role: port() for role in ("transport", "replies", "gateway")}},
-            "analyzers": {"analyzer-0": {role: port() for role in ("transport", "localizer", "capture", "health")}},
+            "probers": {"prober-0": {role: port() for role in ("mailbox", "replies", "gateway")}},
+            "analyzers": {"analyzer-0": {role: port() for role in ("mailbox", "localizer", "capture", "health")}},
             "etcd": [etcd_port],
             "apis": {"api-0": {"http": port()}, "api-1": {"http": port()}},
         }

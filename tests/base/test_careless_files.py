@@ -14,9 +14,9 @@ secret_file: secret
 probing:
   classes: {default: {dscp: 0, mark: 1}, storage: {dscp: 26, mark: 27}}
 probers:
-  prober-0: {transport: 1, replies: 2, gateway: 3}
+  prober-0: {mailbox: 1, replies: 2, gateway: 3}
 analyzers:
-  analyzer-0: {transport: 4, localizer: 5, health: 6, capture: 7}
+  analyzer-0: {mailbox: 4, localizer: 5, health: 6, capture: 7}
 stores:
   store-0: {client: 10, peer: 11, guard: 12}
   store-1: {client: 13, peer: 14, guard: 15}

@@ -24,8 +24,8 @@ TOPOLOGY = Path(__file__).parents[2] / "drills" / "topologies" / "one-uplink-mis
 SOUND = {
     "topology": "topology.yaml",
     "secret_file": "secret",
-    "probers": {"prober-0": {"transport": 1, "replies": 2, "gateway": 3}},
-    "analyzers": {"analyzer-0": {"transport": 4, "localizer": 5, "health": 6, "capture": 7}},
+    "probers": {"prober-0": {"mailbox": 1, "replies": 2, "gateway": 3}},
+    "analyzers": {"analyzer-0": {"mailbox": 4, "localizer": 5, "health": 6, "capture": 7}},
     "stores": {"store-0": {"client": 10, "peer": 11, "guard": 12}},
     "apis": {"api-0": {"http": 8}},
 }
@@ -90,13 +90,13 @@ def test_a_mark_must_be_a_value_of_its_own(run: Run, pairs: list[tuple[int, int]
 
 def test_check_finds_two_nodes_on_one_port_of_one_machine(run: Run) -> None:
     assert "TCP port 127.0.0.1:4 is taken by analyzers." in refusal(run("check", apis={"api-0": {"http": 4}}))
-    prober = {"transport": 1, "replies": 7, "gateway": 3}
+    prober = {"mailbox": 1, "replies": 7, "gateway": 3}
     assert "UDP port 127.0.0.1:7 is taken by probers." in refusal(run("check", probers={"prober-0": prober}))
     apart = {
         f"analyzer-{n}": {"capture": "0.0.0.0:7", "health": "0.0.0.0:6"}
         | {field: {"listen": f"0.0.0.0:{port}", "advertise": f"127.0.1.{n}:{port}"} for field, port in ports.items()}
         for n in (1, 2)
-        for ports in [{"transport": 4, "localizer": 5}]
+        for ports in [{"mailbox": 4, "localizer": 5}]
     }
     assert run("check", analyzers=apart)[0] == 0
 
@@ -104,7 +104,7 @@ def test_check_finds_two_nodes_on_one_port_of_one_machine(run: Run) -> None:
 @pytest.mark.parametrize("address", ["0.0.0.0:8080", "127.0.0.1:8080"])
 def test_check_lets_api_nodes_on_several_machines_listen_alike(run: Run, address: str) -> None:
     """On every address, or behind a proxy on their own machine."""
-    prober = {"transport": "192.0.2.1:1", "replies": 2, "gateway": 3}
+    prober = {"mailbox": "192.0.2.1:1", "replies": 2, "gateway": 3}
     apis, security = {name: {"http": address} for name in "ab"}, {"tokens_file": "tokens", "trusted_network": True}
     assert run("check", probers={"prober-0": prober}, apis=apis, security=security)[0] == 0
 
@@ -186,7 +186,7 @@ def test_another_server_at_an_api_nodes_address_is_no_answer(run: Run, command: 
 
 def test_a_node_says_which_port_is_taken(run: Run) -> None:
     with socket.create_server(("127.0.0.1", 0)) as taken:
-        run("check", probers={"prober-0": {"transport": taken.getsockname()[1], "replies": 2, "gateway": 3}})
+        run("check", probers={"prober-0": {"mailbox": taken.getsockname()[1], "replies": 2, "gateway": 3}})
         with pytest.raises(BadInput, match="prober/prober-0: cannot listen"):
             Transport(load_config(Path("hopsight.json")), "prober", "prober-0")
 

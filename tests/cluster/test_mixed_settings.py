@@ -36,8 +36,8 @@ def test_nodes_that_would_misread_each_other_ignore_each_other(
             "topology": tmp_path / "topology.json",
             "path": tmp_path / "secret",
             "secret_file": tmp_path / "secret",
-            "probers": {"prober-0": {"transport": port(), "replies": 1, "gateway": 1}},
-            "analyzers": {"analyzer-0": {"transport": port(), "localizer": port(), "capture": 1, "health": 1}},
+            "probers": {"prober-0": {"mailbox": port(), "replies": 1, "gateway": 1}},
+            "analyzers": {"analyzer-0": {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1}},
             "etcd": [1],
             "apis": {"api": {"http": 1}},
         }

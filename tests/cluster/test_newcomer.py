@@ -42,12 +42,12 @@ def joining(small_scenario, tmp_path, monkeypatch) -> Iterator[Joining]:
     (tmp_path / "topology.json").write_text(topology_of(small_scenario).model_dump_json())
     with ExitStack() as stack:
         port = stack.enter_context(closing(Ports())).take
-        analyzers = {name: {"transport": port(), "localizer": port(), "capture": 1, "health": 1} for name in (OLD, NEW)}
+        analyzers = {name: {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1} for name in (OLD, NEW)}
         settings = {
             "topology": tmp_path / "topology.json",
             "path": tmp_path / "secret",
             "secret_file": tmp_path / "secret",
-            "probers": {"prober-0": {"transport": port(), "replies": 1, "gateway": 1}},
+            "probers": {"prober-0": {"mailbox": port(), "replies": 1, "gateway": 1}},
             "etcd": [1],
             "apis": {"api": {"http": 1}},
         }

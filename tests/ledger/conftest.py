@@ -60,8 +60,8 @@ class Stores:
         settings = {
             "topology": "unused",
             "secret_file": "unused",
-            "probers": {"prober-0": {"transport": 1, "replies": 1, "gateway": 1}},
-            "analyzers": {"analyzer-0": {"transport": 1, "localizer": 1, "capture": 1, "health": 1}},
+            "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
+            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
             "apis": {"api-0": {"http": 1}},
             "stores": {name: {use: service(name) for use in ("client", "peer", "guard")} for name in self.names},
             "archive": {"min_free_mb": 0} | archive,

@@ -22,8 +22,8 @@ def config(tmp_path: Path) -> Config:
         "topology": "unused",
         "secret_file": "unused",
         "state_dir": tmp_path,
-        "probers": {"p": {"transport": 1, "replies": 2, "gateway": 3}},
-        "analyzers": {"a": {"transport": 4, "localizer": 5, "capture": 6, "health": 7}},
+        "probers": {"p": {"mailbox": 1, "replies": 2, "gateway": 3}},
+        "analyzers": {"a": {"mailbox": 4, "localizer": 5, "capture": 6, "health": 7}},
         "stores": {"store-0": {"client": 8, "peer": 10, "guard": 12}},
         "apis": {"api": {"http": 14}},
     }

@@ -23,8 +23,8 @@ def config(security: dict | None = None, archive: dict | None = None, **ports: o
     settings = {
         "topology": "topology.json",
         "secret_file": "secret",
-        "probers": {"prober-0": ports_of("transport", "replies", "gateway")},
-        "analyzers": {"analyzer-0": ports_of("transport", "localizer", "capture", "health")},
+        "probers": {"prober-0": ports_of("mailbox", "replies", "gateway")},
+        "analyzers": {"analyzer-0": ports_of("mailbox", "localizer", "capture", "health")},
         "apis": {"api-0": ports_of("http")},
         "security": security or {},
         "archive": archive or {},
@@ -54,7 +54,7 @@ def test_someone_elses_etcd_needs_tls_too():
 
 
 def test_a_trusted_network_waives_encryption_but_never_tokens():
-    ports = dict.fromkeys(("http", "transport", "client", "peer", "guard"), "192.0.2.1:80")
+    ports = dict.fromkeys(("http", "mailbox", "client", "peer", "guard"), "192.0.2.1:80")
     config({"trusted_network": True, "tokens_file": "tokens.yaml"}, **ports)
     with pytest.raises(BadInput, match="tokens_file"):
         config({"trusted_network": True}, **ports)

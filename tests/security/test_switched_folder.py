@@ -11,8 +11,8 @@ SETTINGS = {
     "topology": "topology.json",
     "secret_file": "secret",
     "security": {"tokens_file": "tokens.yaml"},
-    "probers": {"p": {"transport": 1, "replies": 2, "gateway": 3}},
-    "analyzers": {"a": {"transport": 4, "localizer": 5, "capture": 6, "health": 7}},
+    "probers": {"p": {"mailbox": 1, "replies": 2, "gateway": 3}},
+    "analyzers": {"a": {"mailbox": 4, "localizer": 5, "capture": 6, "health": 7}},
     "etcd": [8],
     "apis": {"api": {"http": 9}},
 }

@@ -51,11 +51,11 @@ class Pair:
         port = stack.enter_context(closing(Ports())).take
         inbox, tapped = port(), port()
         (folder / "secret").write_text("sixteen bytes, or a few more")
-        analyzer = {"transport": port(), "localizer": port(), "capture": 1, "health": 1}
+        analyzer = {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1}
         settings = {
             "topology": "unused",
             "secret_file": folder / "secret",
-            "probers": {"p": {"transport": {"listen": inbox, "advertise": tapped}, "replies": 1, "gateway": 1}},
+            "probers": {"p": {"mailbox": {"listen": inbox, "advertise": tapped}, "replies": 1, "gateway": 1}},
             "analyzers": {"a": analyzer},
             "etcd": [1],
             "apis": {"api": {"http": 1}},

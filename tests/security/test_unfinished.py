@@ -26,8 +26,8 @@ def stranger(tmp_path: Path) -> Iterator[socket.socket]:
         settings = {
             "topology": "unused",
             "secret_file": tmp_path / "secret",
-            "probers": {"p": {"transport": ports.take(), "replies": 1, "gateway": 1}},
-            "analyzers": {"a": {"transport": ports.take(), "localizer": ports.take(), "capture": 2, "health": 3}},
+            "probers": {"p": {"mailbox": ports.take(), "replies": 1, "gateway": 1}},
+            "analyzers": {"a": {"mailbox": ports.take(), "localizer": ports.take(), "capture": 2, "health": 3}},
             "etcd": [1],
             "apis": {"api": {"http": 1}},
         }

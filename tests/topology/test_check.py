@@ -98,8 +98,8 @@ def test_a_file_that_is_no_topology_at_all_is_refused_in_words(tmp_path: Path, t
 def test_the_configuration_and_the_topology_are_reported_together(tmp_path: Path) -> None:
     (config := tmp_path / "hopsight.yaml").write_text(
         "topology: topology.yaml\nsecret_file: secret\netcd: [1]\napis: {api: {http: 2}}\n"
-        "analyzers: {analyzer: {transport: 3, localizer: 4, health: 5, capture: 6}}\n"
-        "probers:\n  statoin: {transport: 7, replies: 8, gateway: 9}\n"
+        "analyzers: {analyzer: {mailbox: 3, localizer: 4, health: 5, capture: 6}}\n"
+        "probers:\n  statoin: {mailbox: 7, replies: 8, gateway: 9}\n"
     )
     broken = SOUND.replace("10.1.0.1", "10.1")
     first, second = complaints(tmp_path, broken, config=config)

@@ -64,9 +64,9 @@ def test_a_check_that_could_not_be_started_is_tried_again(tmp_path, monkeypatch)
 def test_running_nodes_take_up_a_topology_that_has_lost_a_prober_as_one_that_starts_would(tmp_path):
     """Or the next node to be restarted would be alone on it."""
     (tmp_path / "topology.json").write_text(topology_of(SCENARIO).model_dump_json())
-    probers = {f"prober-{n}": {"transport": 10 + n, "replies": 20 + n, "gateway": 1} for n in range(2)}
-    probers["prober-0"] = {"transport": 10, "uplinks": {"border-0": "eth0", "border-1": "eth1", "gone": "eth2"}}
-    analyzer = {"transport": 2, "localizer": 3, "capture": 4, "health": 5}
+    probers = {f"prober-{n}": {"mailbox": 10 + n, "replies": 20 + n, "gateway": 1} for n in range(2)}
+    probers["prober-0"] = {"mailbox": 10, "uplinks": {"border-0": "eth0", "border-1": "eth1", "gone": "eth2"}}
+    analyzer = {"mailbox": 2, "localizer": 3, "capture": 4, "health": 5}
     settings = {"topology": "topology.json", "secret_file": "secret", "etcd": [6], "apis": {"api": {"http": 7}}}
     (file := tmp_path / "c.json").write_text(json.dumps(settings | {"probers": probers, "analyzers": {"a": analyzer}}))
     watch, deadline = reload.TopologyWatch(load_config(file)), time.monotonic() + 60

@@ -20,8 +20,8 @@ def machines_in(tmp_path: Path, stack: ExitStack, count: int) -> Config:
     settings = {
         "topology": "unused",
         "secret_file": tmp_path / "secret",
-        "probers": {f"p{n}": {"transport": port(), "replies": 1, "gateway": 1} for n in machines},
-        "analyzers": {f"a{n}": {"transport": port(), "localizer": port(), "capture": 1, "health": 1} for n in machines},
+        "probers": {f"p{n}": {"mailbox": port(), "replies": 1, "gateway": 1} for n in machines},
+        "analyzers": {f"a{n}": {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1} for n in machines},
         "etcd": [1],
         "apis": {"api": {"http": 1}},
     }

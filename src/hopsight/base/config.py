@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Annotated, Self
 from urllib.parse import urlsplit
 
-from pydantic import AfterValidator, AliasChoices, Field, HttpUrl, field_validator, model_validator
+from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_validator
 
 from hopsight.base.inputs import BadInput, Strict, read_model
 
@@ -65,10 +65,6 @@ class Service(Strict):
     @property
     def is_exposed(self) -> bool:
         return not (is_loopback(str(self.listen)) and is_loopback(self.reach))
-
-
-# Sites' files from the first release call it `mailbox`.
-TransportPort = Annotated[Service, Field(validation_alias=AliasChoices("transport", "mailbox"))]
 
 
 def services_of(node: Strict) -> dict[str, Service]:
@@ -144,7 +140,7 @@ class Probing(Strict):
 
 
 class Prober(Strict):
-    transport: TransportPort
+    mailbox: Service
     uplinks: dict[str, str] = Field({}, description="for each switch that it links to, the network interface")
     replies: Address | None = Field(None, description="or the UDP port at which IP packets from the lab arrive")
     gateway: Address | None = Field(None, description="and the UDP port that takes IP packets into the lab")
@@ -157,7 +153,7 @@ class Prober(Strict):
 
 
 class Analyzer(Strict):
-    transport: TransportPort
+    mailbox: Service
     localizer: Service
     more_localizers: list[Service] | None = Field(
         None, max_length=63, description="a port for each further localizer; by default as many as the fabric needs"

@@ -26,8 +26,8 @@ MAX_FRAME_BYTES = PART_BYTES + 64  # CURVE adds 33
 
 
 def configured_transports(config: Config) -> dict[str, Service]:
-    found = {f"{PROBER}/{name}": prober.transport for name, prober in config.probers.items()}
-    found |= {f"{ANALYZER}/{name}": analyzer.transport for name, analyzer in config.analyzers.items()}
+    found = {f"{PROBER}/{name}": prober.mailbox for name, prober in config.probers.items()}
+    found |= {f"{ANALYZER}/{name}": analyzer.mailbox for name, analyzer in config.analyzers.items()}
     return found | {f"{LOCALIZER}/{name}": service for name, service in config.localizers.items()}
 
 

@@ -126,7 +126,7 @@ def _ports_of(node: Prober | Analyzer | Store | Api) -> Iterator[tuple[str, str,
         yield field, "TCP", split_address(service.reach)[0], service.reach
     for field in ("replies", "capture", "health"):
         if address := getattr(node, field, None):
-            yield field, "UDP", split_address(services["transport"].reach)[0], address
+            yield field, "UDP", split_address(services["mailbox"].reach)[0], address
 
 
 def _misfits(config: Config, described: TopologyFile) -> Iterator[Mistake]:

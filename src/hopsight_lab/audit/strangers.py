@@ -45,7 +45,7 @@ def try_tokens(site: Site, api: Api, chore: dict) -> dict:
 def try_ports(site: Site, api: Api, chore: dict) -> dict:
     """Calls the stores without a certificate and the transports without a key, and sends junk to every port."""
     stores = site.ports("stores", "client", "peer", "guard")
-    transports = site.ports("probers", "transport") + site.ports("analyzers", "transport", "localizer")
+    transports = site.ports("probers", "mailbox") + site.ports("analyzers", "mailbox", "localizer")
     request, chance = b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n", Random(0)
     let_in = [port for port in stores if _exchange(port, request, site.tls) or b" 200 " in _exchange(port, request)]
     let_in += [port for port in transports if b"NULL" in _exchange(port, ZMTP_GREETING)]

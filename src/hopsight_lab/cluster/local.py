@@ -27,8 +27,8 @@ POLL_S = 0.1
 
 # For each section of the configuration: a node's TCP services, and its UDP ports.
 PORTS = {
-    "probers": (("transport",), ("replies", "gateway")),
-    "analyzers": (("transport", "localizer"), ("capture", "health")),
+    "probers": (("mailbox",), ("replies", "gateway")),
+    "analyzers": (("mailbox", "localizer"), ("capture", "health")),
     "stores": (("client", "peer", "guard"), ()),
     "apis": (("http",), ()),
 }

@@ -57,10 +57,8 @@ def _configuration() -> dict[str, Any]:
         "topology": TOPOLOGY,
         "secret_file": SECRET,
         "probing": {"max_rate": MOST_PROBES_PER_S},
-        "probers": {PROBER: node("transport", uplinks={border: border for border in BORDERS})},
-        "analyzers": {
-            f"analyzer-{n}": node("transport", "localizer", "health", interface=MANAGEMENT) for n in range(2)
-        },
+        "probers": {PROBER: node("mailbox", uplinks={border: border for border in BORDERS})},
+        "analyzers": {f"analyzer-{n}": node("mailbox", "localizer", "health", interface=MANAGEMENT) for n in range(2)},
         "stores": {"store": node("client", "peer", "guard")},
         "apis": {"api": node("http")},
     }

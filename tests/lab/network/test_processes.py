@@ -34,12 +34,12 @@ class Outside:
             topology=folder / "topology.json",
             secret_file=folder / "secret",
             probers={
-                name: {"transport": 1, "replies": self._bind(name), "gateway": self._bind(f"{name} gateway")}
+                name: {"mailbox": 1, "replies": self._bind(name), "gateway": self._bind(f"{name} gateway")}
                 for name in rig.network.probers
             },
             analyzers={
                 name: {
-                    "transport": 1,
+                    "mailbox": 1,
                     "localizer": 1,
                     "capture": self._bind(name),
                     "health": self._bind(f"{name} health"),

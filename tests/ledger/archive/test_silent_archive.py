@@ -29,8 +29,8 @@ def test_the_command_says_what_it_waits_for(tmp_path, monkeypatch, command):
             "secret_file": "unused",
             "state_dir": str(tmp_path),
             "archive": {"url": f"s3://bucket/folder?{place}"},
-            "probers": {"p": {"transport": 1, "replies": 2, "gateway": 3}},
-            "analyzers": {"a": {"transport": 4, "localizer": 5, "capture": 6, "health": 7}},
+            "probers": {"p": {"mailbox": 1, "replies": 2, "gateway": 3}},
+            "analyzers": {"a": {"mailbox": 4, "localizer": 5, "capture": 6, "health": 7}},
             "stores": {"store-0": {"client": 8, "peer": 10, "guard": 12}},
             "apis": {"api": {"http": 14}},
         }
