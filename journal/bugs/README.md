@@ -90,6 +90,10 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [A15](A15.md) | Settings that passed validation ended a node | crash or hang | `test_careless_commands.py` |
 | [A16](A16.md) | A `promise.loss` of 1e-9 overflowed in the localizer | crash or hang | `test_careless_commands.py` |
 | [A17](A17.md) | One rerouted run marks a hop as sprayed until a restart | other | `analyzer/test_evidence.py` |
+| [B-G1](B-G1.md) | Importers, `mirror-config` and `decode` are silently wrong about real gear | wrong answer | `topology/test_netbox_answers.py`, `topology/test_containerlab.py`, `cli/test_switches.py`, `analyzer/test_direction.py` |
+| [B-U10](B-U10.md) | A dual-stack host is refused, with wrong advice | other | `topology/test_check.py` |
+| [B-U11](B-U11.md) | Without etcd, the demo compiles first and then names a Makefile that is not there | other | `cli/test_missing_parts.py` |
+| [B-U12](B-U12.md) | A missing interface is not named | other | `cli/test_missing_parts.py` |
 | [C1](C1.md) | Anyone, with no token, can fill an api node's memory | security | `console/test_strangers.py` |
 | [C2](C2.md) | After a restore or lost writes, a switch's next fault pages nobody | lost data | `console/notify/test_lost_pages.py` |
 | [C3](C3.md) | An acknowledgement in flight across a restore loops for ever, and then takes a later alert | wrong answer | `ledger/test_acknowledging_after_a_loss.py` |

@@ -11,11 +11,11 @@ import pytest
 import yaml
 from scapy.contrib.erspan import ERSPAN_II, ERSPAN_III
 from scapy.layers.inet import IP, TCP
+from scapy.layers.inet6 import IPv6, IPv6ExtHdrDestOpt, IPv6ExtHdrFragment
 from scapy.layers.l2 import GRE, Ether
 from scapy.utils import rdpcap, wrpcap, wrpcapng
 from typer.testing import CliRunner
 
-from hopsight.base.config import Probing
 from hopsight.base.inputs import BadInput
 from hopsight.cli.main import app
 from hopsight.topology.load import load_fabric
@@ -179,50 +179,27 @@ def test_a_lab_that_is_no_clos_is_refused(tmp_path: Path) -> None:
         imported(tmp_path, flat)
 
 
-def test_the_mirror_configuration_copies_marked_packets_on_the_ports_that_the_topology_promises(tmp_path: Path) -> None:
-    topology = imported(tmp_path, THREE_TIERS, "--prober", "station")
-    topology.write_text(topology.read_text().replace("egress: none", "egress: edge"))
-    tables = json.loads(hopsight("mirror-config", "rack 1", "--to", "192.0.2.1", "--topology", topology))
-    assert {table["stage"]: table["ports"] for table in tables["ACL_TABLE"].values()} == {
-        "ingress": ["eth1", "eth2"],
-        "egress": ["eth2"],
-    }
-    prober = f"{yaml.safe_load(topology.read_text())['probers']['station']}/32"
-    matches = [(rule["DSCP"], rule.get("SRC_IP"), rule.get("DST_IP")) for rule in tables["ACL_RULE"].values()]
-    wanted = [(str(mark), *ends) for mark in sorted(Probing().marks) for ends in ((prober, None), (None, prober))]
-    assert matches == 2 * wanted, "a customer's packet may have the mark too"
-    assert tables["MIRROR_SESSION"]["hopsight"]["dst_ip"] == "192.0.2.1"
-    assert "DSCP_TO_TC_MAP" not in tables, "a traffic class is never guessed"
-
-
-def test_sonic_gets_decapsulation_and_only_the_marks_are_moved_to_a_queue(tmp_path: Path) -> None:
-    topology = imported(tmp_path, THREE_TIERS, "--prober", "station")
-    command = ("mirror-config", "rack 1", "--to", "192.0.2.1", "--topology", topology)
-    tables = json.loads(hopsight(*command, "--traffic-class", "default=2", "--os", "sonic-spectrum"))
-    session = tables["MIRROR_SESSION"]["hopsight"]
-    assert (tables["DSCP_TO_TC_MAP"], session["gre_type"]) == ({"AZURE": {"1": "2"}}, "0x8949")
-    assert json.loads(hopsight(*command, "--decap")) == [
-        {f"TUNNEL_DECAP_TERM_TABLE:IPINIP_TUNNEL:{session['src_ip']}": {"term_type": "P2MP"}, "OP": "SET"}
+def test_a_bare_frame_in_bridged_gre_is_a_copy(tmp_path: Path) -> None:
+    packets = [
+        OUTER / GRE(proto=0x6558) / FRAME,
+        OUTER / GRE(proto=0x6558, seqnum_present=1, sequence_number=9) / FRAME,
     ]
-    for wrong in ("storage=1", "default=8", "1"):
-        with pytest.raises(BadInput, match="expected default=N"):
-            hopsight(*command, "--traffic-class", wrong)
+    wrpcap(str(capture := tmp_path / "copies.pcap"), packets)
+    found = [(copy["erspan"], copy["sequence"], copy["probe_id"]) for copy in decode(capture)[0]]
+    assert found == [(1, None, "77"), (2, 9, "77")]
 
 
-def test_eos_gets_a_filter_on_every_source_decapsulation_and_the_marks_queue(tmp_path: Path) -> None:
-    topology = imported(tmp_path, THREE_TIERS, "--prober", "station")
-    topology.write_text(topology.read_text().replace("egress: none", "egress: edge"))
-    options = ("--to", "192.0.2.1", "--topology", topology, "--os", "eos", "--traffic-class", "default=1")
-    assert [line.strip() for line in hopsight("mirror-config", "rack 1", *options).splitlines() if line != "!"] == [
-        "! hopsight probes (untested on hardware)",
-        "ip access-list hopsight",
-        "10 permit ip host 10.0.0.1 any dscp 1",
-        "20 permit ip any host 10.0.0.1 dscp 1",
-        "monitor session hopsight source eth1 rx ip access-group hopsight",
-        "monitor session hopsight source eth2 both ip access-group hopsight",
-        "monitor session hopsight destination tunnel mode gre source 10.1.0.3 destination 192.0.2.1 ttl 64 dscp 0",
-        "ip decap-group hopsight",
-        "tunnel type ipip",
-        "tunnel decap-ip 10.1.0.3",
-        "qos map dscp 1 to traffic-class 1",
+def test_copies_are_decoded_over_ipv6_and_any_truncation_is_survived(tmp_path: Path) -> None:
+    outer, copy = Ether(src="02:00:00:00:00:97", dst="02:00:00:00:00:96"), GRE(proto=0x88BE) / FRAME
+    packets = [
+        outer / IPv6(src="2001:db8:1::1", dst="2001:db8:9::1", nh=47) / copy,
+        outer / IPv6(src="2001:db8:1::2", dst="2001:db8:9::1") / IPv6ExtHdrDestOpt(nh=47) / copy,
+        outer / IPv6(src="2001:db8:1::3", dst="2001:db8:9::1") / IPv6ExtHdrFragment(nh=47, offset=1) / copy,
     ]
+    wrpcap(str(capture := tmp_path / "copies.pcap"), packets)
+    assert [(path["probe_id"], path["out"]) for path in decode(capture)[1]] == [
+        ("77", ["2001:db8:1::1", "2001:db8:1::2"])
+    ]
+    whole = bytes(packets[1])
+    wrpcap(str(capture), [whole[:length] for length in range(1, len(whole))], linktype=1)
+    assert len(decode(capture)[0]) == len(whole) - (14 + 40 + 8 + 4 + 14)

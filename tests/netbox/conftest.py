@@ -7,7 +7,7 @@ import secrets
 import pynetbox
 import pytest
 
-from hopsight.topology.netbox import EXCLUDE_TAG, NO_MIRROR_TAG, PROBER_TAG
+from hopsight.topology.inventory import EXCLUDE_TAG, NO_MIRROR_TAG, PROBER_TAG
 from hopsight.topology.schema import TopologyFile
 
 collect_ignore_glob = [] if os.environ.get("HOPSIGHT_TEST_NETBOX") else ["test_*.py"]

@@ -8,7 +8,7 @@ import pytest
 
 from hopsight.api.client import ApiUnavailable, Refused
 from hopsight.base.inputs import read_model
-from hopsight.topology.netbox import EXCLUDE_TAG, NO_MIRROR_TAG
+from hopsight.topology.inventory import EXCLUDE_TAG, NO_MIRROR_TAG
 from hopsight.topology.schema import TopologyFile
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.fabric_file import FabricFile
@@ -62,10 +62,9 @@ def test_bundles_tags_and_plans_are_read_and_what_is_left_out_is_told(site_of, t
     site.update("srv2-1", tags=[site.tags[EXCLUDE_TAG]])
     site.update("srv2-2", status="offline")
     site.update("leaf3", tags=[site.tags[NO_MIRROR_TAG]])
-    assert (
-        sync(site, out).stderr
-        == "left out: two tors bond0: it is bonded to two switches, which cannot be watched yet\n"
-    )
+    offline, bonded = sync(site, out).stderr.splitlines()
+    assert offline.startswith("left out: srv2-2, on leaf2 ")
+    assert bonded == "left out: two tors bond0: it is bonded to two switches, which cannot be watched yet"
     imported = read_model(out, TopologyFile)
     switches = {switch.name: switch for switch in imported.switches}
     assert imported.hosts.keys() ^ example("empty-rack").hosts.keys() == {"one tor", "srv2-1", "srv2-2"}

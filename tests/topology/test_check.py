@@ -1,5 +1,8 @@
 import json
+import os
 import re
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -125,3 +128,23 @@ def test_what_cannot_be_probed_is_left_out_and_each_remaining_port_keeps_its_own
     assert (fabric.port_name[fabric.ports(0)], fabric.port_chip[fabric.ports(0)].tolist()) == (list("bde"), [1, 3, 4])
     assert fabric.nic_address.tolist() == [0x0A020001, 0x0A020002, 0x0A020101]
     assert [sentence.rpartition(": ")[2] for sentence in fabric.untested] == ["new", "spine", "rack A to rack B"]
+
+
+def test_ipv6_addresses_beside_ipv4_ones_change_nothing(tmp_path: Path) -> None:
+    both = SOUND.replace("[10.2.0.1]", '["2001:db8::1", 10.2.0.1, "fe80::1/64"]')
+    both = both.replace("10.1.0.1", '[10.1.0.1, "2001:db8::2"]').replace("10.0.0.1", '["2001:db8::3", 10.0.0.1]')
+    (tmp_path / "both.yaml").write_text(both), (tmp_path / "plain.yaml").write_text(SOUND)
+    assert check_files(tmp_path / "both.yaml", None)[1] == check_files(tmp_path / "plain.yaml", None)[1]
+    (said,) = complaints(tmp_path, both.replace("erspan: 2", "erpsan: 2"))
+    assert "erpsan" in said
+    assert "give one IPv4 address" in complaints(tmp_path, both.replace('"2001:db8::2"', "10.1.0.9"))[0]
+
+
+def test_a_file_is_utf8_whatever_the_locale_and_any_other_encoding_is_named(tmp_path: Path) -> None:
+    text = SOUND.replace("    mirror: null", "    mirror: null\n    pod: Süd")
+    (file := tmp_path / "topology.json").write_text(json.dumps(yaml.safe_load(text), ensure_ascii=False), "utf-8-sig")
+    plain = os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+    assert subprocess.run([sys.executable, "-m", "hopsight", "check", file], env=plain).returncode == 0
+    file.write_text(text, "utf-16")
+    with pytest.raises(BadInput, match="is not UTF-8"):
+        check_files(file, None)

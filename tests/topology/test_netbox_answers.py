@@ -7,14 +7,15 @@ import threading
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
-from urllib.parse import parse_qsl, urlencode, urlsplit
+from urllib.parse import parse_qs, parse_qsl, urlencode, urlsplit
 
 import pytest
 
 from hopsight.base.inputs import BadInput, read_model
-from hopsight.topology.netbox import PROBER_TAG, Selection, import_netbox
+from hopsight.topology.inventory import PROBER_TAG, Selection
+from hopsight.topology.netbox import import_netbox
 from hopsight.topology.replace import replace_topology
-from hopsight.topology.schema import Mirror, TopologyFile
+from hopsight.topology.schema import Mirror, Switch, TopologyFile
 
 TOPOLOGY = read_model(Path(__file__).parents[2] / "drills" / "topologies" / "one-uplink-missing.yaml", TopologyFile)
 MAX_PAGE_SIZE = 5
@@ -51,6 +52,27 @@ class NetBox(HTTPServer):
         self.url, self.tables = f"http://127.0.0.1:{self.server_port}", tables_of(TOPOLOGY)
         self.answer: Callable[[str, dict], object] = lambda table, page: page
 
+    def passes(self, row: dict, filters: dict[str, list[str]]) -> bool:
+        if "mgmt_only" in filters and row.get("mgmt_only", False) != (filters["mgmt_only"] == ["True"]):
+            return False
+        if "cabled" in filters and not row["connected_endpoints"]:
+            return False
+        return "role" not in filters or not self._with_parents(row["role"]["slug"]).isdisjoint(filters["role"])
+
+    def _with_parents(self, slug: str) -> set[str]:
+        roles = self.tables.get("device-roles", [])
+        parent = next((role["parent"] for role in roles if role["slug"] == slug), None)
+        return {slug} | (self._with_parents(parent["name"]) if parent else set())
+
+    def site(self, sample: str) -> dict[str, dict]:
+        """Serves a file of `imports/`, and gives its devices by name."""
+        self.tables = json.loads((Path(__file__).parent / "imports" / f"netbox-{sample}.json").read_text())
+        return {device["name"]: device for device in self.tables["devices"]}
+
+    def with_notes(self, loopback: str | None = None) -> tuple[dict[str, Switch], dict[str, list[str]], list[str]]:
+        described, notes = import_netbox(self.url, "token", Selection(["site"], ["spine", "tor"], loopback, Mirror()))
+        return {switch.name: switch for switch in described.switches}, described.hosts, notes
+
     def imported(self) -> TopologyFile:
         return import_netbox(self.url, "token", Selection(["site"], ["switch"], "Loopback0", Mirror()))[0]
 
@@ -62,6 +84,7 @@ class Handler(BaseHTTPRequestHandler):
         url = urlsplit(self.path)
         table, query = url.path.split("/")[-2], dict(parse_qsl(url.query))
         rows = [row for row in self.server.tables[table] if row["id"] > int(query.get("id__gt", 0))]
+        rows = [row for row in rows if self.server.passes(row, parse_qs(url.query))]
         start = int(query.get("offset", 0))
         following = f"{self.server.url}{url.path}?{urlencode(query | {'offset': start + MAX_PAGE_SIZE})}"
         page = {"count": len(rows), "results": rows[start : start + MAX_PAGE_SIZE]}
@@ -118,3 +141,56 @@ def test_the_new_file_is_found_and_may_be_read_as_the_old_one_was(tmp_path: Path
         os.umask(usual)
     assert stat.S_IMODE(link.stat().st_mode) == 0o644
     assert read_model(file, TopologyFile).probers == changed.probers
+
+
+def test_a_switch_of_a_child_role_is_a_switch(netbox: NetBox) -> None:
+    netbox.site("child-role")
+    switches, hosts, notes = netbox.with_notes()
+    assert (len(switches), list(hosts), notes) == (4, ["server-1", "server-2", "server-3"], [])
+
+
+def test_a_switch_of_a_role_that_was_not_given_is_told_of(netbox: NetBox) -> None:
+    netbox.site("child-role")
+    netbox.tables["device-roles"][-1]["parent"] = None
+    assert netbox.with_notes()[2][-1] == (
+        "left out: server-3: it hangs from rack-3, a storage-tor. If that is a switch, give --switch-role storage-tor"
+    )
+
+
+def test_a_switch_without_a_name_is_told_of_with_its_servers(netbox: NetBox) -> None:
+    netbox.site("unnamed-tor")
+    assert netbox.with_notes()[2] == [
+        "left out: device 7, a tor: it has no name",
+        "left out: server-3: no connected cable leads to a switch",
+    ]
+
+
+def test_a_cable_to_a_device_that_is_not_active_is_told_of(netbox: NetBox) -> None:
+    devices = netbox.site("child-role")
+    netbox.tables["devices"].remove(devices["rack-3"])
+    assert netbox.with_notes()[2][0].startswith("left out: rack-3, on spine Ethernet")
+
+
+def test_two_servers_of_one_name_stay_two(netbox: NetBox) -> None:
+    netbox.site("child-role")["server-2"]["name"] = "server-1"
+    _, hosts, notes = netbox.with_notes()
+    assert list(hosts) == ["server-1 (device 4)", "server-1 (device 6)", "server-3"] and len(notes) == 2
+
+
+def test_a_switch_never_gets_its_management_address(netbox: NetBox) -> None:
+    netbox.site("other-loopback")
+    assert netbox.with_notes()[0]["rack-1"].address == "10.11.0.2"
+    with pytest.raises(BadInput, match=r"rack-1: .* on Loopback0, and its primary one is on oob, which is for manage"):
+        netbox.with_notes("Loopback0")
+
+
+def test_a_primary_address_in_place_of_a_loopbacks_is_told_of(netbox: NetBox) -> None:
+    netbox.site("other-loopback")["rack-1"]["primary_ip4"] = {"id": 4, "address": "10.11.0.2/32"}
+    assert netbox.with_notes("Loopback0")[2] == [
+        "guessed: rack-1: it has no IPv4 address on Loopback0, so it gets its primary one, 10.11.0.2"
+    ]
+
+
+def test_a_switchs_bundles_are_kept(netbox: NetBox) -> None:
+    netbox.site("bundles")
+    assert netbox.with_notes()[0]["rack-1"].bundles == {"PortChannel1": ["Ethernet100", "Ethernet96"]}

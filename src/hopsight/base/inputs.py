@@ -48,13 +48,20 @@ def _json_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
     return found
 
 
+def read_text(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except OSError as error:
+        raise BadInput(f"{path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise BadInput(f"{path}: is not UTF-8, at byte {error.start}. Save it as UTF-8") from error
+
+
 def read_data(path: Path) -> object:
     """Reads YAML, or JSON if the name says so."""
     try:
-        text = path.read_text()
+        text = read_text(path)
         return json.loads(text, object_pairs_hook=_json_object) if path.suffix == ".json" else yaml.load(text, _Loader)
-    except OSError as error:
-        raise BadInput(f"{path}: {error.strerror}") from error
     except _KeyTwice as error:
         raise BadInput(f"{path}:{error} {TWICE}") from error
     except RecursionError as error:

@@ -66,7 +66,7 @@ class Source:
     def _top(self) -> yaml.Node | None:
         try:
             # JSON is YAML, but for tabs between its tokens.
-            return yaml.compose(self.path.read_text().replace("\t", " "), LOADER)
+            return yaml.compose(self.path.read_text(encoding="utf-8-sig").replace("\t", " "), LOADER)
         except (OSError, ValueError, yaml.YAMLError):
             return None
 

@@ -251,7 +251,9 @@ def show_capture(copies: list["Copy"], paths: list["HopPath"], others: int) -> N
             end="",
         )
         print(f"; back {' > '.join(path.back) or 'unseen'}" if path.prober != path.target else "")
-    print(f"Copies: {len(copies)}. Probes: {len(paths)}. Packets that are not ERSPAN of Ethernet over IPv4: {others}.")
+    print(
+        f"Copies: {len(copies)}. Probes: {len(paths)}. Packets that are no mirror copy of an Ethernet frame: {others}."
+    )
 
 
 def _sighting(hop: Hop, only_last: bool) -> str:

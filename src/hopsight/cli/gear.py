@@ -1,5 +1,6 @@
 """Commands for fitting hopsight to a real network. None of them needs a running cluster."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -59,11 +60,15 @@ def check(
 def import_containerlab(
     file: Path,
     probers: Annotated[list[str] | None, typer.Option("--prober", help="A node that probes; may be repeated.")] = None,
+    switches: Annotated[list[str] | None, typer.Option("--switch", help="A switch, whatever its kind.")] = None,
+    hosts: Annotated[list[str] | None, typer.Option("--host", help="A host, whatever its kind.")] = None,
 ) -> None:
-    """Print a containerlab file's wiring as a topology."""
+    """Print a containerlab file's wiring as a topology. What it leaves out or has to guess is told on stderr."""
     from hopsight.topology import containerlab
 
-    described = containerlab.import_containerlab(file, probers or [])
+    described, notes = containerlab.import_containerlab(file, probers or [], switches or [], hosts or [])
+    for note in notes:
+        print(note, file=sys.stderr)
     print(f"# The wiring is from {file.name}. Addresses, MACs and mirrors are proposals: make them match the nodes.")
     print(yaml.safe_dump(described.model_dump(exclude_unset=True), sort_keys=False, default_flow_style=None), end="")
 
@@ -79,15 +84,14 @@ def decode(
     as_json: AsJson = False,
 ) -> None:
     """Show the mirror copies in a capture, and the hop paths of the probes among them."""
-    from hopsight.analyzer.decode import decode_copy, hop_paths
+    from hopsight.analyzer.decode import Decoder, hop_paths
     from hopsight.cli import display
     from hopsight.topology.load import load_fabric
     from hopsight.wire.pcap import read_pcap
 
-    (probing, path), switches = probing_and_topology(config_file, topology), {}
-    if fabric := path and load_fabric(path):
-        switches = {int(fabric.address[s]): (name, int(fabric.mac[s])) for s, name in enumerate(fabric.names)}
-    decoded = [decode_copy(n, packet, port or probing.port, switches) for n, packet in enumerate(read_pcap(file), 1)]
+    probing, path = probing_and_topology(config_file, topology)
+    decoder = Decoder(port or probing.port, load_fabric(path) if path else None)
+    decoded = [decoder.decode(number, packet) for number, packet in enumerate(read_pcap(file), 1)]
     copies = [copy for copy in decoded if copy]
     paths = hop_paths(copies)
     if as_json:

@@ -29,7 +29,9 @@ def import_netbox(
     url: Annotated[str, typer.Option(envvar="NETBOX_URL", help=f"Its token comes from ${TOKEN_VARIABLE}.")],
     site: Annotated[list[str], typer.Option(help="A site's slug; may be repeated.")],
     switch_role: Annotated[list[str], typer.Option(help="The slug of a role that switches have; may be repeated.")],
-    loopback: Annotated[str, typer.Option(help="The interface with a switch's own address.")] = "Loopback0",
+    loopback: Annotated[
+        str | None, typer.Option(help="The interface with a switch's own address, if not Loopback0, lo0 or the like.")
+    ] = None,
     erspan: Annotated[int, typer.Option(min=1, max=3, help="The type of the switches' copies.")] = 3,
     egress: Annotated[Egress, typer.Option(help="Which leaving packets they copy.")] = Egress.none,
     every: Annotated[float | None, typer.Option(min=1, max=10**7, help="Keep in step, so many seconds apart.")] = None,
@@ -40,6 +42,7 @@ def import_netbox(
 ) -> None:
     """Write a topology from NetBox's devices, cables and addresses. A file that would be invalid is never written."""
     from hopsight.topology import netbox
+    from hopsight.topology.inventory import Selection
     from hopsight.topology.replace import replace_topology
     from hopsight.topology.schema import Mirror
 
@@ -48,12 +51,12 @@ def import_netbox(
     if every and allow_removals:
         raise BadInput("--allow-removals: is for one import that a person has looked at, not with --every")
     mirror = Mirror.model_validate({"erspan": erspan, "egress": egress.value})
-    selection, told = netbox.Selection(site, switch_role, loopback, mirror), set[str]()
+    selection, told = Selection(site, switch_role, loopback, mirror), set[str]()
     while True:
         try:
             described, notes = netbox.import_netbox(url, token, selection)
             for note in sorted(set(notes) - told):
-                print(f"left out: {note}", file=sys.stderr)
+                print(note, file=sys.stderr)
             told = set(notes)
             if replace_topology(out, described, allow_removals):
                 print(f"{out}: now has {len(described.switches)} switches and {len(described.hosts)} hosts", flush=True)

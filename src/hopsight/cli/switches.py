@@ -1,84 +1,176 @@
 """The command that prints what a switch has to be told."""
 
-import json
-import re
 import sys
+from collections import defaultdict
+from dataclasses import dataclass, replace
 from enum import StrEnum
-from functools import partial
 from ipaddress import IPv4Address
-from typing import Annotated
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+from urllib.parse import quote
 
 import typer
 
 from hopsight.base.config import Probing
-from hopsight.base.inputs import BadInput
+from hopsight.base.inputs import BadInput, blaming
 from hopsight.cli.gear import PANEL, ConfigFile, TopologyPath, probing_and_topology
-from hopsight.cli.queries import SwitchName
+
+if TYPE_CHECKING:
+    from hopsight.topology.schema import Switch, TopologyFile
+    from hopsight.topology.switch_setup import Printout
 
 app = typer.Typer()
 
 TRAFFIC_CLASSES = [str(number) for number in range(8)]
-INTERFACE = re.compile(r"[A-Za-z0-9_./:-]+")  # a space or a new line would begin another word, or command
-warn = partial(print, file=sys.stderr)
 
 
 class System(StrEnum):
     sonic = "sonic"
     sonic_spectrum = "sonic-spectrum"
+    sonic_tofino = "sonic-tofino"
     eos = "eos"
+
+    @property
+    def suffix(self) -> str:
+        return ".cfg" if self == System.eos else ".json"
+
+
+@dataclass(frozen=True)
+class _Printer:
+    described: "TopologyFile"
+    probing: Probing
+    analyzers: str
+    system: System
+    classes: dict[int, int]
+    qos_map: str
+    running: Path | None
+
+    def printout(self, switch: "Switch") -> "Printout":
+        from hopsight.topology import eos, sonic
+        from hopsight.topology.switch_setup import bound_ports, queue_warnings, setup_of
+
+        file, warnings, is_eos = self.running, list[str](), self.system == System.eos
+        if file and file.is_dir():
+            file /= _file_name(switch.name) + self.system.suffix
+        config = eos.RunningConfig.read(file) if file and is_eos else None
+        database = sonic.ConfigDb.read(file) if file and not is_eos else None
+        running = config.running if config else database.running(self.qos_map) if database else None
+        ports = bound_ports(switch, eos.DIALECT if is_eos else sonic.DIALECT, running, warnings)
+        setup = setup_of(switch, ports, self.described, self.analyzers, self.probing.marks, self.classes)
+        chips = {System.sonic_spectrum: sonic.SPECTRUM_CHIP, System.sonic_tofino: sonic.TOFINO_CHIP}
+        chip = chips.get(self.system, sonic.ANY_CHIP)
+        found = (eos.Eos(setup, config) if is_eos else sonic.Sonic(setup, chip, self.qos_map, database)).printout()
+        return replace(found, warnings=warnings + found.warnings + queue_warnings(self.probing, self.classes, running))
 
 
 @app.command("mirror-config", rich_help_panel=PANEL)
 def mirror_config(
-    name: SwitchName,
     to: Annotated[IPv4Address, typer.Option(parser=IPv4Address, metavar="ADDRESS", help="The analyzers' address.")],
+    names: Annotated[list[str] | None, typer.Argument(metavar="[SWITCH]...", help="Several need --out.")] = None,
+    every: Annotated[bool, typer.Option("--all", help="Every switch that has a mirror. It needs --out.")] = False,
+    out: Annotated[Path | None, typer.Option(help="A folder for each switch's files, with their undo.")] = None,
     system: Annotated[System, typer.Option("--os", help="sonic-spectrum is for NVIDIA's chips.")] = System.sonic,
+    running: Annotated[
+        Path | None,
+        typer.Option(help="Its present configuration, to fit in with; or a folder of SWITCH.json, or of SWITCH.cfg."),
+    ] = None,
     traffic_class: Annotated[
         list[str] | None,
         typer.Option(metavar="CLASS=N", help="The traffic class that a class's `dscp` has; its mark is put there too."),
     ] = None,
     qos_map: Annotated[str, typer.Option(help="SONiC: the DSCP_TO_TC_MAP that its ports use.")] = "AZURE",
     decap: Annotated[bool, typer.Option("--decap", help="SONiC: print the file for `swssconfig` instead.")] = False,
+    undo: Annotated[bool, typer.Option("--undo", help="Print what takes it all off again instead.")] = False,
     config_file: ConfigFile = None,
     topology: TopologyPath = None,
 ) -> None:
     """Print a switch's mirror session, ACL, decapsulation and queues, for SONiC or Arista EOS. Untested on hardware."""
-    from hopsight.topology import eos, sonic
     from hopsight.topology.check import check_files
-    from hopsight.topology.switch_setup import setup_of
 
     probing, path = probing_and_topology(config_file, topology)
     if path is None:
         raise BadInput("give a topology file, or --config")
     if decap and system == System.eos:
         raise BadInput("--decap: is for SONiC; the commands for EOS include decapsulation")
+    if decap + undo + bool(out) > 1:
+        raise BadInput("give one of --decap, --undo and --out; the folder gets every file")
+    if bool(names) == every:
+        raise BadInput("give a switch's name, or --all")
+    if every or len(names or ()) > 1:
+        if not out:
+            raise BadInput("--out: is needed for several switches")
+        if running and not running.is_dir():
+            raise BadInput(f"--running: {running} is no folder, and each switch needs its own file")
+    if out and running and out.resolve() in (running.resolve(), running.resolve().parent):
+        raise BadInput("--out: holds the running configurations, which would be overwritten")
     described, classes = check_files(path, None)[1], _traffic_classes(probing, traffic_class or [])
-    switch = next((switch for switch in described.switches if switch.name == name), None)
-    if switch is None:
-        raise BadInput(f"{path}: switches: has no {name}")
-    if switch.mirror is None:
-        raise BadInput(f"{path}: switches.{name}.mirror: is null, so it has no session")
-    for peer, interface in zip(switch.ports, switch.interfaces, strict=False):
-        if not INTERFACE.fullmatch(interface):
-            raise BadInput(f"{path}: switches.{name}.interfaces: {interface!r} is no name for the port to {peer}")
-    warn("Untested on hardware: review this before you load it.")
-    if not switch.interfaces:
-        switch.interfaces = [f"Ethernet{n + 1 if system == System.eos else 4 * n}" for n in range(len(switch.ports))]
-        warn(f"{name} has no `interfaces` in the topology, so {', '.join(switch.interfaces[:2])}, … are a guess.")
-    setup = setup_of(switch, described, str(to), probing.marks, classes)
-    if decap:
-        print(json.dumps(sonic.decapsulation(setup), indent=2))
+    printer = _Printer(described, probing, str(to), system, classes, qos_map, running)
+    printouts = _print_each(printer, _chosen(described, path, names or []))
+    _warn(printouts)
+    if out:
+        _write(out, system, printouts)
         return
-    if system != System.sonic and setup.erspan != 1:
-        warn(f"Such a switch does not number its copies: give {name} `erspan: 1` in the topology.")
-    for label, traffic in probing.classes.items():
-        if traffic.mark not in classes:
-            warn(f"DSCP {traffic.mark} must share a queue with DSCP {traffic.dscp}: give --traffic-class {label}=N.")
-    if system == System.eos:
-        print("\n".join(eos.commands(setup)))
-    else:
-        warn("This is for `config load`. Decapsulation is a second file: add --decap.")
-        print(json.dumps(sonic.config_db(setup, qos_map, system == System.sonic_spectrum), indent=2))
+    (only,) = printouts.values()
+    if only.decapsulation and not (decap or undo):
+        print("This is for `config load`, and then `config save`. For decapsulation, add --decap.", file=sys.stderr)
+    print(only.undo if undo else only.decapsulation if decap else only.config)
+
+
+def _chosen(described: "TopologyFile", path: Path, names: list[str]) -> list["Switch"]:
+    """All that have a mirror, without `names`."""
+    from hopsight.topology.watchable import some
+
+    switches = {switch.name: switch for switch in described.switches}
+    for name in names:
+        if name not in switches:
+            raise BadInput(f"{path}: switches: has no {name}")
+        if switches[name].mirror is None:
+            raise BadInput(f"{path}: switches.{name}.mirror: is null, so it has no session")
+    if not names and (unmirrored := [name for name, switch in switches.items() if switch.mirror is None]):
+        print(f"left out: {some(unmirrored)}: `mirror` is null", file=sys.stderr)
+    return [switches[name] for name in names or switches if switches[name].mirror]
+
+
+def _print_each(printer: _Printer, switches: list["Switch"]) -> dict[str, "Printout"]:
+    """All or none. The BadInput has a line for each switch that cannot be printed."""
+    printouts, problems = {}, []
+    for switch in switches:
+        try:
+            printouts[switch.name] = printer.printout(switch)
+        except BadInput as error:
+            problems.append(str(error) if switch.name in str(error) else f"{switch.name}: {error}")
+    if problems:
+        raise BadInput("\n".join(problems))
+    return printouts
+
+
+def _warn(printouts: dict[str, "Printout"]) -> None:
+    from hopsight.topology.watchable import some
+
+    concerned = defaultdict[str, list[str]](list)
+    for name, printout in printouts.items():
+        for warning in printout.warnings:
+            concerned[warning].append(name)
+    print("Untested on hardware: review this before you load it.", file=sys.stderr)
+    for warning, names in concerned.items():
+        print(f"{some(names)}: {warning}", file=sys.stderr)
+
+
+def _write(folder: Path, system: System, printouts: dict[str, "Printout"]) -> None:
+    with blaming(str(folder)):
+        folder.mkdir(parents=True, exist_ok=True)
+        for name, printout in printouts.items():
+            undo = ".undo.cfg" if system == System.eos else ".undo.sh"
+            files = {system.suffix: printout.config, ".decap.json": printout.decapsulation, undo: printout.undo}
+            for suffix, text in files.items():
+                if text:
+                    (folder / (_file_name(name) + suffix)).write_text(f"{text}\n", encoding="utf-8")
+    print(f"{folder}: has the files of {len(printouts)} {'switch' if len(printouts) == 1 else 'switches'}")
+
+
+def _file_name(switch: str) -> str:
+    """A switch's name is any text, and may have a slash."""
+    return quote(switch, safe=" ")
 
 
 def _traffic_classes(probing: Probing, given: list[str]) -> dict[int, int]:

@@ -21,10 +21,11 @@ from hopsight.base.config import (
 from hopsight.base.inputs import BadInput, read_data
 from hopsight.base.mistakes import Mistake, Place, Source, did_you_mean, schema_mistakes
 from hopsight.topology.rules import mistakes_in
-from hopsight.topology.schema import Switch, TopologyFile
+from hopsight.topology.schema import Address, Switch, TopologyFile, only_address, without_ipv6
 from hopsight.topology.watchable import watchable
 
-FIELDS = {name: TypeAdapter(kind) for name, kind in get_type_hints(Switch).items() if name in Switch.model_fields}
+KINDS = get_type_hints(Switch) | {"address": Address}
+FIELDS = {name: TypeAdapter(KINDS[name]) for name in Switch.model_fields}
 
 
 def check_files(topology: Path | None, config_file: Path | None, running: bool = False) -> tuple[Path, TopologyFile]:
@@ -80,11 +81,11 @@ def _salvage(data: Any) -> TopologyFile | None:
     try:
         switches = [_salvage_switch(fields) for fields in data["switches"]]
         hosts = {
-            str(host): list(map(str, nics if isinstance(nics, list) else [nics]))
+            str(host): without_ipv6(list(map(str, nics if isinstance(nics, list) else [nics])))
             for host, nics in data["hosts"].items()
         }
-        probers = {str(name): str(address) for name, address in data["probers"].items()}
-    except (AttributeError, KeyError, TypeError):
+        probers = {str(name): str(only_address(address)) for name, address in data["probers"].items()}
+    except (AttributeError, KeyError, TypeError, ValueError):
         return None
     return TopologyFile.model_construct(switches=switches, hosts=hosts, probers=probers)
 

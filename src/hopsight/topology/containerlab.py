@@ -1,6 +1,8 @@
 """A containerlab file as a topology. It gives only the wiring, so addresses and mirrors are ours to propose."""
 
+import re
 from collections import defaultdict
+from collections.abc import Collection
 from ipaddress import IPv4Address
 from itertools import count
 from pathlib import Path
@@ -9,15 +11,26 @@ from pydantic import BaseModel, Field
 
 from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.load import build_fabric
+from hopsight.topology.port_names import eos_name, sonic_name
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 
 FIRST_PROBER, FIRST_SWITCH, FIRST_NIC = map(IPv4Address, ("10.0.0.1", "10.1.0.1", "10.2.0.1"))
-HOST_KIND, ADDED_PROBER = "linux", "prober-0"
+ADDED_PROBER = "prober-0"
+# Kinds that say nothing of what runs in the node. It is a host unless it looks like a router.
+GENERAL_KINDS = {"linux", "ext-container", "k8s-kind", "host", "generic_vm", "freebsd", "openbsd"}
+TESTER_KINDS = {"keysight_ixia-c-one", "spirent_stc"}
+BRIDGE_KINDS = {"bridge", "ovs-bridge"}
+ROUTER_IMAGE = re.compile(r"\b(frr|frrouting|quagga|bird|cumulus|vyos|sonic)\b", re.IGNORECASE)
+PORT_NAMES = dict.fromkeys(("sonic-vs", "sonic-vm"), sonic_name)
+PORT_NAMES |= dict.fromkeys(("ceos", "arista_ceos", "vr-veos", "vr-arista_veos", "arista_veos"), eos_name)
+
+Ports = dict[str, list[tuple[str, str]]]  # for each node, the node on each port and that port's own name
 
 
 class _Node(BaseModel):
     kind: str | None = None
     group: str | None = None
+    image: str | None = None
 
 
 class _Endpoint(BaseModel):
@@ -31,75 +44,139 @@ class _Link(BaseModel):
 
 class _Wiring(BaseModel):
     defaults: _Node = _Node()
+    kinds: dict[str, _Node | None] = {}
     groups: dict[str, _Node | None] = {}
     nodes: dict[str, _Node | None] = Field(min_length=1)
     links: list[_Link]
 
-    def kind_of(self, name: str) -> str | None:
+    def _with_group(self, name: str) -> tuple[_Node, _Node]:
         node = self.nodes[name] or _Node()
-        return node.kind or (self.groups.get(node.group or "") or _Node()).kind or self.defaults.kind
+        return node, self.groups.get(node.group or "") or _Node()
+
+    def kind_of(self, name: str) -> str:
+        node, group = self._with_group(name)
+        return node.kind or group.kind or self.defaults.kind or ""
+
+    def image_of(self, name: str) -> str:
+        node, group = self._with_group(name)
+        return (
+            node.image
+            or group.image
+            or (self.kinds.get(self.kind_of(name)) or _Node()).image
+            or self.defaults.image
+            or ""
+        )
 
 
 class _Lab(BaseModel):
     topology: _Wiring
 
 
-def import_containerlab(path: Path, probers: list[str]) -> TopologyFile:
-    """A `linux` node is a host, unless it is one of `probers` or joins other `linux` nodes, as a router does.
-
-    Without `probers`, one is added and linked to the switches farthest from the hosts.
-    """
-    wiring = read_model(path, _Lab).topology
-    ports = _ports(wiring)
-    if unknown := set(probers) - ports.keys():
+def import_containerlab(
+    path: Path, probers: list[str], switches: Collection[str] = (), hosts: Collection[str] = ()
+) -> tuple[TopologyFile, list[str]]:
+    """Also gives a line for all that was left out or guessed. Without `probers`, one is added above the top level."""
+    wiring, notes, told = read_model(path, _Lab).topology, list[str](), [*probers, *switches, *hosts]
+    if twice := {name for name in told if told.count(name) > 1}:
+        raise BadInput(f"{min(twice)}: name it once, as --prober, --switch or --host")
+    ports = _ports(wiring, set(told), notes)
+    if unknown := set(told) - ports.keys():
         raise BadInput(f"{path}: topology.nodes: has no linked node {min(unknown)}")
-    peers = {name: [peer for peer, _ in links] for name, links in ports.items()}
-    linux = {name for name in ports if wiring.kind_of(name) == HOST_KIND} - set(probers)
-    hosts = [name for name in ports if name in linux and (len(peers[name]) == 1 or linux.isdisjoint(peers[name]))]
-    if not hosts:
-        raise BadInput(f"{path}: topology.nodes: none is a host, of kind {HOST_KIND}")
-    names = [name for name in ports if name not in {*hosts, *probers}]
-    for name in _farthest(peers, set(hosts)) if not probers else ():
-        ports[name].append((ADDED_PROBER, ""))
-    switches = [
-        Switch(
-            name=name,
-            address=str(FIRST_SWITCH + number),
-            mac=(b"\x02\x00" + (FIRST_SWITCH + number).packed).hex(":"),
-            mirror=Mirror(erspan=3, egress="none"),
-            ports=[peer for peer, _ in ports[name]],
-            interfaces=[interface for _, interface in ports[name]],
+    servers = _hosts(wiring, ports, {*probers, *switches}, set(hosts), notes)
+    if not servers:
+        raise BadInput(f"{path}: topology.nodes: none is a host, such as one of kind linux. Name them with --host")
+    names = [name for name in ports if name not in {*servers, *probers}]
+    if not probers:
+        tops = _tops(ports, names, servers)
+        notes.append(
+            f"guessed: {ADDED_PROBER} is added, on a free port of {', '.join(tops)}. Or name one with --prober"
         )
-        for number, name in enumerate(names)
-    ]
+        for name in tops:
+            ports[name].append((ADDED_PROBER, _free_port([interface for _, interface in ports[name]])))
+    cabled = {host: sum(peer in names for peer, _ in ports[host]) for host in servers}
+    notes += [f"left out: {host}: it links to no switch" for host in servers if not cabled[host]]
     nics = (str(FIRST_NIC + number) for number in count())
-    described = TopologyFile(
-        switches=switches,
-        hosts={host: [next(nics) for _ in ports[host]] for host in hosts},
+    described = TopologyFile.model_construct(
+        switches=[_switch(name, wiring.kind_of(name), FIRST_SWITCH + n, ports[name]) for n, name in enumerate(names)],
+        hosts={host: [next(nics) for _ in range(cables)] for host, cables in cabled.items() if cables},
         probers={name: str(FIRST_PROBER + number) for number, name in enumerate(probers or [ADDED_PROBER])},
     )
     try:
-        build_fabric(described)
+        fabric = build_fabric(described)
     except ValueError as error:
-        raise BadInput(f"{path}: is not a Clos: {error}") from error
-    return described
+        raise BadInput("\n".join([*notes, f"{path}: is not a Clos: {error}"])) from error
+    return described, notes + [f"not tested: {sentence}" for sentence in fabric.untested]
 
 
-def _ports(wiring: _Wiring) -> dict[str, list[tuple[str, str]]]:
-    """For each node, the node on each port and that port's own name. Links that leave the lab are left out."""
-    ports = defaultdict(list)
+def _switch(name: str, kind: str, address: IPv4Address, ports: list[tuple[str, str]]) -> Switch:
+    """SONiC and EOS have their own names for a container's interfaces, and mostly do not number their copies."""
+    own_name = PORT_NAMES.get(kind)
+    return Switch(
+        name=name,
+        address=str(address),
+        mac=(b"\x02\x00" + address.packed).hex(":"),
+        mirror=Mirror(erspan=1 if own_name else 3, egress="none"),
+        ports=[peer for peer, _ in ports],
+        interfaces=[own_name(interface) if own_name else interface for _, interface in ports],
+    )
+
+
+def _ports(wiring: _Wiring, told: set[str], notes: list[str]) -> Ports:
+    ports: Ports = defaultdict(list)
+    bridges = {name for name in wiring.nodes if wiring.kind_of(name) in BRIDGE_KINDS} - told
     for link in wiring.links:
         ends = [
             end.partition(":")[::2] if isinstance(end, str) else (end.node, end.interface) for end in link.endpoints
         ]
-        if len(ends) == 2 and all(node in wiring.nodes for node, _ in ends):
+        if strangers := [node for node, _ in ends if node not in wiring.nodes]:
+            notes.append(f"left out: the link {' to '.join(map(':'.join, ends))}: {strangers[0]} is no node of the lab")
+        elif len(ends) == 2 and bridges.isdisjoint(node for node, _ in ends):
             for (node, interface), (peer, _) in (ends, ends[::-1]):
                 ports[node].append((peer, interface))
+    for name in wiring.nodes:
+        if name not in ports:
+            why = "it is a bridge, which does not route" if name in bridges else "it links to no switch or host"
+            notes.append(f"left out: {name}: {why}")
     return {name: ports[name] for name in wiring.nodes if name in ports}
 
 
-def _farthest(peers: dict[str, list[str]], layer: set[str]) -> set[str]:
-    seen = set(layer)
-    while following := {peer for name in layer for peer in peers[name]} - seen:
-        layer, seen = following, seen | following
-    return layer
+def _hosts(wiring: _Wiring, ports: Ports, others: set[str], given: set[str], notes: list[str]) -> list[str]:
+    """A node of a general kind is a router if its image is one's. Where no image is, it is taken for a router if it
+    has several links, and one of them to another such node."""
+    general = {name for name in ports if wiring.kind_of(name) in GENERAL_KINDS}
+    routers = {name for name in general if ROUTER_IMAGE.search(wiring.image_of(name))}
+    hosts = given | {name for name in ports if wiring.kind_of(name) in TESTER_KINDS} - others
+    for name in (name for name in ports if name in general - others - given):
+        peers = {peer for peer, _ in ports[name]}
+        is_router = name in routers if routers else not peers.isdisjoint(general - others)
+        if len(peers) == 1 or not is_router:
+            hosts.add(name)
+        if len(peers) > 1 or name in routers:
+            taken, other = ("host", "switch") if name in hosts else ("switch", "host")
+            notes.append(f"guessed: {name} is a {taken}. If not, give --{other} {name}")
+    return [name for name in ports if name in hosts]
+
+
+def _tops(ports: Ports, switches: list[str], hosts: list[str]) -> list[str]:
+    """The highest switch that is above the most racks, and those at its height that share a rack with it."""
+    layer = {name for name in switches if any(peer in hosts for peer, _ in ports[name])}
+    racks, height = {name: {name} for name in layer}, dict.fromkeys(layer, 0)
+    while layer:
+        above = defaultdict[str, set[str]](set)
+        for name in layer:
+            for peer in {peer for peer, _ in ports[name] if peer in switches and peer not in racks}:
+                above[peer] |= racks[name]
+                height[peer] = height[name] + 1
+        layer, racks = set(above), racks | above
+    reached = [name for name in switches if name in racks]
+    best = max(reached, key=lambda name: (len(racks[name]), height[name]), default="")
+    return [name for name in reached if height[name] == height[best] and racks[name] & racks[best]]
+
+
+def _free_port(taken: list[str]) -> str:
+    """One beyond the highest, and spelt like it."""
+    numbered = [found for name in taken if (found := re.fullmatch(r"(.*?)(\d+)", name))]
+    highest = max(numbered, key=lambda found: int(found[2]), default=None)
+    if highest is None:
+        return "eth1"
+    return f"{highest[1]}{int(highest[2]) + 1}"

@@ -94,7 +94,7 @@ def _write(path: Path, text: str, like: Path) -> None:
     target = path.resolve()
     draft = target.with_name(f".{target.name}.{os.getpid()}")
     try:
-        with draft.open("w") as file:
+        with draft.open("w", encoding="utf-8") as file:
             file.write(text)
             file.flush()
             if like.exists():  # the nodes may run as another user

@@ -116,6 +116,9 @@ def _port_details(switch: Switch, number: int) -> Iterator[Mistake]:
         if values and len(values) != ports:
             problem = f"has {len(values)} entries for {ports} ports"
             yield Mistake(("switches", number, field), problem, "Give one for each port, in the order of `ports`")
+    for member, count in Counter(member for members in switch.bundles.values() for member in members).items():
+        if count > 1:
+            yield Mistake(("switches", number, "bundles"), f"{member} is listed {count} times", "Keep it in one bundle")
     if switch.chips and not 0 <= min(switch.chips) <= max(switch.chips) < MOST_CHIPS:
         yield Mistake(("switches", number, "chips"), "a chip is out of range", "Number them from 0 to 63")
 

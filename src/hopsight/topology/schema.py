@@ -1,10 +1,36 @@
 """The topology file, as people and importers write it. docs/topology.md describes it."""
 
-from typing import Literal
+from ipaddress import IPv6Interface
+from typing import Annotated, Literal
 
-from pydantic import Field
+from pydantic import AfterValidator, BeforeValidator, Field
 
 from hopsight.base.inputs import Strict
+
+
+def _is_ipv6(address: str) -> bool:
+    try:
+        return ":" in address and bool(IPv6Interface(address))
+    except ValueError:
+        return False
+
+
+def without_ipv6(addresses: list[str]) -> list[str]:
+    """Only IPv4 is probed. Addresses that are all IPv6 are kept, for the rules to refuse."""
+    return [address for address in addresses if not _is_ipv6(address)] or addresses
+
+
+def only_address(value: object) -> object:
+    """Of a switch or a prober, which may list IPv6 addresses beside its own."""
+    if not (isinstance(value, list) and value and all(isinstance(address, str) for address in value)):
+        return value
+    first, *others = without_ipv6(value)
+    if others and not _is_ipv6(first):
+        raise ValueError("give one IPv4 address, with or without IPv6 ones")
+    return first
+
+
+Address = Annotated[str, BeforeValidator(only_address)]
 
 
 class Mirror(Strict):
@@ -20,7 +46,7 @@ class Mirror(Strict):
 
 class Switch(Strict):
     name: str
-    address: str = Field(description="the source of its copies, and where it ends IP-in-IP")
+    address: Address = Field(description="the source of its copies, and where it ends IP-in-IP")
     mac: str = Field(pattern=r"^[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}$", description="of its routed ports")
     tier: str = Field("", description="a label for people; the wiring decides the real level")
     pod: str = ""
@@ -28,9 +54,12 @@ class Switch(Strict):
     ports: list[str] = Field(description="the switch, host or prober on each port; a host once for each NIC")
     chips: list[int] = Field([], description="the line chip of each port, if there are several")
     interfaces: list[str] = Field([], description="the name of each port, for `hopsight mirror-config`")
+    bundles: dict[str, list[str]] = Field({}, description="each port channel's member interfaces")
 
 
 class TopologyFile(Strict):
     switches: list[Switch] = Field(min_length=1)
-    hosts: dict[str, list[str]] = Field(min_length=1, description="each host's NIC addresses")
-    probers: dict[str, str] = Field(min_length=1, description="each prober's address")
+    hosts: dict[str, Annotated[list[str], AfterValidator(without_ipv6)]] = Field(
+        min_length=1, description="each host's NIC addresses"
+    )
+    probers: dict[str, Address] = Field(min_length=1, description="each prober's address")

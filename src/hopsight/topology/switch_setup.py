@@ -1,9 +1,13 @@
 """What hopsight needs of one switch, whatever its operating system. `sonic.py` and `eos.py` spell it."""
 
-from collections.abc import Iterable
-from dataclasses import dataclass
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
 from itertools import product
 
+from hopsight.base.config import Probing
+from hopsight.base.inputs import BadInput
 from hopsight.topology.schema import Switch, TopologyFile
 
 NAME = "hopsight"
@@ -12,14 +16,46 @@ COPY_DSCP, COPY_TTL = 0, 64  # never the probes' mark, or copies that cross the 
 
 
 @dataclass(frozen=True)
+class Dialect:
+    """How one operating system names its ports."""
+
+    system: str
+    port: re.Pattern[str]  # a space or a new line would begin another word, or command
+    example: str
+    own_name: Callable[[str], str]
+
+
+@dataclass(frozen=True)
+class Running:
+    """What a switch's running configuration says of its ports and queues."""
+
+    ports: set[str]  # with its bundles
+    bundle_of: dict[str, str]
+    traffic_classes: dict[int, str]  # by DSCP
+    aliases: dict[str, str] = field(default_factory=dict)
+    neighbours: dict[str, str] = field(default_factory=dict)  # by port
+
+
+@dataclass(frozen=True)
 class SwitchSetup:
     address: str  # the source of its copies, and where it ends IP-in-IP
     analyzers: str
+    probers: list[str]
     erspan: int
     matches: list[tuple[int, str, str]]
     entering: list[str]  # the interfaces whose arriving packets are copied
     leaving: list[str]
     traffic_classes: dict[int, int]  # by mark
+
+
+@dataclass(frozen=True)
+class Printout:
+    """One switch's files, and what its operator has to know of them."""
+
+    config: str
+    undo: str
+    decapsulation: str | None
+    warnings: list[str]
 
 
 def mirror_matches(marks: Iterable[int], probers: Iterable[str]) -> list[tuple[int, str, str]]:
@@ -28,19 +64,73 @@ def mirror_matches(marks: Iterable[int], probers: Iterable[str]) -> list[tuple[i
 
 
 def setup_of(
-    switch: Switch, topology: TopologyFile, analyzers: str, marks: Iterable[int], traffic_classes: dict[int, int]
+    switch: Switch,
+    ports: list[str],
+    topology: TopologyFile,
+    analyzers: str,
+    marks: Iterable[int],
+    traffic_classes: dict[int, int],
 ) -> SwitchSetup:
-    """The switch must have a `mirror` and its `interfaces`."""
+    """The switch must have a `mirror`. `ports` are from `bound_ports`."""
     assert switch.mirror
-    edge_peers = {*topology.hosts, *topology.probers}
-    named = {interface: peer for peer, interface in zip(switch.ports, switch.interfaces, strict=True)}
-    leaving = {"none": [], "edge": [port for port, peer in named.items() if peer in edge_peers], "all": list(named)}
+    ends = zip(ports, switch.ports, strict=True)
+    edge = [port for port, peer in ends if peer in topology.hosts or peer in topology.probers]
     return SwitchSetup(
         address=switch.address,
         analyzers=analyzers,
+        probers=list(topology.probers.values()),
         erspan=switch.mirror.erspan,
         matches=mirror_matches(marks, topology.probers.values()),
-        entering=list(named),
-        leaving=leaving[switch.mirror.egress],
+        entering=list(dict.fromkeys(ports)),
+        leaving=list(dict.fromkeys({"none": [], "edge": edge, "all": ports}[switch.mirror.egress])),
         traffic_classes=traffic_classes,
     )
+
+
+def bound_ports(switch: Switch, dialect: Dialect, running: Running | None, warnings: list[str]) -> list[str]:
+    """For each of `ports`, the interface that a mirror is bound to: its bundle if it is in one, or else itself."""
+    names = switch.interfaces or _unlisted_names(switch, dialect, running, warnings)
+    listed = {member: bundle for bundle, members in switch.bundles.items() for member in members}
+    bound = []
+    for peer, name in zip(switch.ports, names, strict=True):
+        if running:
+            port = running.aliases.get(name) or dialect.own_name(name)
+            port = running.bundle_of.get(port, port)
+        else:
+            port = dialect.own_name(listed.get(name, name))
+        if not dialect.port.fullmatch(port):
+            raise BadInput(
+                f"switches.{switch.name}.interfaces: {listed.get(name, name)!r} is no name that {dialect.system} has"
+                f" for the port to {peer}. Write it as {dialect.example}"
+            )
+        if running and port not in running.ports:
+            raise BadInput(f"switches.{switch.name}.interfaces: its running configuration has no {port}, to {peer}")
+        bound.append(port)
+    loose = Counter(peer for peer, name in zip(switch.ports, names, strict=True) if name not in listed)
+    if not running and max(loose.values(), default=0) > 1:
+        warnings.append("Parallel links are bound one by one. If they are a port channel, give `bundles` or --running.")
+    return bound
+
+
+def _unlisted_names(switch: Switch, dialect: Dialect, running: Running | None, warnings: list[str]) -> list[str]:
+    if running is None:
+        warnings.append(
+            "The topology has no `interfaces`, so the ports' names are a guess. Add them, or give --running."
+        )
+        return [dialect.own_name(f"eth{number + 1}") for number in range(len(switch.ports))]
+    free = {peer: [port for port, far in running.neighbours.items() if far == peer] for peer in set(switch.ports)}
+    for peer, count in Counter(switch.ports).items():
+        if len(free[peer]) < count:
+            raise BadInput(f"switches.{switch.name}.interfaces: are needed, since nothing names the port to {peer}")
+    return [free[peer].pop(0) for peer in switch.ports]
+
+
+def queue_warnings(probing: Probing, given: Mapping[int, int], running: Running | None) -> list[str]:
+    """For each mark that is not known to share a queue with its class's own DSCP."""
+    present, warnings = running.traffic_classes if running else {}, []
+    for label, traffic in probing.classes.items():
+        wanted, marked = present.get(traffic.dscp), str(given.get(traffic.mark, present.get(traffic.mark)))
+        if marked != wanted if wanted else traffic.mark not in given:
+            cure = f"give --traffic-class {label}={wanted or 'N'}"
+            warnings.append(f"DSCP {traffic.mark} must share a queue with DSCP {traffic.dscp}: {cure}.")
+    return warnings

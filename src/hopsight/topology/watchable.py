@@ -32,7 +32,7 @@ class Watchable:
             "the ports of hosts that are above the racks, on": self.with_unprobed_hosts,
             "links between switches of one level": self.peer_links,
         }
-        return [f"{what}: {_some(names)}" for what, names in gaps.items() if names]
+        return [f"{what}: {some(names)}" for what, names in gaps.items() if names]
 
 
 def watchable(described: TopologyFile) -> Watchable:
@@ -78,6 +78,6 @@ def _with_ports(switch: Switch, ports: list[int]) -> Switch:
     return switch.model_copy(update={name: [column[n] for n in ports] for name, column in columns.items() if column})
 
 
-def _some(names: list[str]) -> str:
+def some(names: list[str]) -> str:
     names = list(dict.fromkeys(names))
     return ", ".join(names[:NAMES_SHOWN]) + f" and {len(names) - NAMES_SHOWN} more" * (len(names) > NAMES_SHOWN)

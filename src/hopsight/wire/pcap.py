@@ -5,12 +5,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hopsight.base.inputs import BadInput, blaming
-from hopsight.wire.erspan import IPV4, VLAN
+from hopsight.wire.erspan import IPV4, IPV6, VLAN
 
 FILE_HEADER_BYTES, RECORD_HEADER_BYTES = 24, 16
 MAGICS = (0xA1B2C3D4, 0xA1B23C4D)  # for microseconds and for nanoseconds
-# For each link type: where the EtherType is, and where the packet starts. Ethernet, raw IP twice, and `-i any` twice.
-LINKS = {1: (12, 14), 101: (None, 0), 228: (None, 0), 113: (14, 16), 276: (0, 20)}
+# For each link type: where the EtherType is, and where the packet starts. Ethernet, three of raw IP, two of `-i any`.
+LINKS = {1: (12, 14), 101: (None, 0), 228: (None, 0), 229: (None, 0), 113: (14, 16), 276: (0, 20)}
 SECTION, BYTE_ORDERS = b"\x0a\x0d\x0d\x0a", {b"\x1a\x2b\x3c\x4d": ">", b"\x4d\x3c\x2b\x1a": "<"}
 INTERFACE, SIMPLE_PACKET, ENHANCED_PACKET = 1, 3, 6
 EMPTY_BLOCK_BYTES = 12
@@ -57,7 +57,7 @@ def _pcapng_records(path: Path, data: bytes) -> Iterator[tuple[int, bytes]]:
 
 
 def _ip_packet(record: bytes, type_at: int | None, start: int) -> bytes:
-    while type_at is not None and (ethertype := int.from_bytes(record[type_at : type_at + 2])) != IPV4:
+    while type_at is not None and (ethertype := int.from_bytes(record[type_at : type_at + 2])) not in (IPV4, IPV6):
         if ethertype != VLAN:
             return b""
         type_at, start = start + 2, start + 4

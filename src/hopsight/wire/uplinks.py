@@ -18,6 +18,7 @@ from hopsight.wire.erspan import IPV4
 from hopsight.wire.octets import get8, get32, mix
 from hopsight.wire.pacing import send_on_time
 from hopsight.wire.probe import IP_IN_IP
+from hopsight.wire.tap import interface_index
 from hopsight.wire.trains import SEND_BATCH, TRAIN, Packets, Refused, message_table
 
 SIOCGIFFLAGS, IFF_RUNNING = 0x8913, 0x40
@@ -108,7 +109,7 @@ class UplinkSender:
 
 
 def _link_address(uplink: Uplink) -> bytes:
-    index = socket.if_nametoindex(uplink.interface)
+    index = interface_index(uplink.interface)
     return SOCKADDR_LL.pack(socket.AF_PACKET, IPV4.to_bytes(2), index, 0, 0, 6, uplink.switch_mac.to_bytes(6))
 
 

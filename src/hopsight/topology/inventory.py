@@ -1,0 +1,208 @@
+"""NetBox's rows as a topology: its active devices, their connected cables and their IPv4 addresses."""
+
+import re
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from typing import Any
+
+from hopsight.base.inputs import BadInput
+from hopsight.topology.rules import levels_of
+from hopsight.topology.schema import Mirror, Switch, TopologyFile
+from hopsight.topology.watchable import some
+
+PROBER_TAG, EXCLUDE_TAG, NO_MIRROR_TAG = "hopsight-prober", "hopsight-exclude", "hopsight-no-mirror"
+USUAL_LOOPBACKS = re.compile(r"loopback ?0|lo0?|lo0\.0|system0(\.0)?", re.IGNORECASE)
+
+Row = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Selection:
+    sites: list[str]
+    switch_roles: list[str]
+    loopback: str | None  # the interface that has a switch's or prober's own address; or else any of the usual ones
+    mirror: Mirror
+
+
+def ids_of(rows: list[Row]) -> set[int]:
+    return {row["id"] for row in rows}
+
+
+class Inventory:
+    """Everything is put in order of name, so that the same network gives the same file."""
+
+    def __init__(
+        self,
+        selection: Selection,
+        devices: list[Row],
+        interfaces: list[Row],
+        addresses: list[Row],
+        switches: set[int],
+        management: set[int],
+    ) -> None:
+        self.notes: list[str] = []
+        self.problems: list[str] = []
+        self._selection, self._switch_ids, self._management = selection, switches, management
+        self._listed = ids_of(devices)
+        self._devices = self._named([device for device in devices if not _has_tag(device, EXCLUDE_TAG)])
+        self._interfaces = {row["id"]: row for row in interfaces}
+        self._addresses: dict[int, str] = {}  # by interface; of several, the oldest
+        self._loopbacks: dict[int, str] = {}  # by device
+        self._interface_of = {row["id"]: row["assigned_object"] for row in addresses}  # by address
+        for row in reversed(addresses):
+            interface, address = row["assigned_object"], row["address"].partition("/")[0]
+            self._addresses[interface["id"]] = address
+            if self._is_loopback(interface["name"]):
+                self._loopbacks[interface["device"]["id"]] = address
+        self._cables = defaultdict[int, list[tuple[Row, Row]]](list)  # by device: its interface, and the far one
+        for near in sorted(interfaces, key=lambda row: row["name"]):
+            is_connected = (
+                near["connected_endpoints_reachable"] and near["connected_endpoints_type"] == "dcim.interface"
+            )
+            if is_connected and near["device"]["id"] in self._devices:
+                for end in near["connected_endpoints"]:
+                    self._add_cable(near, end)
+
+    def _is_loopback(self, name: str) -> bool:
+        wanted = self._selection.loopback
+        return name == wanted if wanted else bool(USUAL_LOOPBACKS.fullmatch(name))
+
+    def _named(self, devices: list[Row]) -> dict[int, Row]:
+        """NetBox allows a device no name, and one name to devices of different sites or tenants."""
+        named, uses = {}, Counter(device["name"] for device in devices)
+        for device in devices:
+            number, name = device["id"], device["name"]
+            if not name:
+                self.notes.append(f"left out: device {number}, a {device['role']['slug']}: it has no name")
+            elif uses[name] > 1:
+                named[number] = device | {"name": f"{name} (device {number})"}
+                self.notes.append(f"renamed: {named[number]['name']}: another device has its name")
+            else:
+                named[number] = device
+        return named
+
+    def _add_cable(self, near: Row, end: Row) -> None:
+        far = self._interfaces.get(end["id"])
+        if far and far["device"]["id"] in self._devices:
+            self._cables[near["device"]["id"]].append((near, far))
+        elif near["device"]["id"] in self._switch_ids:
+            device = (far or end).get("device")
+            if device and device["id"] not in self._listed:
+                where = f"{self._name(near)} {near['name']}"
+                self.notes.append(f"left out: {device['name']}, on {where}: it is no active device of these sites")
+
+    def _name(self, interface: Row) -> str:
+        """Of its device."""
+        return str(self._devices[interface["device"]["id"]]["name"])
+
+    def topology(self) -> TopologyFile:
+        devices = sorted(self._devices.values(), key=lambda device: device["name"])
+        probers = [device for device in devices if _has_tag(device, PROBER_TAG)]
+        switches = [device for device in devices if device["id"] in self._switch_ids]
+        if not probers or not switches:
+            lacking = f"has the tag {PROBER_TAG}" if switches else "has one of the switches' roles"
+            raise BadInput(f"no active device of {', '.join(self._selection.sites)} {lacking}")
+        switches = self._reached(switches, probers)
+        switch_ids, prober_ids = ids_of(switches), ids_of(probers)
+        others = [d for d in devices if d["id"] not in self._switch_ids and d["id"] not in prober_ids]
+        nics = {interface: address for host in others for interface, address in self._nics(host, switch_ids).items()}
+        self._tell_of_strays(others, switch_ids)
+        hosts, listed, gear = defaultdict[str, list[str]](list), [], switch_ids | prober_ids
+        for device in switches:
+            cables = [(a, b) for a, b in self._cables[device["id"]] if b["id"] in nics or b["device"]["id"] in gear]
+            for _, far in cables:
+                if far["id"] in nics:
+                    hosts[self._name(far)].append(nics[far["id"]])
+            listed.append(self._switch(device, cables))
+        if not hosts:
+            self.problems.append("no host has an IPv4 address on an interface that is cabled to a switch")
+        addresses = {device["name"]: self._own_address(device) for device in probers}
+        return TopologyFile.model_construct(switches=listed, hosts=dict(hosts), probers=addresses)
+
+    def _tell_of_strays(self, others: list[Row], switches: set[int]) -> None:
+        """A device that hangs from a host shows that the host may be a switch, of a role that was not given."""
+        peers = {d["id"]: {far["device"]["id"] for _, far in self._cables[d["id"]]} for d in others}
+        strays = [device for device in others if switches.isdisjoint(peers[device["id"]])]
+        if uncabled := [device["name"] for device in strays if not peers[device["id"]]]:
+            self.notes.append(f"left out: {some(uncabled)}: no connected cable leads to a switch")
+        for stray in strays:
+            for peer in map(self._devices.__getitem__, peers[stray["id"]]):
+                role = peer["role"]["slug"]
+                cure = f". If that is a switch, give --switch-role {role}" * (peer["id"] not in self._switch_ids)
+                self.notes.append(f"left out: {stray['name']}: it hangs from {peer['name']}, a {role}{cure}")
+
+    def _reached(self, switches: list[Row], probers: list[Row]) -> list[Row]:
+        """If none is, the rules will say so."""
+        wiring = [
+            Switch.model_construct(name=d["name"], ports=[self._name(far) for _, far in self._cables[d["id"]]])  # type: ignore[call-arg]
+            for d in switches
+        ]
+        names = {device["name"]: "" for device in probers}
+        level = levels_of(TopologyFile.model_construct(switches=wiring, hosts={}, probers=names))
+        unreached = [device["name"] for device in switches if device["name"] not in level]
+        self.notes += [f"left out: {name}: no cable leads to it from a prober" for name in unreached]
+        return [device for device in switches if device["name"] in level or not level]
+
+    def _nics(self, host: Row, switches: set[int]) -> dict[int, str]:
+        """The address for each of its interfaces that is to be probed. A bundle to one switch counts as its first."""
+        bundles, found = defaultdict[int, list[tuple[Row, Row]]](list), {}
+        for near, far in self._cables[host["id"]]:
+            if far["device"]["id"] in switches:
+                bundles[(near["lag"] or near)["id"]].append((near, far))
+        for interface, members in bundles.items():
+            first = members[0][0]
+            where = f"left out: {host['name']} {(first['lag'] or first)['name']}"
+            if interface not in self._addresses:
+                self.notes.append(f"{where}: it has no IPv4 address")
+            elif len({far["device"]["id"] for _, far in members}) > 1:
+                self.notes.append(f"{where}: it is bonded to two switches, which cannot be watched yet")
+            else:
+                found[first["id"]] = self._addresses[interface]
+        return found
+
+    def _switch(self, device: Row, cables: list[tuple[Row, Row]]) -> Switch:
+        mirror = None if _has_tag(device, NO_MIRROR_TAG) else self._selection.mirror
+        macs = [near["mac_address"].lower() for near, _ in cables if near["mac_address"]]
+        if not macs:
+            self.problems.append(f"{device['name']}: none of its cabled interfaces has a primary MAC address")
+        elif len(set(macs)) > 1 and mirror and mirror.egress != "none":
+            self.problems.append(f"{device['name']}: its interfaces' MACs differ, so its egress copies cannot be used")
+        bundles = defaultdict[str, list[str]](list)
+        for near in {near["id"]: near for near, _ in self._cables[device["id"]] if near["lag"]}.values():
+            bundles[near["lag"]["name"]].append(near["name"])
+        switch = Switch.model_construct(
+            name=device["name"],
+            address=self._own_address(device),
+            mac=macs[0] if macs else "",
+            tier=device["role"]["slug"],
+            pod=(device["location"] or {}).get("name", ""),
+            mirror=mirror,
+            ports=[self._name(far) for _, far in cables],
+            interfaces=[near["name"] for near, _ in cables],
+        )
+        return switch.model_copy(update={"bundles": dict(bundles)}) if bundles else switch
+
+    def _own_address(self, device: Row) -> str:
+        """A management port's will not do: no probe gets there, and no copy comes from there."""
+        if address := self._loopbacks.get(device["id"]):
+            return address
+        lack = f"{device['name']}: it has no IPv4 address on {self._selection.loopback or 'Loopback0, lo0 or the like'}"
+        primary = device["primary_ip4"] or {}
+        interface = self._interface_of.get(primary.get("id"), {})
+        if primary.get("address") and interface.get("id") not in self._management:
+            address = primary["address"].partition("/")[0]
+            if device["id"] in self._switch_ids:
+                self.notes.append(f"guessed: {lack}, so it gets its primary one, {address}")
+            return str(address)
+        cabled = {self._addresses.get((near["lag"] or near)["id"], "") for near, _ in self._cables[device["id"]]}
+        if device["id"] not in self._switch_ids and len(cabled) == 1 and "" not in cabled:
+            return cabled.pop()
+        if interface:
+            self.problems.append(f"{lack}, and its primary one is on {interface['name']}, which is for management")
+        else:
+            self.problems.append(f"{lack}, nor a primary one")
+        return ""
+
+
+def _has_tag(device: Row, slug: str) -> bool:
+    return any(tag["slug"] == slug for tag in device["tags"])

@@ -1,0 +1,297 @@
+"""`mirror-config`. What it prints is loaded with a switch's full rights, and its names may come from an inventory."""
+
+import copy
+import json
+import os
+import shlex
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+import yaml
+from typer.testing import CliRunner, Result
+
+from hopsight.base.inputs import BadInput
+from hopsight.cli.main import app
+
+YANG_MODELS = os.environ.get("HOPSIGHT_SONIC_YANG")  # a switch has them in /usr/local/yang-models
+EDGE = {"erspan": 1, "egress": "edge"}
+BUNDLED = {"bundles": {"PortChannel1": ["Ethernet8", "Ethernet12"]}}
+CONFIG_DB = {
+    "PORT": {f"Ethernet{4 * n}": {"alias": f"etp{n + 1}", "lanes": str(n), "speed": "100000"} for n in range(5)},
+    "PORTCHANNEL": {"PortChannel1": {"admin_status": "up"}},
+    "PORTCHANNEL_MEMBER": {"PortChannel1|Ethernet8": {}, "PortChannel1|Ethernet12": {}},
+    "DSCP_TO_TC_MAP": {"AZURE": {"0": "1", "1": "5"}},
+    "MIRROR_SESSION": {"theirs": {"type": "ERSPAN", "src_ip": "10.1.0.1", "dst_ip": "192.0.2.9"}},
+    "ACL_TABLE": {"EVERFLOW": {"type": "MIRROR", "stage": "ingress", "ports": ["Ethernet16", "PortChannel1"]}},
+    "ACL_RULE": {"EVERFLOW|RULE_1": {"PRIORITY": "9999", "DSCP": "1", "MIRROR_INGRESS_ACTION": "theirs"}},
+}
+RUNNING_CONFIG = """\
+interface Ethernet1
+   no switchport
+!
+interface Ethernet2
+   channel-group 7 mode active
+!
+interface Ethernet3
+   channel-group 7 mode active
+!
+interface Port-Channel7
+   ip access-group tenants in
+!
+qos map dscp 1 9 to traffic-class 5
+"""
+
+
+class Site:
+    """A spine with a prober, and two links to a ToR."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.probers = folder, {"station": "10.0.0.1"}
+        self.spine = {"name": "spine", "address": "10.1.0.1", "mac": "02:00:0a:01:00:01", "mirror": {"erspan": 1}}
+        self.spine |= {"ports": ["station", "a/tor", "a/tor"], "interfaces": ["Ethernet0", "Ethernet8", "Ethernet12"]}
+        self.tor = {"name": "a/tor", "address": "10.1.0.2", "mac": "02:00:0a:01:00:02", "mirror": {"erspan": 1}}
+        self.tor |= {"ports": ["spine", "spine", "web"], "interfaces": ["eth1", "eth2", "eth3"]}
+
+    def run(self, *options: object, **fields: object) -> Result:
+        switches = [self.spine | fields, self.tor]
+        described = {"probers": self.probers, "hosts": {"web": ["10.2.0.1"]}, "switches": switches}
+        (file := self.folder / "topology.yaml").write_text(yaml.safe_dump(described))
+        arguments = ["mirror-config", "--to", "192.0.2.1", "--topology", file, *options]
+        return CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+
+    def sonic(self, *options: object, **fields: object) -> dict:
+        return json.loads(self.run("spine", *options, **fields).stdout)
+
+    def eos(self, *options: object, **fields: object) -> list[str]:
+        fields = {"interfaces": ["Ethernet1", "Ethernet2", "Ethernet3"]} | fields
+        lines = self.run("spine", "--os", "eos", *options, **fields).stdout.splitlines()
+        return [line.strip() for line in lines if line != "!"]
+
+    def running(self, config: dict | str) -> tuple[str, Path]:
+        file = self.folder / ("running.cfg" if isinstance(config, str) else "running.json")
+        file.write_text(config if isinstance(config, str) else json.dumps(config))
+        return "--running", file
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Site:
+    return Site(tmp_path)
+
+
+def loaded(database: dict, fragment: dict) -> dict:
+    """As `config load` merges, field by field."""
+    database = copy.deepcopy(database)
+    for table, entries in fragment.items():
+        for key, fields in entries.items():
+            database.setdefault(table, {}).setdefault(key, {}).update(fields)
+    return database
+
+
+def undone(database: dict, script: str) -> dict:
+    database = copy.deepcopy(database)
+    for _, _, verb, place, *rest in (shlex.split(line) for line in script.splitlines() if "sonic-db-cli" in line):
+        table, _, key = place.partition("|")
+        if verb == "del":
+            database.get(table, {}).pop(key, None)
+        else:
+            assert verb == "hset"
+            database[table][key][rest[0].rstrip("@")] = rest[1].split(",") if rest[0].endswith("@") else rest[1]
+    return {table: entries for table, entries in database.items() if entries}
+
+
+def bound(fragment: dict) -> dict[str, list[str]]:
+    return {table["stage"]: table["ports"] for table in fragment["ACL_TABLE"].values()}
+
+
+def test_only_the_probers_marked_packets_are_copied_on_the_ports_that_the_topology_promises(site: Site) -> None:
+    tables = site.sonic("--os", "sonic-spectrum", mirror=EDGE)
+    assert bound(tables) == {"ingress": ["Ethernet0", "Ethernet8", "Ethernet12"], "egress": ["Ethernet0"]}
+    matches = [(rule["DSCP"], rule.get("SRC_IP"), rule.get("DST_IP")) for rule in tables["ACL_RULE"].values()]
+    assert matches == 2 * [("1", "10.0.0.1/32", None), ("1", None, "10.0.0.1/32")], "a customer may use the mark too"
+    assert tables["MIRROR_SESSION"]["hopsight"]["dst_ip"] == "192.0.2.1"
+    assert "DSCP_TO_TC_MAP" not in tables, "a traffic class is never guessed"
+
+
+def test_no_table_is_bound_to_a_bundles_member(site: Site) -> None:
+    assert bound(site.sonic(**BUNDLED)) == {"ingress": ["Ethernet0", "PortChannel1"]}
+    assert "If they are a port channel" in site.run("spine").stderr
+
+
+def test_no_second_mirror_table_is_made(site: Site) -> None:
+    for options in ((), site.running(CONFIG_DB)):
+        tables = loaded(CONFIG_DB, site.sonic(*options, **BUNDLED))["ACL_TABLE"]
+        assert [name for name, table in tables.items() if table["type"] == "MIRROR"] == ["EVERFLOW"]
+
+
+def test_the_table_that_is_there_gets_our_rules_before_its_own_and_keeps_its_ports(site: Site) -> None:
+    fragment = site.sonic(*site.running(CONFIG_DB), interfaces=["etp1", "etp3", "etp4"])
+    assert fragment["ACL_TABLE"] == {"EVERFLOW": {"ports": ["Ethernet16", "PortChannel1", "Ethernet0"]}}
+    assert {(key.split("|")[0], rule["PRIORITY"]) for key, rule in fragment["ACL_RULE"].items()} == {
+        ("EVERFLOW", "10000")
+    }
+
+
+@pytest.mark.parametrize(
+    ("system", "gre"), [("sonic", "0x88be"), ("sonic-spectrum", "0x8949"), ("sonic-tofino", "0x22eb")]
+)
+def test_the_gre_type_is_the_chips_whatever_the_topology_says(site: Site, system: str, gre: str) -> None:
+    result = site.run("spine", "--os", system, mirror={})
+    assert json.loads(result.stdout)["MIRROR_SESSION"]["hopsight"]["gre_type"] == gre
+    assert ("say `erspan: 1`" in result.stderr) == (system != "sonic-tofino")
+
+
+def test_the_egress_stage_is_used_only_where_it_is_known_to_work(site: Site) -> None:
+    result = site.run("spine", mirror=EDGE)
+    assert "EGRESS" not in result.stdout and "say `egress: none`" in result.stderr
+    database = loaded(CONFIG_DB, {"ACL_TABLE": {"OUT": {"type": "MIRROR", "stage": "EGRESS", "ports": ["Ethernet0"]}}})
+    rules = site.sonic(*site.running(database), mirror=EDGE)["ACL_RULE"]
+    assert {key.split("|")[0] for key, rule in rules.items() if "MIRROR_EGRESS_ACTION" in rule} == {"OUT"}
+
+
+def test_ports_go_by_the_switchs_own_names(site: Site) -> None:
+    assert bound(json.loads(site.run("a/tor").stdout)) == {"ingress": ["Ethernet0", "Ethernet4", "Ethernet8"]}
+    neighbours = {f"Ethernet{port}": {"name": name} for port, name in ((4, "station"), (8, "a/tor"), (12, "a/tor"))}
+    running = site.running(CONFIG_DB | {"ACL_TABLE": {}, "DEVICE_NEIGHBOR": neighbours})
+    assert bound(site.sonic(*running, interfaces=[])) == {"ingress": ["Ethernet4", "PortChannel1"]}
+    with pytest.raises(BadInput, match="has no Ethernet20, to station"):
+        site.sonic(*running, interfaces=["Ethernet20", "Ethernet8", "Ethernet12"])
+    with pytest.raises(BadInput, match="'swp1' is no name that SONiC has"):
+        site.sonic(interfaces=["swp1", "swp2", "swp3"])
+
+
+def test_copies_are_not_sent_to_the_management_network(site: Site) -> None:
+    with pytest.raises(BadInput, match="management network"):
+        site.sonic(*site.running(CONFIG_DB | {"MGMT_INTERFACE": {"eth0|192.0.2.77/24": {}}}))
+
+
+def test_loading_it_again_for_another_prober_spoils_no_rule(site: Site) -> None:
+    first = loaded({}, site.sonic())
+    site.probers["second"], site.spine["interfaces"] = "10.0.0.2", []
+    rules = loaded(first, site.sonic(ports=[*site.spine["ports"], "second"]))["ACL_RULE"].values()
+    assert [("SRC_IP" in rule) + ("DST_IP" in rule) for rule in rules] == 4 * [1]
+
+
+def test_sonic_unwraps_only_the_probers_packets_in_a_tunnel_of_its_own(site: Site) -> None:
+    tunnel, end = site.sonic("--decap")
+    assert tunnel["TUNNEL_DECAP_TABLE:HOPSIGHT_10_0_0_1"]["tunnel_type"] == "IPINIP"
+    assert end["TUNNEL_DECAP_TERM_TABLE:HOPSIGHT_10_0_0_1:10.1.0.1"] == {"term_type": "P2P", "src_ip": "10.0.0.1"}
+
+
+def test_only_the_marks_are_moved_to_a_queue_and_only_when_asked(site: Site) -> None:
+    assert site.sonic("--traffic-class", "default=2")["DSCP_TO_TC_MAP"] == {"AZURE": {"1": "2"}}
+    assert "give --traffic-class default=1." in site.run("spine", *site.running(CONFIG_DB)).stderr
+    shared = site.running(CONFIG_DB | {"DSCP_TO_TC_MAP": {"AZURE": {"0": "1", "1": "1"}}})
+    assert "queue" not in site.run("spine", *shared).stderr
+    for wrong in ("storage=1", "default=8", "1"):
+        with pytest.raises(BadInput, match="expected default=N"):
+            site.sonic("--traffic-class", wrong)
+
+
+@pytest.mark.parametrize("knows_the_switch", [False, True])
+def test_the_undo_leaves_sonic_as_it_was(site: Site, knows_the_switch: bool) -> None:
+    options = ["--os", "sonic-spectrum", *(*site.running(CONFIG_DB), "--traffic-class", "default=1") * knows_the_switch]
+    changed = loaded(CONFIG_DB, site.sonic(*options, mirror=EDGE))
+    script = site.run("spine", *options, "--undo", mirror=EDGE).stdout
+    assert changed != CONFIG_DB == undone(changed, script)
+    removed = json.loads(shlex.split(script.splitlines()[-1])[1])
+    assert [list(entry) for entry in removed] == [list(entry) for entry in reversed(site.sonic("--decap"))]
+
+
+def test_all_switches_get_their_files_or_none_does(site: Site) -> None:
+    with pytest.raises(BadInput, match="'swp1'"):
+        site.run("--all", "--out", out := site.folder / "out", interfaces=["swp1", "swp2", "swp3"])
+    assert not out.exists()
+    site.run("--all", "--out", out)
+    kinds = ("decap.json", "json", "undo.sh")
+    assert sorted(os.listdir(out)) == [f"{name}.{kind}" for name in ("a%2Ftor", "spine") for kind in kinds]
+    assert (out / "spine.json").read_text() == site.run("spine").stdout
+    with pytest.raises(BadInput, match="would be overwritten"):
+        site.run("--all", "--out", out, "--running", out)
+
+
+def test_eos_gets_a_filter_on_every_source_decapsulation_and_the_marks_queue(site: Site) -> None:
+    bundles = {"Port-Channel2.10": ["Ethernet2", "Ethernet3"]}
+    assert site.eos("--traffic-class", "default=1", mirror=EDGE, bundles=bundles) == [
+        "! hopsight probes (untested on hardware)",
+        "ip access-list hopsight",
+        "no 10",
+        "10 permit ip host 10.0.0.1 any dscp 1",
+        "no 20",
+        "20 permit ip any host 10.0.0.1 dscp 1",
+        "monitor session hopsight source Ethernet1 both ip access-group hopsight",
+        "monitor session hopsight source Port-Channel2.10 rx ip access-group hopsight",
+        "monitor session hopsight destination tunnel mode gre source 10.1.0.1 destination 192.0.2.1 ttl 64 dscp 0",
+        "ip decap-group hopsight",
+        "tunnel type ipip",
+        "tunnel decap-ip 10.1.0.1",
+        "qos map dscp 1 to traffic-class 1",
+    ]
+
+
+def test_eos_keeps_out_others_ip_in_ip_without_replacing_an_acl_and_undoes_it_all(site: Site) -> None:
+    options = *site.running(RUNNING_CONFIG), "--traffic-class", "default=1"
+    lines = site.eos(*options)
+    assert {"10 permit 4 host 10.0.0.1 host 10.1.0.1", "20 deny 4 any host 10.1.0.1", "30 permit ip any any"} < {*lines}
+    assert [line for line in lines if line.startswith("interface")] == ["interface Ethernet1"]
+    assert "monitor session hopsight source Port-Channel7 rx ip access-group hopsight" in lines
+    assert site.eos(*options, "--undo")[1:] == [
+        "no monitor session hopsight",
+        "no ip access-list hopsight",
+        "no ip decap-group hopsight",
+        "interface Ethernet1",
+        "no ip access-group hopsight-decap in",
+        "no ip access-list hopsight-decap",
+        "qos map dscp 1 to traffic-class 5",
+    ]
+
+
+@pytest.mark.parametrize("name", ["Ethernet2 rx\nusername mallory privilege 15 nopassword\n!", "Ethernet2 both !", ""])
+def test_an_interfaces_name_adds_no_command_and_takes_away_no_filter(site: Site, name: str) -> None:
+    with pytest.raises(BadInput, match=r"(?s)switches\.spine\.interfaces: .* station"):
+        site.eos(interfaces=[name, "Ethernet2", "Ethernet3"])
+    with pytest.raises(BadInput, match=r"switches\.spine\.interfaces"):
+        site.eos(bundles={name: ["Ethernet2"]})
+
+
+def test_nor_does_an_address(site: Site) -> None:
+    with pytest.raises(BadInput, match=r"switches\.spine\.address"):
+        site.eos(address="10.1.0.1\nusername mallory nopassword")
+    site.probers["station"] = "10.0.0.1 any\n   5 permit ip any any\n!"
+    with pytest.raises(BadInput, match=r"probers\.station"):
+        site.eos()
+
+
+def as_yang(database: dict) -> dict:
+    """config_db as instance data, for the tables that these tests have."""
+    modules = {"PORT": "port", "PORTCHANNEL": "portchannel", "MIRROR_SESSION": "mirror-session"}
+    modules |= {"PORTCHANNEL_MEMBER": "portchannel", "DSCP_TO_TC_MAP": "dscp-tc-map"}
+    keys = {"PORTCHANNEL_MEMBER": ("name", "port"), "ACL_RULE": ("ACL_TABLE_NAME", "RULE_NAME")}
+    keys |= {"ACL_TABLE": ("ACL_TABLE_NAME",), "ACL_TABLE_TYPE": ("ACL_TABLE_TYPE_NAME",)}
+    numbers, data = {"PRIORITY", "DSCP", "dscp", "ttl", "queue", "speed"}, dict[str, dict]()
+    for table, entries in database.items():
+        module, rows = f"sonic-{modules.get(table, 'acl')}", []
+        for key, fields in entries.items():
+            if table == "DSCP_TO_TC_MAP":
+                fields = {table: [{"dscp": dscp, "tc": int(number)} for dscp, number in fields.items()]}
+            row = {name: int(value) if name in numbers else value for name, value in fields.items()}
+            rows.append(dict(zip(keys.get(table, ("name",)), key.split("|"), strict=True)) | row)
+        data.setdefault(f"{module}:{module}", {})[table] = {f"{table}_LIST": rows}
+    return data
+
+
+@pytest.mark.skipif(not (YANG_MODELS and shutil.which("yanglint")), reason="needs yanglint and $HOPSIGHT_SONIC_YANG")
+@pytest.mark.parametrize("system", ["sonic", "sonic-spectrum", "sonic-tofino"])
+@pytest.mark.parametrize("knows_the_switch", [False, True])
+def test_sonics_yang_models_accept_it(site: Site, system: str, knows_the_switch: bool) -> None:
+    def complaint(database: dict) -> str:
+        (file := site.folder / "data.json").write_text(json.dumps(data := as_yang(database)))
+        models = [f"{YANG_MODELS}/{name.partition(':')[0]}.yang" for name in ("sonic-device_metadata", *data)]
+        run = subprocess.run(["yanglint", "-Q", "-t", "config", "-p", YANG_MODELS, *models, file], capture_output=True)
+        return run.stderr.decode() if run.returncode else ""
+
+    options = "--os", system, "--traffic-class", "default=1", *site.running(CONFIG_DB) * knows_the_switch
+    database = loaded(CONFIG_DB, site.sonic(*options, mirror=EDGE, **BUNDLED))
+    assert complaint(database) == ""
+    assert "eth1" in complaint(loaded(database, {"ACL_TABLE": {"EVERFLOW": {"ports": ["eth1"]}}}))

@@ -1,0 +1,80 @@
+"""`import-containerlab` makes of each node what its lab's author meant, or says what it did instead."""
+
+from pathlib import Path
+
+import pytest
+import yaml
+
+from hopsight.base.inputs import BadInput
+from hopsight.topology.containerlab import import_containerlab
+from hopsight.topology.schema import TopologyFile
+
+LABS = Path(__file__).parent / "imports"
+
+
+def tops(described: TopologyFile) -> list[str]:
+    return [switch.name for switch in described.switches if "prober-0" in switch.ports]
+
+
+def changed(folder: Path, nodes: dict, *links: str, **fields: object) -> Path:
+    """The lab of two racks, with more."""
+    lab = yaml.safe_load((LABS / "two-racks.clab.yml").read_text())
+    lab["topology"] |= fields
+    lab["topology"]["nodes"] |= nodes
+    lab["topology"]["links"] += [{"endpoints": link.split()} for link in links]
+    (file := folder / "lab.clab.yml").write_text(yaml.safe_dump(lab))
+    return file
+
+
+def test_ports_get_the_names_that_their_system_has_the_added_probers_too(tmp_path: Path) -> None:
+    lab = changed(tmp_path, {"spine-b": {"kind": "ceos"}})
+    names = {switch.name: switch.interfaces for switch in import_containerlab(lab, [])[0].switches}
+    assert names["spine-a"] == names["rack-a"] == ["Ethernet0", "Ethernet4", "Ethernet8"]
+    assert names["spine-b"] == ["Ethernet1", "Ethernet2", "Ethernet3"]
+
+
+def test_the_prober_goes_above_the_racks_and_not_on_a_way_out() -> None:
+    described, notes = import_containerlab(LABS / "exit-switch.clab.yml", [])
+    assert tops(described) == ["spine-a", "spine-b"]
+    assert [note.rpartition(": ")[2] for note in notes if note.startswith("not tested")] == ["exit", "gate"]
+
+
+def test_a_spine_that_lacks_a_rack_gets_the_prober_too(tmp_path: Path) -> None:
+    nodes = {"rack-c": {"kind": "sonic-vs"}, "mail": {"kind": "linux"}}
+    lab = changed(tmp_path, nodes, "spine-a:eth3 rack-c:eth1", "rack-c:eth2 mail:eth1")
+    assert tops(import_containerlab(lab, [])[0]) == ["spine-a", "spine-b"]
+
+
+def test_containers_that_something_else_starts_are_hosts() -> None:
+    described, _ = import_containerlab(LABS / "cluster-workers.clab.yml", [])
+    assert list(described.hosts) == ["web", "db", "worker-a", "worker-b"]
+
+
+def test_a_linux_node_with_several_links_is_known_by_its_image_or_else_guessed_aloud(tmp_path: Path) -> None:
+    spines, both_racks = {"spine-a": {"kind": "linux"}}, "rack-b:eth4 web:eth2"
+    described, notes = import_containerlab(lab := changed(tmp_path, spines, both_racks), [])
+    assert "guessed: spine-a is a host. If not, give --switch spine-a" in notes
+    assert tops(import_containerlab(lab, [], switches=["spine-a"])[0]) == ["spine-a", "spine-b"]
+
+    routers = {name: {"kind": "linux", "group": "routers"} for name in ("spine-a", "rack-a", "rack-b")}
+    lab = changed(tmp_path, routers, both_racks, groups={"routers": {"image": "quay.io/frrouting/frr:10"}})
+    described, _ = import_containerlab(lab, [])
+    assert (tops(described), sorted(described.hosts)) == (["spine-a", "spine-b"], ["db", "web"])
+
+
+def test_all_that_is_left_out_is_told(tmp_path: Path) -> None:
+    nodes = {"lan": {"kind": "bridge"}, "printer": {"kind": "linux"}, "spare": {"kind": "sonic-vs"}}
+    lab = changed(tmp_path, nodes, "rack-a:eth4 lan:a", "printer:eth1 lan:b", "rack-b:eth4 wbe:eth1")
+    described, notes = import_containerlab(lab, [])
+    assert len(described.switches) == 4
+    assert [note.split(": ")[1] for note in notes if note.startswith("left out")] == [
+        "the link rack-b:eth4 to wbe:eth1",
+        "lan",
+        "printer",
+        "spare",
+    ]
+
+
+def test_a_node_is_given_one_part(tmp_path: Path) -> None:
+    with pytest.raises(BadInput, match="web: name it once"):
+        import_containerlab(changed(tmp_path, {}), ["web"], hosts=["web"])
