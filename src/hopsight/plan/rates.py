@@ -7,8 +7,8 @@ import numpy as np
 
 from hopsight.base.config import Probing, Promise
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.routes import most_visits
-from hopsight.wire.probe import MTU
+from hopsight.topology.routes import full_visits, most_visits, short_visits
+from hopsight.wire.probe import IP_BYTES, MTU
 
 CENSUS_SLACK = 1.01  # measured: for the slices that a busy prober skips
 FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
@@ -47,6 +47,7 @@ class Rates:
     large: float  # for each rack; under `needed` only if a cap does not allow that
     small: float  # for each rack: they buy speed, and find one bad link among many
     zigzags: list[tuple[float, float]]  # small and large, for the whole of each level; see hopsight.topology.routes
+    short_zigzags: list[float]  # large, for each level; they make up for the others, which shrink on their way
     follow_up: float  # the fleet's allowance for boosts, repeats and the localizer's orders
     marked: float  # how much of that the localizer may order
     census_run: int
@@ -74,6 +75,28 @@ def _zigzags(fabric: Fabric, own: float, above: float) -> np.ndarray:
     return rates
 
 
+def _short_zigzags(fabric: Fabric, rate: float, long: np.ndarray) -> np.ndarray:
+    """For each level, what its `long` zigzags leave undone of this: full packets leave each switch above the ToRs
+    upwards, and cross it east-west, at that rate. For the ToRs' own uplinks it would take two thirds more of all
+    large probes (journal/bugs/B-V2.md)."""
+    sizes, rates = np.bincount(fabric.level).tolist(), np.zeros(fabric.levels)
+    for level in range(fabric.levels):
+        wanted = sizes[level] * (level < fabric.levels - 1), sizes[level - 1] * (level > 0)
+        by_long = full_visits(level, most_visits(level) if level else 1)
+        for switches, each_long, each_short in zip(
+            wanted, by_long, full_visits(level, short_visits(level)), strict=True
+        ):
+            if each_short:
+                rates[level] = max(rates[level], (rate * switches - each_long * long[level]) / each_short)
+    return rates
+
+
+def _shrinkage(level: int) -> float:
+    """Bit errors go with a packet's length. So many large zigzags meet as many, as they leave the switches of that
+    level, as one packet of 1,500 bytes at each."""
+    return MTU / (MTU - IP_BYTES * (level + most_visits(level)))
+
+
 def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     """Under a cap the census comes first, then follow-up, without which little is alerted; headroom comes last.
     Under `max_gbit`, small probes stand in for the large ones that do not fit."""
@@ -88,16 +111,18 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
 
     room, each = large_per_second(probing) * probers / classes, _zigzags(fabric, 1, 1)
     is_busy = classes * needed * (racks + each.sum()) > BUSY_RATE * probers
-    large = min(needed, room / (racks + each.sum()))
+    each[-1] *= _shrinkage(fabric.levels - 1)
+    short_zigzags = _short_zigzags(fabric, 1, each)
+    large = min(needed, room / (racks + each.sum() + short_zigzags.sum()))
     large_zigzags = each * large * min(probing.headroom, LOOPBACK_HEADROOM)
-    if is_busy:
-        large_zigzags[-1] = each[-1] * large
-    large_zigzags *= min(1.0, (room - large * racks) / large_zigzags.sum())
+    large_zigzags[-1] = max(each[-1] * large, large_zigzags[-1] / _shrinkage(fabric.levels - 1) * (not is_busy))
+    large_zigzags *= min(1.0, (room - large * (racks + short_zigzags.sum())) / large_zigzags.sum())
+    short_zigzags = _short_zigzags(fabric, large, large_zigzags)
     small_zigzags, most_zigzags = (
         np.maximum(0, _zigzags(fabric, needed, headroom * needed) - large_zigzags)
         for headroom in (1, probing.headroom if is_busy else min(probing.headroom, LOOPBACK_HEADROOM))
     )
-    promised = classes * (needed * racks + large_zigzags.sum() + small_zigzags.sum())
+    promised = classes * (needed * racks + large_zigzags.sum() + small_zigzags.sum() + short_zigzags.sum())
     faster = classes * ((probing.headroom - 1) * needed * racks + (most_zigzags - small_zigzags).sum())
     marked = max(LEAST_MARKED, MARKED_PER_SWITCH * len(fabric))
 
@@ -116,6 +141,7 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
         large=share * large,
         small=share * (needed - large) + faster_share * (probing.headroom - 1) * needed,
         zigzags=list(zip(small_zigzags.tolist(), (share * large_zigzags).tolist(), strict=True)),
+        short_zigzags=(share * short_zigzags).tolist(),
         follow_up=follow_up,
         marked=min(marked, 0.6 * follow_up),
         census_run=CENSUS_RUNS[bool(follow_up < LEAST_FOLLOW_UP)],

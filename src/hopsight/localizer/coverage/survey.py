@@ -261,7 +261,7 @@ class Surveyor:
         untested = [
             "traffic between the hosts of one rack",
             "large packets as they enter a ToR from a host, since a reset is small",
-            "loss that spares packets of up to 1,200 bytes, since a large loopback shrinks to that on its way",
+            "loss on the way up that spares packets of 1,400 bytes, or of 1,260 as they leave a ToR: loopbacks shrink",
             "the ports of hosts that are off, and links that are shut",
             f"classes of traffic other than {', '.join(self._site.probing.classes)}",
         ]
