@@ -3,7 +3,8 @@
     python benchmarks/console_load.py [--screenshots FOLDER]
 
 etcd, the API and one client, a Chromium, are real. The other 19 clients make a page's requests without drawing, and
-this program writes the alerts and the coverage in the localizer's place. Exits 1 if a limit is missed.
+this program writes the alerts, and each cell's view, in the localizers' place. Last, it times the commands.
+Exits 1 if a limit is missed.
 """
 
 import argparse
@@ -12,10 +13,16 @@ import multiprocessing
 import random
 import runpy
 import shutil
+import subprocess
 import sys
 import tempfile
+import threading
 import time
+import timeit
+from collections.abc import Callable
 from contextlib import ExitStack
+from dataclasses import replace
+from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -24,7 +31,11 @@ import numpy as np
 import psutil
 from playwright.sync_api import Browser, ViewportSize, sync_playwright
 
-from hopsight.base.records import Reason, Tally
+from hopsight.api.counters import COUNTERS
+from hopsight.base.records import Coverage, Owner, Reason, Tally
+from hopsight.localizer.decider import PUBLISH_S
+from hopsight.topology.cells import divide
+from hopsight.topology.graph import build_graph
 
 Desk = runpy.run_path(str(Path(__file__).parents[1] / "tests/api/conftest.py"))["Desk"]
 
@@ -37,6 +48,7 @@ SHAPE = {
     "hosts_per_tor": 20,
 }
 OPEN_ALERTS, CLIENTS, FIRST_VIEWS, NEW_ALERTS = 50, 20, 10, 30
+CELL_SIZE, MACHINES, IDLE_S = 1000, 8, 5
 WORLD_EVERY_S, VIEW_EVERY_S = 0.4, 1.0  # as in the page's main.js
 SCREEN: ViewportSize = {"width": 1920, "height": 1080}
 PAINTED = "new Promise((done) => requestAnimationFrame(() => setTimeout(() => done(performance.now()))))"
@@ -95,15 +107,51 @@ def commit_to_screen_s(browser: Browser, url: str, desk, switches: list[str], sc
     return seconds
 
 
-def stage(desk, alerted: list[str], chance: random.Random) -> None:
+def publish(ledger, views: list[Coverage], stopped: threading.Event) -> None:
+    while not stopped.wait(PUBLISH_S):
+        seen = ledger.read_first_view()[0].revision
+        for cell, view in enumerate(views):
+            ledger.publish_coverage(replace(view, after_revision=seen), Owner(cell, len(views), 1, "analyzer-0"))
+
+
+def stage(desk, alerted: list[str], chance: random.Random, stack: ExitStack) -> None:
     desk.reset()
-    view = desk.healthy_view()
-    for reason in (Reason.mirror_silent, Reason.mirror_lossy):
-        view.reasons[chance.sample(range(len(desk.fabric)), 40)] = reason
-    view.rechecks.update(dict.fromkeys(alerted, Tally()))
-    desk.view = view
+    whole, fabric, views, desk.view = desk.healthy_view(), desk.fabric, [], None
+    for reason, switches in ((Reason.mirror_silent, 40), (Reason.mirror_lossy, 40), (Reason.too_few_probes, 500)):
+        whole.reasons[chance.sample(range(len(fabric)), switches)] = reason
+    nodes = {
+        f"{role}-{number}": {name: chance.randrange(10**9) for name in ("started_at", *COUNTERS[role])}
+        for role in ("prober", "analyzer")
+        for number in range(MACHINES)
+    } | {"localizer/analyzer-0": {}}
+    for counters in nodes.values():
+        counters.pop("joining_seconds", None)
+    cells = divide(fabric, build_graph(fabric)[0], CELL_SIZE)
+    for cell in range(len(cells)):
+        own = cells.switches(cell)
+        rechecks = {name: Tally() for name in alerted if cells.of_switch[fabric.number[name]] == cell}
+        named = {"topology": fabric.fingerprint, "cell_size": CELL_SIZE, "port_floors": whole.port_floors[own]}
+        views.append(Coverage(whole.reasons[own], whole.floors[own], [], nodes, rechecks, **named))
+    publisher = threading.Thread(target=publish, args=(desk.ledger, views, stopped := threading.Event()))
+    publisher.start()
+    stack.callback(publisher.join)
+    stack.callback(stopped.set)
     for switch in alerted:
         desk.append(switch, loss=10 ** chance.uniform(-3, -1))
+    desk.await_ready()
+
+
+def time_commands(address: str, switch: str) -> None:
+    def show(name: str, do: Callable[[], object], times: int) -> None:
+        median, worst = np.percentile(timeit.repeat(do, number=1, repeat=times), [50, 100]) * 1000
+        print(f"{name:26} median {median:4.0f} ms   worst {worst:4.0f} ms")
+
+    with httpx.Client(base_url=f"http://{address}", trust_env=False) as http:
+        for path in ("status", "coverage", "switches", f"switches/{switch}", "alerts", "metrics", "console/overview"):
+            show(f"/{path}", lambda path=path: http.get(f"/{path}").raise_for_status(), 50)
+    for command in ("status", "alerts", f"switch {switch}"):
+        words = [sys.executable, "-m", "hopsight", *command.split(), "--api", address]
+        show(f"hopsight {command}", partial(subprocess.run, words, stdout=subprocess.DEVNULL), 5)
 
 
 def main() -> None:
@@ -113,7 +161,7 @@ def main() -> None:
     with ExitStack() as stack:
         desk = Desk(Path(stack.enter_context(tempfile.TemporaryDirectory())), stack, SHAPE)
         url, switches = f"http://{desk.addresses[0]}", chance.sample(desk.fabric.names, OPEN_ALERTS + NEW_ALERTS)
-        stage(desk, switches[:OPEN_ALERTS], chance)
+        stage(desk, switches[:OPEN_ALERTS], chance, stack)
         playwright = stack.enter_context(sync_playwright())
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
         api = next(child for child in psutil.Process().children() if "api-0" in child.cmdline())
@@ -126,6 +174,9 @@ def main() -> None:
         on_screen = commit_to_screen_s(browser, url, desk, switches[OPEN_ALERTS:], screenshots)
         line.send("report")
         requests, cores = line.recv(), api.cpu_percent() / 100
+        time.sleep(IDLE_S)
+        print(f"with no client the API took {api.cpu_percent() / 100:.2f} cores")
+        time_commands(desk.addresses[0], switches[0])
     print(
         f"{len(desk.fabric):,} switches, {OPEN_ALERTS} open alerts, {CLIENTS} clients; the API took {cores:.2f} cores"
     )
