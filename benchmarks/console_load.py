@@ -34,6 +34,7 @@ from playwright.sync_api import Browser, ViewportSize, sync_playwright
 from hopsight.api.counters import COUNTERS
 from hopsight.base.records import Coverage, Owner, Reason, Tally
 from hopsight.localizer.decider import PUBLISH_S
+from hopsight.localizer.publisher import CELLS_WITH_COUNTERS
 from hopsight.topology.cells import divide
 from hopsight.topology.graph import build_graph
 
@@ -131,7 +132,8 @@ def stage(desk, alerted: list[str], chance: random.Random, stack: ExitStack) -> 
         own = cells.switches(cell)
         rechecks = {name: Tally() for name in alerted if cells.of_switch[fabric.number[name]] == cell}
         named = {"topology": fabric.fingerprint, "cell_size": CELL_SIZE, "port_floors": whole.port_floors[own]}
-        views.append(Coverage(whole.reasons[own], whole.floors[own], [], nodes, rechecks, **named))
+        heard = {node: counters if cell < CELLS_WITH_COUNTERS else {} for node, counters in nodes.items()}
+        views.append(Coverage(whole.reasons[own], whole.floors[own], [], heard, rechecks, **named))
     publisher = threading.Thread(target=publish, args=(desk.ledger, views, stopped := threading.Event()))
     publisher.start()
     stack.callback(publisher.join)

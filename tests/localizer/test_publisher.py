@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from random import Random
+from unittest.mock import Mock
 
 import numpy as np
 
@@ -45,6 +46,15 @@ def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_it
     assert publish(first, 3, started_at=2) == (False, 3)
     assert publish(standby, 1, started_at=3) == (True, 3)
     assert standby.nodes({})[PROBER]["started_at"] == 3, "the other's view is of the prober's last life"
+
+
+def test_only_the_first_cells_views_have_the_other_nodes_counters():
+    peers, views = Mock(live=lambda role: [role] * (role == PROBER)), []
+    for cell in range(4):
+        publisher = Publisher(peers, Mock(), cell)
+        publisher.hear(PROBER, {"wakeups": 5})
+        views.append(publisher.nodes({})[PROBER])
+    assert views == [{"wakeups": 5}, {"wakeups": 5}, {}, {}]
 
 
 SHAPE = Shape(pods=1, tors_per_pod=2, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=1)

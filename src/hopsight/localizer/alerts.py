@@ -131,12 +131,15 @@ class AlertWriter:
             return
         self._read_at, self._refresh_at = asked_at, asked_at + REFRESH_S
         self._in_doubt.clear()
-        for known in [known for known in self.latest.values() if not _leads_to(known, latest.get(known.switch))]:
+        # The ledger's client hands out the same objects until they change, so most of the fleet's cost next to nothing.
+        news = [event for switch, event in latest.items() if self.latest.get(switch) is not event]
+        differing = [known for switch, known in self.latest.items() if latest.get(switch) is not known]
+        for known in [known for known in differing if not _leads_to(known, latest.get(known.switch))]:
             self._forget(known)
             kept, end = latest.get(known.switch), self._resolutions.pop(known.switch, None)
             if kept and end and kept.state != "resolved" and kept.seq < end.seq and kept.at < end.at:
                 self._reopened[kept.switch], self._lost_open[kept.switch] = kept, known.state != "resolved"
-        for event in latest.values():
+        for event in news:
             self._learn(event)
 
     def _forget(self, lost: AlertEvent) -> None:

@@ -79,7 +79,8 @@ class Decider(ABC):
         """After a pause, or a spell out of use or without evidence, what was known may be false by now."""
         self._begin(now)
         self._active_since = now
-        self._publisher = Publisher(self._peers, self._ledger_client)  # its first view is refused, and fetches the last
+        # Its first view is refused, and fetches the last.
+        self._publisher = Publisher(self._peers, self._ledger_client, self._peers.cell)
 
     def is_active(self) -> bool:
         """The others are sent no evidence, and need not wake for each heartbeat."""

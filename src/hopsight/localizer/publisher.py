@@ -1,7 +1,7 @@
 """Puts a localizer's views in the ledger, so that none is ever taken for newer than it is.
 
 Each view names the last revision that its writer had seen, and the ledger refuses it if another view has come since.
-So a view that a cut or a pause held up replaces no later one, and a reader can tell its age: see console.coverage.
+So a view that a cut or a pause held up replaces no later one, and a reader can tell its age: see api/coverage.py.
 """
 
 from dataclasses import replace
@@ -9,12 +9,16 @@ from dataclasses import replace
 from hopsight.base.records import Coverage, Publication
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER, LedgerClient, Peers
 
+# Chosen: the first two cells have different owners. If every view had every node's counters, each reading of the views
+# would cost the square of the fleet.
+CELLS_WITH_COUNTERS = 2
+
 Counters = dict[str, float]
 
 
 class Publisher:
-    def __init__(self, peers: Peers, ledger_client: LedgerClient) -> None:
-        self._peers, self._ledger_client = peers, ledger_client
+    def __init__(self, peers: Peers, ledger_client: LedgerClient, cell: int = 0) -> None:
+        self._peers, self._ledger_client, self._has_counters = peers, ledger_client, cell < CELLS_WITH_COUNTERS
         self._counters: dict[str, Counters] = {}
         self._revision, self._seen_at = 0, 0.0
         self._answer: Publication | None = None  # it waits for a tick's `now`
@@ -28,9 +32,9 @@ class Publisher:
             self._counters[node] = counters
 
     def nodes(self, own: Counters) -> dict[str, Counters]:
-        """The counters of each live node."""
+        """Each live node, with its counters if this cell's view is to have them."""
         live = {*self._peers.live(PROBER), *self._peers.live(ANALYZER)}
-        nodes = {name: counters for name, counters in self._counters.items() if name in live}
+        nodes = {name: told if self._has_counters else {} for name, told in self._counters.items() if name in live}
         nodes |= {f"{LOCALIZER}/{name}": {} for name in self._peers.live(LOCALIZER)}  # a standby is only alive
         return nodes | {f"{LOCALIZER}/{self._peers.name}": own}
 
