@@ -120,11 +120,12 @@ def stage(desk, alerted: list[str], chance: random.Random, stack: ExitStack) -> 
     whole, fabric, views, desk.view = desk.healthy_view(), desk.fabric, [], None
     for reason, switches in ((Reason.mirror_silent, 40), (Reason.mirror_lossy, 40), (Reason.too_few_probes, 500)):
         whole.reasons[chance.sample(range(len(fabric)), switches)] = reason
-    nodes = {
+    nodes: dict[str, dict[str, float]] = {
         f"{role}-{number}": {name: chance.randrange(10**9) for name in ("started_at", *COUNTERS[role])}
         for role in ("prober", "analyzer")
         for number in range(MACHINES)
-    } | {"localizer/analyzer-0": {}}
+    }
+    nodes["localizer/analyzer-0"] = {}
     for counters in nodes.values():
         counters.pop("joining_seconds", None)
     cells = divide(fabric, build_graph(fabric)[0], CELL_SIZE)
@@ -150,7 +151,8 @@ def time_commands(address: str, switch: str) -> None:
 
     with httpx.Client(base_url=f"http://{address}", trust_env=False) as http:
         for path in ("status", "coverage", "switches", f"switches/{switch}", "alerts", "metrics", "console/overview"):
-            show(f"/{path}", lambda path=path: http.get(f"/{path}").raise_for_status(), 50)
+            http.get(f"/{path}").raise_for_status()
+            show(f"/{path}", partial(http.get, f"/{path}"), 50)
     for command in ("status", "alerts", f"switch {switch}"):
         words = [sys.executable, "-m", "hopsight", *command.split(), "--api", address]
         show(f"hopsight {command}", partial(subprocess.run, words, stdout=subprocess.DEVNULL), 5)
