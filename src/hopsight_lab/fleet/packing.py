@@ -1,7 +1,7 @@
 """A machine's ground truth in about a tenth of its size, so that every machine's can be carried to one place.
 
 Times are rounded to TICK_S. All else is kept exactly, whatever the rows hold; they are only smaller if the prober went
-through its racks in order, as ours does. journal/cell-ownership.md has the other encodings that were tried.
+through its racks in order, as ours does.
 """
 
 import bz2
