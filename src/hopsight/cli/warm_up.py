@@ -16,6 +16,7 @@ from hopsight.analyzer.join import Join
 from hopsight.analyzer.mirrors import Mirrors
 from hopsight.analyzer.verdict import Round, judge
 from hopsight.base.config import Probing, Promise
+from hopsight.cli import warm_up_arms
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COPY, CROSSING, LOSS, LOST, SCATTERED
 from hopsight.localizer.evidence.evidence import Evidence
@@ -79,7 +80,7 @@ def warm_up_prober() -> None:
         flights.hear(packets, 1)
     writer.take_back([sent], [], flights.ring.rows)
     losses.look_over(sent)
-    losses.settle(0.0, Avoided())
+    losses.warm_up()
     unanswered(sent.rows)
     follow_up.note_lost(losses.on_same_route(Avoided(), Avoided(), follow_up.take_lost()))
     follow_up.note_lost(PLAN.segments)
@@ -87,6 +88,7 @@ def warm_up_prober() -> None:
     follow_up.segments(2.0, 1.0)
     counts, nics = crossings_of(site, PLAN.segments)[:0], np.zeros(0, np.int32)
     ReportsByCell(_site_of_two_cells()).baseline(messages.Baseline(1.0, 0, nics, counts, nics, nics, False, {}))
+    warm_up_arms.prober(site)
     tap.warm_up()
     uplinks.warm_up()
     lending.warm_up()
@@ -110,6 +112,7 @@ def warm_up_analyzer() -> None:
     mirrors, sent = Mirrors(site.fabric), Round(PLAN.segments, traces, np.ones(PROBES, bool), True, True, True, 0, 0)
     mirrors.count(PLAN, traces, sent.unanswered, True)
     judge(sent, mirrors.counts, egress, np.zeros(PROBES, np.uint8))
+    warm_up_arms.analyzer(site)
     trains.warm_up()
     tap.warm_up()
 

@@ -153,5 +153,12 @@ class Unmarked(NamedTuple):
     number: int  # counts those from this prober to this cell. After a gap, its next `Baseline` lacks some losses
 
 
+class Unwrapping(NamedTuple):
+    """Analyzer to a prober, in the fleet's numbers: what its tests showed of the inner DSCP (`prober/marks.py`)."""
+
+    keep: np.ndarray  # switches that leave it as it is
+    overwrite: np.ndarray  # and those that seem to copy the outer one over it
+
+
 DTYPES = (ARM, PASSAGE, LOST_PROBE, MIRROR, TALLY)
-MESSAGES = (ArmOrders, Readings, Census, Unmarked)
+MESSAGES = (ArmOrders, Readings, Census, Unmarked, Unwrapping)

@@ -34,7 +34,7 @@ KINDS = {
     "host_jitter": t.HOST_JITTER,
     "host_firewall": t.HOST_FIREWALL,
     "mirror_mtu": t.MIRROR_MTU,
-    **dict.fromkeys(("early_egress_copy", "interleaved_copies", "cut_through"), t.CHIP_DESIGN),
+    **dict.fromkeys(("early_egress_copy", "interleaved_copies", "cut_through", "uniform_dscp"), t.CHIP_DESIGN),
 }
 TRAITS = {
     **dict.fromkeys(("loss", "switch_down", "blackhole", "corruption"), t.FAULTY),
@@ -45,6 +45,7 @@ TRAITS = {
     "early_egress_copy": t.COPIES_EARLY,
     "interleaved_copies": t.INTERLEAVES,
     "cut_through": t.CUTS_THROUGH,
+    "uniform_dscp": t.OVERWRITES_DSCP,
 }
 DIRECTIONS = {"any": t.ANY, "down": t.DOWN, "up": t.UP, "across": t.ACROSS}
 QUEUES = {"default": t.DEFAULT_QUEUE, "priority": t.PRIORITY_QUEUE, "storage": t.STORAGE_QUEUE}

@@ -132,7 +132,7 @@ class MirrorMtu(Timed):
 class ChipDesign(Timed):
     """How some switch chips work."""
 
-    kind: Literal["early_egress_copy", "interleaved_copies", "cut_through"]
+    kind: Literal["early_egress_copy", "interleaved_copies", "cut_through", "uniform_dscp"]
     switch: str
 
 

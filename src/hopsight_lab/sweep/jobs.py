@@ -12,6 +12,7 @@ These take nothing away:
 
     cells-SIZE   the fabric is divided into cells of that size
     experiments  `probing.experiments` is on
+    uniform      as they end IP-in-IP, switches copy the outer DSCP inward: all, all but the leaves, or one tier
 """
 
 from pathlib import Path
@@ -20,11 +21,14 @@ from typing import NamedTuple
 
 from hopsight.base.inputs import BadInput
 from hopsight_lab.network.event_rows import KINDS
+from hopsight_lab.scenario.conditions import ChipDesign
 from hopsight_lab.scenario.schema import Event, Scenario, SwitchFault, load_scenario
 from hopsight_lab.sim.campaigns import CAMPAIGNS, draw_scenario
 
 EVENT_KINDS = {*KINDS, "host_off", "link_down", "switch_off", "maintenance", "garbage", "kill", "pause", "cut", "flaky"}
-VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE and experiments"
+VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE, experiments and uniform"
+# SONiC on Broadcom chips is the first of these.
+UNIFORM = [("border-*", "spine-*", "tor-*"), ("border-*", "spine-*", "tor-*"), ("*",), ("spine-*",), ("leaf-*",)]
 APART_S = 1  # between two faults that are `alone`
 
 
@@ -79,6 +83,9 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
         kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"cell_size": int(kind)})
     elif variant == "experiments":
         kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"experiments": True})
+    elif variant == "uniform":
+        designs = [ChipDesign(at=0, kind="uniform_dscp", switch=switches) for switches in random.choice(UNIFORM)]
+        kept = scenario.events = [*scenario.events, *designs]
     elif variant == "alone":
         kept = [*_apart(random.sample(faults, len(faults)), scenario.duration), *others]
     elif variant == "sound":

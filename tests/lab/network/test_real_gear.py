@@ -95,3 +95,19 @@ def test_a_damaged_frame_dies_at_the_first_port_that_waits_for_its_end(rig, cut_
     assert not replies and rig.source(last).startswith(last_seen)
     assert (last[-64:] != probe[-64:]) == bool(cut_through)
     assert rig.fates() == [("switch_dropped", "spine-0-0", "probe", event)]
+
+
+@pytest.mark.parametrize("early", [False, True])
+@pytest.mark.parametrize("outer", [0, 1])
+def test_a_switch_in_uniform_mode_hands_the_outer_dscp_inward(rig, outer, early):
+    rig.begin(kind="uniform_dscp", switch="spine-0-0")
+    if early:
+        rig.begin(kind="early_egress_copy", switch="*")
+    probe = IP(rig.probe(via=("spine-0-0",), marked=not outer))
+    probe.tos, probe.chksum = outer << 2, None
+    replies, copies = rig.send([bytes(probe)])
+    assert [IP(reply).tos >> 2 for reply in replies] == [outer] and ("tor-0-0" in rig.sources(copies)) == outer
+    for copy in copies:
+        packet = IP(copy[INNER_AT:])
+        written, packet.chksum = packet.chksum, None
+        assert IP(bytes(packet)).chksum == written

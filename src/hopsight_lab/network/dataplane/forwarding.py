@@ -21,6 +21,7 @@ from hopsight_lab.network.dataplane.headers import (
     lower_ttl,
     payload_start,
     protocol,
+    set_dscp,
     tcp_checksum_holds,
     ttl,
 )
@@ -43,6 +44,7 @@ from hopsight_lab.network.dataplane.tables import (
     NIC,
     NONE,
     OFF,
+    OVERWRITES_DSCP,
     PORT_EVENTS,
     PROBE_LEG,
     PROBER,
@@ -54,7 +56,8 @@ from hopsight_lab.network.dataplane.truth import blame, settle, start_probe
 from hopsight_lab.network.dataplane.waiting import refer, schedule
 
 DISPATCH_EVERY = 2048
-ONLY_ROUTES = MIRROR_EVENTS | LIMITS_DECAP | COPIES_EARLY | INTERLEAVES | CUTS_THROUGH  # for a sound, unmarked packet
+# For a sound, unmarked packet that is not addressed to the switch.
+ONLY_ROUTES = MIRROR_EVENTS | LIMITS_DECAP | COPIES_EARLY | INTERLEAVES | CUTS_THROUGH | OVERWRITES_DSCP
 
 
 @inner
@@ -82,15 +85,34 @@ def _copies_leaving(net, here, ahead):
 
 
 @inner
+def _change_dscp(net, at, value):
+    if value != dscp(net.frame, at):
+        _forget_stored(net)
+        set_dscp(net.frame, at, value)
+
+
+@inner
+def _hand_dscp_inward(net, here, entered_at, leaving_at):
+    """A switch in uniform mode gives the header that it uncovers the DSCP of the one that it takes off. Returns the
+    DSCP that this header had."""
+    own = dscp(net.frame, leaving_at)
+    if net.nodes[here].traits & OVERWRITES_DSCP:
+        _change_dscp(net, leaving_at, dscp(net.frame, entered_at))
+    return own
+
+
+@inner
 def _copy_early(net, here, ahead, leaving_at, now):
     """The egress copy of a chip that makes it before the queue and the port: the packet as it is meant to leave."""
     current = net.current[0]
-    entered_at, hop_word = current.start, get32(net.frame, leaving_at + 8)
-    current.start = leaving_at
+    entered_at, current.start = current.start, leaving_at
+    own_dscp = _hand_dscp_inward(net, here, entered_at, leaving_at)
+    hop_word = get32(net.frame, leaving_at + 8)
     if _is_mirrored(net, here) and _copies_leaving(net, here, ahead) and ttl(net.frame, leaving_at) > 1:
         lower_ttl(net.frame, leaving_at, 1)
         mirror(net, here, ahead, True, now)
         put32(net.frame, leaving_at + 8, hop_word)
+    _change_dscp(net, leaving_at, own_dscp)
     current.start = entered_at
 
 
@@ -134,6 +156,7 @@ def _cross(net, here, behind, ahead, leaving_at, now):
         blame(net, CORRUPTED_ANSWERED if holds else CORRUPTED_DROPPED, here, fault)
     if traits & COPIES_EARLY and ahead != NONE and fault != NONE and not net.events[fault].at_egress:
         _copy_early(net, here, ahead, leaving_at, now)
+    _hand_dscp_inward(net, here, current.start, leaving_at)
     cause = current.refused_by if ahead == NONE else NONE
     if traits & PORT_EVENTS and ahead != NONE:
         cause = pass_queue(net, here, link_to(net, here, ahead), queue_of(dscp(net.frame, leaving_at)))

@@ -20,6 +20,15 @@ def dscp(data, at):
 
 
 @inner
+def set_dscp(data, at, value):
+    """Keeps the ECN bits, and mends the checksum."""
+    old, word = get32(data, at), get32(data, at + 8)
+    new = old & 0xFF03FFFF | value << 18
+    put32(data, at, new)
+    put32(data, at + 8, word & 0xFFFF0000 | fold((~word & 0xFFFF) + (~old >> 16 & 0xFFFF) + (new >> 16)) ^ 0xFFFF)
+
+
+@inner
 def is_sound(data, at, end):
     """Whether an IPv4 packet without options and with a good header checksum runs from `at` to `end`."""
     if end - at < IP_BYTES or get8(data, at) != 0x45 or get16(data, at + 2) != end - at:
