@@ -23,6 +23,9 @@ route:
     - matchers: [alertname="HopsightLostWrites"]
       group_wait: 0s
       group_interval: 1s
+    # An operator has paused all probing.
+    - matchers: [alertname="HopsightPaused"]
+      receiver: network-tickets
     # Fires for as long as hopsight is watching. Send it to a service that pages when it stops.
     - matchers: [source="hopsight", alertname="HopsightHeartbeat"]
       receiver: dead-mans-switch

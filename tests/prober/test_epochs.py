@@ -45,7 +45,7 @@ def test_a_fenced_prober_takes_a_new_epoch_within_a_second():
 
 def test_a_full_ledger_uses_up_no_epochs():
     line = Timeline()
-    line.ledger.commit_intent = lambda intent: False
+    line.ledger.commit_intent = lambda intent, stamp: False
     line.start_prober()
     line.agenda.run_until(130)
     assert line.ledger.new_epoch("another") == 2

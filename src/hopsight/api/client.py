@@ -23,6 +23,8 @@ from hopsight.api.schema import (
     CoverageReport,
     HoleReport,
     ProbeReport,
+    ProbingReport,
+    ProbingRequest,
     Status,
     SwitchCoverage,
     SwitchReport,
@@ -32,6 +34,7 @@ from hopsight.base.config import Config, is_loopback_host
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import MAINTENANCE_S, AlertEvent, Maintenance
 from hopsight.ledger.outcomes import Selection
+from hopsight.plan.deadlines import CONFIRM_AFTER_S
 from hopsight.security import tls
 
 ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
@@ -161,6 +164,15 @@ class Client:
         as_of = self._ask("GET", "/maintenance", BULK_PATIENCE_S).headers[AS_OF_HEADER]
         path = f"/maintenance/{_in_path(switch)}"
         return self._ask(method, path, BULK_PATIENCE_S, params={"as_of": as_of}, **request)
+
+    def probing(self) -> ProbingReport:
+        return ProbingReport.model_validate(self._ask("GET", "/probing", BULK_PATIENCE_S).json())
+
+    def change_probing(self, asked: ProbingRequest) -> ProbingReport:
+        """2 s after it returns, no probe leaves against it. Safe to repeat."""
+        as_of = {"as_of": self._ask("GET", "/probing", BULK_PATIENCE_S).headers[AS_OF_HEADER]}
+        reply = self._ask("POST", "/probing", BULK_PATIENCE_S, CONFIRM_AFTER_S, params=as_of, json=asked.model_dump())
+        return ProbingReport.model_validate(reply.json())
 
     def alert_page(self, cursor: str = "", wait_s: float = 0) -> AlertPage:
         query = {"cursor": cursor, "wait_s": wait_s}

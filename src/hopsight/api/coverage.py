@@ -11,6 +11,7 @@ import numpy as np
 from pydantic_core import to_json
 
 from hopsight.api.joined import joined
+from hopsight.api.restricted import Restricted
 from hopsight.api.schema import CoverageReport, State, Status, SwitchCoverage
 from hopsight.base.records import CUT_OFF, Coverage, Notice, Publication, Reason, Suspect
 from hopsight.topology.cells import Cells, divide
@@ -140,6 +141,7 @@ class Picture:
         probers: Collection[str] = (),
         advice: str | None = None,
         maintenance: Iterable[str] = (),
+        restricted: Restricted | None = None,
     ) -> None:
         """`advice` is what a person should do if there is no fresh view."""
         view = (reading := reading.at(now)).coverage
@@ -149,11 +151,19 @@ class Picture:
         self.stale = view is not reading.coverage
         self.expires_at = math.inf if self.stale else reading.made_after + STALE_AFTER_S
         cells = None if self.stale else reading.cells
+        self.restricted = restricted = restricted if restricted and restricted.fabric is fabric else None
         unwatched = _unwatched(reading, cells, probers) if cells else {}
-        if cells and len(unwatched) < len(cells):  # such a notice speaks of all of hopsight
+        if restricted and cells:  # a cell that is not probed hears nothing
+            probed = set(cells.of_switch[~restricted.is_unprobed].tolist())
+            unwatched = {cell: why for cell, why in unwatched.items() if cell in probed}
+        is_idle = bool(restricted and restricted.is_unprobed.all())
+        was_blind = bool(_blindness(view, probers)) if is_idle else False
+        self.pause = restricted and restricted.pause(was_blind)  # why nothing is probed, if that is by request
+        if is_idle or (cells and len(unwatched) < len(cells)):  # such a notice speaks of all of hopsight
             view = replace(view, notices=[notice for notice in view.notices if notice.kind != "blind"])
         self.blindness = [NO_FRESH_VIEW, *filter(None, [advice])] if self.stale else _blindness(view, probers)
-        self.blind = bool(self.blindness) or bool(cells and len(unwatched) == len(cells))  # to every switch
+        self.blindness *= self.stale or not is_idle
+        self.blind = bool(self.blindness or self.pause or (cells and len(unwatched) == len(cells)))  # to every switch
         if cells and not self.blindness:
             self.blindness = _in_words(unwatched, cells)
             gaps = [Notice(kind="blind", switch="", text="; ".join(self.blindness))] if unwatched else []
@@ -161,6 +171,7 @@ class Picture:
         self.cell_count = len(reading.cells) if reading.cells else 1
         self.unwatched_cells = self.cell_count if self.blind else len(unwatched)
         self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested + fabric.untested
+        self.untested += restricted.untested if restricted else []
         self.standing = view.standing
         self.fabric, self._view, self.left_out_count = fabric, view, len(fabric.left_out)
         self.reasons = view.reasons.copy()
@@ -171,6 +182,8 @@ class Picture:
             self.reasons[self.reasons == Reason.watched] = Reason.blind
         elif cells and unwatched:
             self.reasons[np.isin(cells.of_switch, list(unwatched))] = Reason.blind
+        if restricted:
+            restricted.lay_over(self.reasons)
         if not self.stale:
             self.reasons[[fabric.number[name] for name in maintenance if name in fabric.number]] = Reason.maintenance
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
@@ -193,6 +206,7 @@ class Picture:
         return CoverageReport(
             stale=self.stale,
             blind=self.blind,
+            paused=self.pause,
             switches=len(self.fabric) + len(self.fabric.left_out),
             healthy=self._counts["healthy"],
             faulty=self._named("faulty"),
@@ -248,14 +262,15 @@ class Picture:
         joining = [node for node, counters in self._view.nodes.items() if counters.get("joining_seconds")]
         waiting_for += [f"{node} is taking over its share" for node in joining]
         waiting_for += [f"{notice.switch}: {CUT_OFF}" for notice in self.notices if notice.text == CUT_OFF]
-        if unprobed := np.count_nonzero(self._view.reasons == Reason.not_probed):
+        if unprobed := np.count_nonzero(self.reasons == Reason.not_probed):
             waiting_for.append(f"{unprobed} switches are not being probed")
         return Status(
             api=api,
-            ready=not self.blindness and not waiting_for,
+            ready=not (self.blindness or self.pause or waiting_for),
             stale=self.stale,
             blind=self.blind,
-            waiting_for=self.blindness + ([] if self.stale else waiting_for),
+            paused=self.pause,
+            waiting_for=[*filter(None, [self.pause]), *self.blindness] + ([] if self.stale else waiting_for),
             troubles=troubles + self._inference_errors(),
             coverage=self._counts,
             nodes=self._view.nodes,
@@ -296,9 +311,12 @@ class Pictures:
         probers: Collection[str],
         advice: str | None,
         maintenance: Iterable[str] = (),
+        restricted: Restricted | None = None,
     ) -> Picture:
         """As `Picture`. The first three are never changed in place, so it is enough that they are the same objects."""
-        same, equal, last = (fabric, reading, alerting), (tuple(probers), advice, tuple(maintenance)), self._last
+        same = fabric, reading, alerting
+        last = self._last
+        equal = tuple(probers), advice, tuple(maintenance), restricted
         if not (last and all(map(operator.is_, same, last[0])) and equal == last[1] and now <= last[2].expires_at):
-            self._last = last = same, equal, Picture(*same, now, *equal)
+            self._last = last = same, equal, Picture(fabric, reading, alerting, now, *equal)
         return last[2]

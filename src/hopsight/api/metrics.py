@@ -50,10 +50,12 @@ class Scrape:
         return chain(self._findings(), self._nodes(), self._stores(), self._ledger(), self._deliveries())
 
     def _findings(self) -> Iterator[Metric]:
+        is_blind = self.status.blind and (self.status.stale or not self.status.paused)
         yield _gauge(
             "ready", "Whether every prober and analyzer reports and every switch is probed.", self.status.ready
         )
-        yield _gauge("blind", "Whether this api node is stale, or no probe, reply or copy is seen.", self.status.blind)
+        yield _gauge("blind", "Whether this api node is stale, or no probe, reply or copy is seen.", is_blind)
+        yield _gauge("paused", "Whether an operator has stopped all probing.", self.status.paused is not None)
         yield _gauge("stale", "Whether this api node has no quorum or no fresh analysis.", self.status.stale)
         yield _gauge("cells", "The cells into which the fabric is divided.", self.picture.cell_count)
         yield _gauge("unwatched_cells", "Cells with no fresh analysis, or a blind one.", self.picture.unwatched_cells)

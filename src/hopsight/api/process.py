@@ -12,6 +12,7 @@ import uvicorn
 from hopsight.api.fabrics import Fabrics
 from hopsight.api.late_requests import LateRequests
 from hopsight.api.notify.notifiers import notifiers_for
+from hopsight.api.probing import with_probing
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.protocol import BoundedProtocol
 from hopsight.api.routes import ApiNode, create_app, served
@@ -84,7 +85,7 @@ def run(config: Config, name: str) -> None:
         for notifier in notifiers:
             stack.callback(notifier.stop)
             notifier.start()
-        app = served(with_console(create_app(node)), node)
+        app = served(with_console(with_probing(create_app(node))), node)
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
             app,

@@ -70,7 +70,7 @@ _MEANINGS = {
     401: "The token is missing, unknown or revoked.",
     403: "The token is a viewer's, and this needs an operator's.",
     404: "There is no such switch, or the probe has no outcome yet or is past its retention.",
-    409: "There is no such open alert, or it became critical meanwhile; or the switch's maintenance was changed.",
+    409: "There is no such open alert, or it became critical meanwhile; or another change came first.",
     410: "The ledger `went_back`; the cursor is past the feed's end or its retention; or the archive has a `hole`.",
     503: "This node cannot reach the ledger or the archive. Try another; every request is safe to repeat.",
 }

@@ -1,9 +1,11 @@
 """What the HTTP API takes and gives. The server and the client share these, and OpenAPI is drawn from them."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
-from pydantic import BaseModel, Field
+from pydantic import BaseModel, Field, model_validator
 
+from hopsight.base.config import MOST_RATE
+from hopsight.base.controls import LEAST_LIMIT, MOST_RULES, Action, Change, Place, Rule, Signed
 from hopsight.base.inputs import Strict
 from hopsight.base.records import LONGEST_MAINTENANCE_S, MAINTENANCE_S, AlertEvent, Notice, Suspect
 
@@ -12,6 +14,9 @@ AS_OF_HEADER = "Hopsight-As-Of"
 Stale = Annotated[
     bool,
     Field(description="this node has no ledger or no fresh analysis: alerts are as last known, and nothing is healthy"),
+]
+Paused = Annotated[
+    str | None, Field(description="why nothing is probed, if an operator asked for that; it is then blind")
 ]
 Untested = Annotated[list[str], Field(description="what `healthy` says nothing about")]
 
@@ -36,11 +41,44 @@ class MaintenanceRequest(Signature):
     for_s: float = Field(MAINTENANCE_S, ge=1, le=LONGEST_MAINTENANCE_S, description="seconds until it expires")
 
 
+class ProbingRequest(Signature):
+    action: Action
+    pods: list[str] = Field([], max_length=MOST_RULES)
+    racks: list[str] = Field([], max_length=MOST_RULES, description="each by the name of its ToR")
+    hosts: list[str] = Field([], max_length=MOST_RULES)
+    limit: int | None = Field(None, ge=LEAST_LIMIT, le=MOST_RATE, description="probes a second, for each NIC")
+
+    @property
+    def places(self) -> tuple[Place, ...]:
+        named = {"pod": self.pods, "rack": self.racks, "host": self.hosts}
+        return tuple(Place(scope=scope, name=name) for scope, names in named.items() for name in names)
+
+    @model_validator(mode="after")
+    def _fits_its_action(self) -> Self:
+        if self.action in ("pause", "resume"):
+            if self.places:
+                raise ValueError(f"{self.action} is for all probing; exclude or lift a pod, a rack or a host")
+        elif self.action == "only" and (self.racks or self.hosts or not self.pods):
+            raise ValueError("only takes one or more pods")
+        elif not self.places:
+            raise ValueError(f"{self.action} takes a pod, a rack or a host")
+        if (self.limit is None) == (self.action == "limit"):
+            raise ValueError("give `limit` with the action limit, and with no other")
+        return self
+
+
+class ProbingReport(BaseModel):
+    paused: Signed | None
+    rules: list[Rule]
+    changes: list[Change] = Field(description="the latest ones, the newest first")
+
+
 class CoverageReport(BaseModel):
     """A switch on none of the three lists is healthy."""
 
     stale: Stale
     blind: bool = Field(description="it is stale, or no reply or no copy is arriving, so nothing is healthy")
+    paused: Paused = None
     switches: int
     healthy: int
     faulty: list[str]
@@ -74,6 +112,7 @@ class Status(BaseModel):
     ready: bool = Field(description="it is not blind, every prober and analyzer reports, and every switch is probed")
     stale: Stale
     blind: bool
+    paused: Paused = None
     waiting_for: list[str] = Field(description="why it is not ready")
     troubles: list[str] = Field(description="what is wrong with the ledger, the archive or a receiver of alerts")
     coverage: dict[State, int]

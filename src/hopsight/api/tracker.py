@@ -15,6 +15,7 @@ import structlog
 from hopsight.api.coverage import STALE_AFTER_S, Picture, Pictures, Reading
 from hopsight.api.curves import Curves
 from hopsight.api.fabrics import Fabrics
+from hopsight.api.restricted import Restricted
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import LostWrites
@@ -54,6 +55,7 @@ class Tracker:
         self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
         self._config, self.fabric, self._ledger, self._history = config, fabric, ledger, history
         self._has_quorum, self._generation = True, 0
+        self._restricted: Restricted | None = None
         self._lost: dict[str, LostAlert] = {}
         self._advice: str | None = None  # what a person should do about the stores
         self._reading, self._pictures, self._confirmed_pictures = Reading(), Pictures(), Pictures()
@@ -73,7 +75,9 @@ class Tracker:
     def picture(self) -> Picture:
         reading = replace(self._reading, coverage=None) if self._read_at < self._refused_at else self._reading
         now, probers = time.monotonic(), self._config.probers
-        return self._pictures.of(self.fabric, reading, self.alerts.open, now, probers, self._advice)
+        return self._pictures.of(
+            self.fabric, reading, self.alerts.open, now, probers, self._advice, (), self._restricted
+        )
 
     def fabric_of(self, fingerprint: int) -> Fabric | None:
         """The topology that a plan's numbers refer to, unless that was never stored. Raises LedgerUnavailable."""
@@ -95,7 +99,8 @@ class Tracker:
             self._refused_at = max(self._refused_at, asked_at)
         worked_on, probers = [work.switch for work in works], self._config.probers
         now, pictures = time.monotonic(), self._confirmed_pictures
-        return pictures.of(self.fabric, reading, alerts.open, now, probers, self._advice, worked_on), alerts
+        known = now, probers, self._advice, worked_on, self._restricted
+        return pictures.of(self.fabric, reading, alerts.open, *known), alerts
 
     @property
     def saw_at(self) -> float:
@@ -186,6 +191,7 @@ class Tracker:
         if (now := time.monotonic()) >= due_at:
             lineage = self._ledger.rollbacks.check()
             found, last_alert = self._ledger.read_coverage()
+            controls = self._ledger.read_controls()
             if not self._has_quorum or UNREAD_S < now - self._read_at < math.inf:
                 self._interrupted_at = now
             self._has_quorum = True
@@ -198,6 +204,7 @@ class Tracker:
             if fabric := self._next_fabric(reading, now):
                 log.info("changing to the new topology")
                 reading, self.fabric = self._reading.followed_by(found, now, fabric), fabric
+            self._restricted = Restricted.following(self._restricted, self.fabric, controls, now)
             self._reading, self._read_at = reading, now
             is_blind = bool(self.picture().blindness)  # even if only to one cell
             self._sees_until = min(self._sees_until, now) if is_blind else self._reading.made_after + STALE_AFTER_S

@@ -1,5 +1,6 @@
 """Alerts in the on-call engineer's words."""
 
+from hopsight.base.controls import Change, Rule
 from hopsight.base.records import AlertEvent, Evidence, Part
 
 _DIRECTIONS = {
@@ -96,3 +97,14 @@ def describe_congestion(event: Part) -> str | None:
     if event.congestion_ruled_out:
         return "ruled out: the probes that got through met no queue"
     return "could not be ruled out"
+
+
+def describe_rule(rule: Rule) -> str:
+    effects = {"exclude": "is excluded", "limit": f"is limited to {rule.limit} probes a second for each NIC"}
+    effect = (effects | {"only": "is among the only ones probed"}).get(rule.kind, f"has a rule `{rule.kind}`")
+    return f"The {rule.scope} {rule.name} {effect}, {rule.signature}"
+
+
+def describe_change(change: Change) -> str:
+    places = ", ".join(f"{place.scope} {place.name}" for place in change.places)
+    return " ".join(filter(None, [change.action, str(change.limit or ""), places])) + f", {change.signature}"

@@ -275,6 +275,9 @@ class Reason(IntEnum):
     congested = 13
     masked = 14
     hosts_not_probed = 15
+    paused = 16
+    excluded = 17
+    resuming = 18
 
     @property
     def coverage(self) -> str:
@@ -302,6 +305,9 @@ _REASONS = {
     Reason.congested: ("partial", "its full queues drop enough to hide a fault"),
     Reason.masked: ("partial", "a neighbour's fault or missing mirror would hide a fault of its own"),
     Reason.hosts_not_probed: ("partial", "it is above the racks, and the hosts on its own ports are not probed"),
+    Reason.paused: ("unobserved", "an operator has paused all probing"),
+    Reason.excluded: ("unobserved", "an operator has excluded its hosts from probing"),
+    Reason.resuming: ("unobserved", "probing has only just resumed"),
 }
 
 

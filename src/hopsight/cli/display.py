@@ -171,7 +171,9 @@ def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
         say(_clock(time.time()), _state("suspect", 14), f"{suspect.switch}: {suspect.text}")
     if not open_events:
         say("No open alerts.")
-    if coverage.blind:
+    if coverage.paused:
+        say(Text(printable(f"No switch is watched: {coverage.paused}."), "bold red"))
+    elif coverage.blind:
         say(Text(BLIND, "bold red"))
     elif coverage.unobserved or coverage.partial:
         counts = f"{len(coverage.unobserved)} are unobserved and {len(coverage.partial)} only partly watched"

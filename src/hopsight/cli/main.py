@@ -18,6 +18,7 @@ from hopsight.cli import (
     local,
     maintenance,
     plan,
+    probing,
     queries,
     roles,
     simulate,
@@ -34,6 +35,7 @@ app = typer.Typer(
 )
 app.add_typer(queries.app)
 app.add_typer(maintenance.app, name="maintenance", rich_help_panel=queries.PANEL)
+app.add_typer(probing.app, name="probing", rich_help_panel=queries.PANEL)
 app.add_typer(gear.app)
 app.add_typer(inventory.app)
 app.add_typer(switches.app)

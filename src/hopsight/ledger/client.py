@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 import structlog
 
 from hopsight.base.config import Config
+from hopsight.base.controls import Change, Controls
 from hopsight.base.records import (
     AlertEvent,
     Coverage,
@@ -25,7 +26,7 @@ from hopsight.base.records import (
     Seal,
     epoch_of,
 )
-from hopsight.ledger import codec, epochs, keys
+from hopsight.ledger import codec, controls, epochs, keys
 from hopsight.ledger.etcd.calls import (
     Choice,
     Etcd,
@@ -61,7 +62,7 @@ log = structlog.get_logger()
 
 
 class Overtaken(Exception):
-    """A switch's maintenance was changed after the request was made, and that change stands."""
+    """Maintenance, or a control on probing, was changed after the request was made, and that change stands."""
 
 
 @dataclass(frozen=True)
@@ -80,6 +81,7 @@ class Ledger:
         """A prober's `least_epoch` is `epochs.by_calendar`."""
         self.etcd = Etcd(config.etcd_endpoints, credentials(config.security.tls))
         self.rollbacks = Rollbacks(self.etcd)
+        self.controls = controls.ControlStore(self.etcd)
         self._archive = config.archive
         self._least_epoch, self._last_epoch = least_epoch, 0  # the last that was given to this client
         self._was_full = False
@@ -115,14 +117,27 @@ class Ledger:
                 self._last_epoch = max(self._last_epoch, epoch)
                 return epoch
 
-    def commit_intent(self, intent: Intent) -> bool:
-        """False if the batch must not be sent: its epoch is fenced, a later batch came first, or there is no room."""
+    def commit_intent(self, intent: Intent, stamp: str = "") -> bool | Controls:
+        """True if the batch may be sent. False if its epoch is fenced, a later batch came first, or there is no room.
+        The present controls, if they are not those with that `stamp`, by which it was planned."""
         if self._is_full():
             return False
         fence, batch = keys.numbered(keys.FENCE, epoch_of(intent.batch)), keys.digits(intent.batch)
         key, value = keys.numbered(keys.OPEN, intent.batch), codec.encode_intent(intent)
-        reply = self.etcd.txn([holds_less_than(fence, batch)], [put(fence, batch), put(key, value)], [get(key)])
-        return reply.succeeded or any(stored.value == value for stored in found(reply)[0])
+        when = [holds_less_than(fence, batch), controls.unchanged(stamp)]
+        reply = self.etcd.txn(when, [put(fence, batch), put(key, value)], [get(key), get(keys.CONTROLS)])
+        if reply.succeeded or any(stored.value == value for stored in found(reply)[0]):
+            return True
+        return present if (present := controls.decode(found(reply)[1])).stamp != stamp else False
+
+    def read_controls(self) -> Controls:
+        return self.controls.read()
+
+    def change_controls(self, change: Change, as_of: int) -> Controls:
+        """Raises TooManyRules; or Overtaken, if another change to the same thing came after the moment `as_of`."""
+        if after := self.controls.change(change, _revision_at(as_of, self.rollbacks.check().current)):
+            return after
+        raise Overtaken("somebody has changed the same thing meanwhile: see `hopsight probing show`, and ask again")
 
     def is_fenced(self, epoch: int) -> bool:
         """Whether the epoch can commit no more intents."""

@@ -1,13 +1,16 @@
 """Records as the bytes that etcd holds: MessagePack or JSON, compressed. Equal records give equal bytes."""
 
-from typing import Any
+from typing import Any, TypeVar
 
 import msgpack
 import numpy as np
 import zstandard
+from pydantic import BaseModel
 
 from hopsight.base.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Suspect, Tally
 from hopsight.ledger.etcd.calls import LedgerUnavailable
+
+Model = TypeVar("Model", bound=BaseModel)
 
 _ZSTD_LEVEL = 1
 _OFF_AT = 16  # a field of a view that is now left empty
@@ -65,12 +68,20 @@ def decode_seal(data: bytes) -> Seal:
     return Seal(Intent(batch, count, plan), Outcome(usual), exceptions, np.frombuffer(outcomes, np.uint8), paths)
 
 
+def encode_model(record: BaseModel) -> bytes:
+    return _compress(record.model_dump_json().encode())
+
+
+def decode_model(kind: type[Model], data: bytes) -> Model:
+    return kind.model_validate_json(_decompress(data))
+
+
 def encode_alert(event: AlertEvent) -> bytes:
-    return _compress(event.model_dump_json().encode())
+    return encode_model(event)
 
 
 def decode_alert(data: bytes) -> AlertEvent:
-    return AlertEvent.model_validate_json(_decompress(data))
+    return decode_model(AlertEvent, data)
 
 
 def encode_coverage(coverage: Coverage) -> bytes:

@@ -40,6 +40,10 @@ TOPOLOGY_PART = b"hopsight/topology-part/"  # fingerprint/checksum/offset -> byt
 MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON; it stays after its expiry
 MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # switch -> nothing; put at each start and end
 
+CONTROLS = b"hopsight/controls"  # Controls: see controls.py
+CONTROLS_LOG = CONTROLS + b"-log/"  # number -> Change
+CONTROLS_STAMP = CHECKED + b"controls-stamp"  # that of the present Controls
+
 MEMBER = b"hopsight/member/"  # name -> transport address
 COVERAGE = b"hopsight/coverage"  # the newest Coverage of the first cell
 CELL_COVERAGE = COVERAGE + b"/"  # cell -> that of each of the others

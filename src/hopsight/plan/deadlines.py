@@ -9,6 +9,11 @@ OPEN_S = 1.5  # a follow-up batch takes no new round after this
 SEND_WITHIN_S = 2.2  # nothing is sent after this
 REPORT_AFTER_S = 2.0  # from a batch's last probe, for late replies and copies
 
+# The API's. It confirms a change to the operators' controls so long after its commit. Every batch that was planned
+# without the change was asked for before that commit, and so is over within CONTROLS_S of the answer.
+CONTROLS_S, CONFIRM_SLACK_S = 2.0, 0.4
+CONFIRM_AFTER_S = SEND_WITHIN_S - CONTROLS_S + CONFIRM_SLACK_S
+
 # The analyzers'.
 SURVEY_S = 0.5  # how often the first of them lists the open batches; the others do so half as often
 STANDBY_S = 0.2  # from the report, for the owner's seal to land

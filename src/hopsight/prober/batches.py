@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from hopsight.base.controls import Controls
 from hopsight.base.records import MAX_BATCH, Intent, batch_id, epoch_of
 from hopsight.cluster.messages import ANALYZER, LedgerClient, Peers, Report, RoundReport
 from hopsight.plan.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
@@ -20,6 +21,7 @@ from hopsight.wire.tokens import ROUNDS_PER_BATCH
 
 RENEW_S = 0.9  # after this the next follow-up batch is asked for
 REST_S, LONGEST_REST_S = 0.5, 60.0  # after a refusal
+IDLE_POLL_S = 0.25  # chosen: a prober that commits nothing reads the controls this often
 
 
 @dataclass
@@ -58,6 +60,7 @@ class Batches:
         self._used_up = 0  # the last epoch in which it ran out of batch numbers
         self._asking, self._resting_until, self._report_at = False, 0.0, 0.0
         self._fenced_at, self._fenced_rest_s = -math.inf, REST_S
+        self.controls = Controls()  # as last heard. The ledger takes no batch that was planned by any others
 
     @property
     def all_reported(self) -> bool:
@@ -83,13 +86,25 @@ class Batches:
         self._asking, self._next_id = True, batch.id + MAX_BATCH
         if epoch_of(self._next_id) != epoch_of(batch.id):
             self._next_id, self._used_up = None, epoch_of(batch.id)
-        self._ledger_client.ask(
-            "commit_intent", Intent(batch.id, capacity, plan.encode()), then=partial(self._answered, batch, then)
-        )
+        intent = Intent(batch.id, capacity, plan.encode())
+        self._ledger_client.ask("commit_intent", intent, self.controls.stamp, then=partial(self._answered, batch, then))
 
-    def _answered(self, batch: Batch, then: Callable[[Batch], None], accepted: bool | Exception) -> None:
+    def await_new_controls(self, now: float) -> None:
+        """In place of committing, while nothing may be sent."""
+        if not self._asking and now >= self._resting_until:
+            self._asking, self._resting_until = True, now + IDLE_POLL_S
+            self._ledger_client.ask("read_controls", then=self._take_controls)
+
+    def _take_controls(self, controls: Controls | Exception) -> None:
         self._asking = False
-        if accepted is True:
+        if isinstance(controls, Controls) and controls.stamp != self.controls.stamp:
+            self.controls, self._resting_until = controls, 0.0
+
+    def _answered(self, batch: Batch, then: Callable[[Batch], None], accepted: bool | Controls | Exception) -> None:
+        self._asking = False
+        if isinstance(accepted, Controls):
+            self._take_controls(accepted)
+        elif accepted is True:
             self._committed.append(batch)
             then(batch)
         else:

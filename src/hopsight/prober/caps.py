@@ -12,10 +12,12 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel, signed
+from hopsight.plan.restriction import Restriction
 from hopsight.plan.rounds import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, key_of, nic_of, rack_turn
 from hopsight.plan.site import Site
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import (
+    BASELINE_SHARE,
     FOLLOW_UP_SLICES,
     HANDOVER_S,
     HANDOVER_SHARE,
@@ -41,7 +43,8 @@ class NicLoad(NamedTuple):
     rate: np.ndarray  # a second, as last planned
     highest_rate: np.ndarray  # that it ever plans
     rounding: float  # in any stretch of time a NIC gets at most this many more than its rate gives
-    limit: np.ndarray  # a second, for all probes: `nic_cap`, or less if the rack's hosts answer no more
+    limit: np.ndarray  # a second, for all probes: `cap`, or less if the rack's hosts answer no more
+    cap: np.ndarray  # in any second: `nic_cap`, or an operator's lower limit
 
 
 class NicCaps:
@@ -53,6 +56,17 @@ class NicCaps:
         self._room = np.zeros(len(load.rate), ROOM)
         self._sending = np.zeros(0, CHARGE)
         self._sent: deque[tuple[float, np.ndarray]] = deque()
+        self._withheld = np.zeros(len(site.rack_of), np.int32)
+
+    def restrict(self, restriction: Restriction, load: NicLoad) -> None:
+        """A NIC whose limit is below its rack's is charged the difference, for as long as that limit lasts."""
+        nics = np.flatnonzero(restriction.is_apart)
+        racks, limit = self._site.rack_of[nics], restriction.nic_limit[nics]
+        own_room = limit * (1 - BASELINE_SHARE * (1 + EDGES_S + LONGEST_DEBT_S))
+        withheld = np.zeros_like(self._withheld)
+        withheld[nics] = np.ceil(load.cap[racks] - load.highest_rate[racks] * (limit > 0) - own_room).clip(0)
+        self._accounts["in_second"] += withheld - self._withheld
+        self.load, self._withheld = load, withheld
 
     def own(self, racks: range, now: float) -> None:
         """A rack that is handed over gets no more follow-up from its old prober, and at first little from its new one,
@@ -78,13 +92,13 @@ class NicCaps:
             _refund(self._accounts, self._sent.popleft()[1])
         load, room, owned_s = self.load, self._room, now - self._owned_since
         share = np.where(np.minimum(owned_s, now - self._shared_at) >= HANDOVER_S, 1.0, HANDOVER_SHARE * (owned_s >= 0))
-        spare = self._site.probing.nic_cap - load.rounding - (1 + EDGES_S) * load.highest_rate
+        spare = load.cap - load.rounding - (1 + EDGES_S) * load.highest_rate
         room["in_second"] = share * (spare - late_s * load.highest_rate)
         room["in_round"] = (
             spare - LONGEST_DEBT_S * load.highest_rate
         )  # a pause may put it among the slices that are owed
         room["rate"] = np.minimum(share * (load.limit - load.rate), room["in_second"]).clip(0)
-        room["ahead_s"] = np.where(load.limit < self._site.probing.nic_cap, 1, 3) * FOLLOW_UP_S
+        room["ahead_s"] = np.where(load.limit < load.cap, 1, 3) * FOLLOW_UP_S
         return room["rate"].copy()
 
     def shorten_runs(self, segments: np.ndarray) -> None:
@@ -93,7 +107,7 @@ class NicCaps:
         racks, run = self._site.racks_of(segments)[routed], segments["run"][routed]
         limit = self.load.limit[racks]
         burst = POLICER_BURST_S * limit - np.maximum(REPEAT_AHEAD_S * limit, self.load.rounding)
-        burst[limit >= self._site.probing.nic_cap] = math.inf
+        burst[limit >= self.load.cap[racks]] = math.inf
         shorter = np.minimum(self._room["in_round"][racks], burst).clip(1, run).astype(np.uint8)
         segments["runs"][routed], segments["run"][routed] = segments["runs"][routed] * (run / shorter), shorter
 

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
+from hopsight.base.controls import Change, Controls
 from hopsight.base.records import (
     AlertEvent,
     Coverage,
@@ -25,7 +26,7 @@ class MemoryLedger:
     def __init__(self, agenda: Agenda, sealed: Callable[[float, Seal], None]) -> None:
         self._agenda, self._sealed = agenda, sealed
         self.works: list[Maintenance] = []  # under way
-        self.last_epoch = 0
+        self.last_epoch, self._controls = 0, Controls()
         self._epochs: dict[str, tuple[int, int]] = {}  # each prober's, and the one that it used up
         self._fences: dict[int, int] = {}  # for each epoch that stands, its last batch
         self._open: dict[int, Intent] = {}
@@ -45,7 +46,16 @@ class MemoryLedger:
         self._epochs[prober], self._fences[self.last_epoch] = (self.last_epoch, used_up), 0
         return self.last_epoch
 
-    def commit_intent(self, intent: Intent) -> bool:
+    def read_controls(self) -> Controls:
+        return self._controls
+
+    def change_controls(self, change: Change) -> None:
+        changes = self._controls.changes + 1
+        self._controls = self._controls.after(change).model_copy(update={"changes": changes, "stamp": str(changes)})
+
+    def commit_intent(self, intent: Intent, stamp: str = "") -> bool | Controls:
+        if stamp != self._controls.stamp and self._open.get(intent.batch) != intent:
+            return self._controls
         if not self.is_fenced(epoch := epoch_of(intent.batch)) and self._fences[epoch] < intent.batch:
             self._fences[epoch], self._open[intent.batch] = intent.batch, intent
         return self._open.get(intent.batch) == intent

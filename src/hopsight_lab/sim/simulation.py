@@ -9,6 +9,7 @@ import numpy as np
 
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.api import coverage as console
+from hopsight.api.restricted import Restricted
 from hopsight.base.config import Promise, localizer_name
 from hopsight.base.records import Maintenance, Seal
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
@@ -111,14 +112,16 @@ class Simulation:
 
     def run(self, watch: Callable[[float, console.Picture], None] = lambda at, picture: None) -> Record:
         """`watch` is shown what the API would answer, several times a second."""
-        truth, readings, view = [], [], console.Reading()
+        truth, readings, view, restricted = [], [], console.Reading(), None
         for second in range(-1, math.ceil(self._length_s()) + 1):
             for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
                 self._agenda.run_until(now)
                 truth.append(self._network.recorder.drain())
                 view = view.followed_by(self.ledger.read_coverage()[0], now, self.site.fabric)
                 alerting = [name for name, event in self.ledger.latest_alerts().items() if event.state != "resolved"]
-                watch(now - ZERO, picture := console.Picture(self.site.fabric, view, alerting, now))
+                restricted = Restricted.following(restricted, self.site.fabric, self.ledger.read_controls(), now)
+                picture = console.Picture(self.site.fabric, view, alerting, now, restricted=restricted)
+                watch(now - ZERO, picture)
             report = picture.report()
             notices = frozenset((notice.kind, notice.switch) for notice in report.notices)
             self.noticed |= notices

@@ -53,6 +53,7 @@ SAME_MOMENT_S = 0.1
 PROBES_LISTED = 10
 IN_DOUBT = "The ledger has lost this alert, and hopsight is checking whether its fault goes on. It said: "
 FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
+PAUSED = "HopsightPaused"
 
 Posted = dict[str, Any]  # an alert as Alertmanager's API has it
 
@@ -110,7 +111,9 @@ class AlertmanagerNotifier(Notifier):
             faults += self._resolved_again(alerts, held, peer_now)
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         faults += _renewed([alert for alert in _named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
-        self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
+        self._send(
+            [*faults, *self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
+        )
         self._told = _start_of(held), peer_now
         is_pressing = self._left or doubted or self._tracker.picture().blindness
         next_at = asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
@@ -271,6 +274,12 @@ class AlertmanagerNotifier(Notifier):
         """Its end tells when the node last saw, by the peer's clock."""
         summary = "hopsight is watching. If this stops, the lack of alerts means nothing."
         return self._health_alert(HEARTBEAT, "none", summary, peer_now, saw_at - peer_now + HEARTBEAT_LIFE_S)
+
+    def _pause_notice(self, held: list[Posted], peer_now: float) -> list[Posted]:
+        """No page, since a person asked for it; but a pause that is forgotten must show somewhere."""
+        if pause := self._tracker.picture().pause:
+            return [self._health_alert(PAUSED, "warning", f"No switch is watched: {pause}", peer_now, HEARTBEAT_LIFE_S)]
+        return [_resolved(alert, peer_now) for alert in _named(PAUSED, held)]
 
     def _loss(self, peer_now: float) -> list[Posted]:
         """It lapses by itself. An operator who restored a backup need not be woken to hear of it."""

@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import BaseModel, Field
 
-from hopsight.api.schema import Stale, State, SwitchCoverage, Untested
+from hopsight.api.schema import Paused, Stale, State, SwitchCoverage, Untested
 from hopsight.base.inputs import Strict
 from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
 
@@ -58,6 +58,7 @@ class Overview(BaseModel):
     layout: str = Field(description="the version of the layout that `reasons` follows")
     stale: Stale
     blind: bool
+    paused: Paused
     troubles: list[str] = Field(description="with hopsight itself")
     reasons: str = Field(description="a letter for each switch")
     alerts: list[AlertLine] = Field(description="the open ones, worst first")

@@ -27,6 +27,7 @@ from hopsight.api.wording import (
     describe_growth,
     describe_harm,
     describe_part,
+    describe_rule,
     describe_servers,
 )
 from hopsight.base.records import AlertEvent, Evidence, Loss, Reason
@@ -53,6 +54,7 @@ class Views:
             layout=self.topology_index.version,
             stale=self.picture.stale,
             blind=self.picture.blind,
+            paused=self.picture.pause,
             troubles=troubles,
             reasons=(self.picture.reasons + FIRST_LETTER).tobytes().decode(),
             alerts=[self._line(alert) for alert in self.alerts.worst_first()],
@@ -124,6 +126,8 @@ class Views:
         alerts = [a for a in above if any(p.peer in (None, host) or p.peer in numbers for p in a.claim.all_parts)]
         notices, alerted = host_page.notices_about(self.picture, nics), {alert.claim.switch for alert in alerts}
         nics = [host_page.measured(self.picture, numbers[n.switch], n, notices, n.switch in alerted) for n in nics]
+        if (restricted := self.picture.restricted) and restricted.is_held_back(host):
+            nics = [nic.model_copy(update={"floor": 1}) for nic in nics]  # that bound is for an equal share of probes
         gaps = [switch for switch in over if self.picture.reasons[switch] not in (Reason.watched, Reason.alert_open)]
         applies = {
             "unknown": self.picture.stale,
@@ -138,6 +142,8 @@ class Views:
         shown = [self.picture.switch(switch) for switch in gaps[:MOST_GAPS]]
         parts = {"nics": nics, "alerts": [self._line(alert) for alert in alerts], "notices": notices, "gaps": shown}
         text = host_page.answer(verdict, nics, notices, self.picture.worst_floor(over))
+        if restricted and (rule := restricted.rule_for(host, tors)):
+            text += f" {describe_rule(rule)}."
         answer = {"stale": self.picture.stale, "host": host, "verdict": verdict, "answer": text}
         return HostView.model_validate(answer | parts | {"untested": host_page.UNTESTED + self.picture.untested})
 

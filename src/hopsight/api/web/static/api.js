@@ -14,7 +14,7 @@ function askForToken(status, hadOne) {
   dialog.querySelector("p").textContent =
     status === 403 ? "That needs an operator's token."
     : hadOne ? "That token was not accepted."
-    : "A viewer's token shows everything. An operator's can also acknowledge.";
+    : "A viewer's token shows everything. An operator's can also acknowledge, and pause probing.";
   if (!dialog.open) dialog.showModal();
 }
 

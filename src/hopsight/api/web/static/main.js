@@ -10,12 +10,13 @@ import { alertView } from "./views/alert.js";
 import { fabricView, overviewView } from "./views/overview.js";
 import { labView } from "./views/lab.js";
 import { hostView, probeView, searchView, switchView } from "./views/lookup.js";
+import { probingView } from "./views/probing.js";
 import { capital, span } from "./words.js";
 import { World } from "./world.js";
 
 const WORLD_EVERY_MS = 400, VIEW_EVERY_MS = 1000, WATCHDOG_EVERY_MS = 250;
 const VIEWS = new Map(Object.entries({
-  "": overviewView, fabric: fabricView, lab: labView, search: searchView,
+  "": overviewView, fabric: fabricView, probing: probingView, lab: labView, search: searchView,
   alert: alertView, switch: switchView, host: hostView, probe: probeView,
 }));
 
@@ -82,7 +83,10 @@ function staleWarning() {
     others.map((address) => [" ", h("a", { href: `${address}/${location.hash}` }, `Try ${address}`)]));
 }
 
-const blindWarning = () => h("p",
+const pauseWarning = () => h("p",
+  h("strong", "No switch is watched: "), world.overview.troubles.join("; "), ". ", h("a", { href: "#/probing" }, "Probing"));
+
+const blindWarning = () => world.overview.paused ? pauseWarning() : h("p",
   h("strong", "hopsight is blind. "), "Nothing is known to be healthy",
   world.overview.stale && ", and the alerts are as last known", ": ", world.overview.troubles.join("; "), ".");
 

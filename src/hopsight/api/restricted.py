@@ -1,0 +1,80 @@
+"""What the operators' controls leave unprobed, for the API to lay over the localizers' views. No I/O.
+
+The localizers are not told of the controls. They only see probes stop and start, and cannot say why.
+"""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+
+from hopsight.base.controls import Controls, Rule
+from hopsight.base.records import Reason
+from hopsight.plan.restriction import Restriction
+from hopsight.topology.fabric import Fabric
+
+RESUMING_S = 10.0  # measured: a view may call a mirror silent for about 8 s after its switch is probed again
+_AFTER_A_GAP = Reason.not_probed, Reason.mirror_silent, Reason.blind
+
+
+@dataclass(frozen=True, eq=False)
+class Restricted:
+    fabric: Fabric
+    restriction: Restriction
+    unprobed_until: np.ndarray  # for each switch, by this process's monotonic clock; infinite while it is excluded
+    now: float
+
+    @classmethod
+    def following(
+        cls, last: "Restricted | None", fabric: Fabric, controls: Controls, now: float
+    ) -> "Restricted | None":
+        """The same object while nothing changes, and None if nothing is or has just been restricted."""
+        if last is None and not (controls.paused or controls.rules):
+            return None
+        until = np.full(len(fabric), -math.inf)
+        if last and last.fabric is fabric:
+            if last.restriction.controls.stamp == controls.stamp:
+                later = replace(last, now=now) if np.isfinite(last.unprobed_until[last.is_unprobed]).any() else last
+                return later if controls.paused or controls.rules or later.is_unprobed.any() else None
+            until = np.minimum(last.unprobed_until, now + RESUMING_S)
+        restriction = Restriction.of(fabric, controls)
+        return cls(fabric, restriction, np.where(restriction.is_excluded | restriction.is_idle, math.inf, until), now)
+
+    @cached_property
+    def is_unprobed(self) -> np.ndarray:
+        """Now, or until just now."""
+        return self.unprobed_until > self.now
+
+    def pause(self, is_view_blind: bool) -> str | None:
+        if paused := self.restriction.controls.paused:
+            return f"probing was paused {paused.signature}"
+        if self.restriction.is_idle:
+            return "every rack is excluded from probing"
+        return Reason.resuming.sentence if is_view_blind else None
+
+    def lay_over(self, reasons: np.ndarray) -> None:
+        reasons[self.is_unprobed & np.isin(reasons, _AFTER_A_GAP)] = Reason.resuming
+        reasons[self.restriction.is_excluded] = Reason.excluded
+        if self.restriction.controls.paused:
+            reasons[:] = Reason.paused
+
+    @cached_property
+    def untested(self) -> list[str]:
+        racks = np.count_nonzero(self.restriction.rack_limit == 0)
+        nics = np.count_nonzero(self.restriction.is_apart)
+        sentences = [f"the links that lead only to excluded racks, of which there are {racks:,}"] * bool(racks)
+        return sentences + [f"the ports of hosts that are excluded or limited, of which there are {nics:,}"] * bool(
+            nics
+        )
+
+    def is_held_back(self, host: str) -> bool:
+        """Whether it is probed less than the others of its rack."""
+        return any(self.fabric.nic_host[nic] == host for nic in np.flatnonzero(self.restriction.is_apart).tolist())
+
+    def rule_for(self, host: str, tors: Collection[str]) -> Rule | None:
+        """The strictest that names it, its racks or their pods."""
+        names = {"host": [host], "rack": tors, "pod": [self.fabric.pods[self.fabric.number[tor]] for tor in tors]}
+        rules = [rule for rule in self.restriction.controls.rules if rule.name in names.get(rule.scope, ())]
+        return min((rule for rule in rules if rule.kind != "only"), key=lambda rule: rule.limit or 0, default=None)

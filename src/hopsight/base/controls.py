@@ -1,0 +1,78 @@
+"""What operators have asked of the probing: a pause, and rules for pods, racks and hosts. No I/O."""
+
+from typing import Literal
+
+from pydantic import BaseModel, Field
+
+RuleKind = Literal["exclude", "limit", "only"]
+Action = Literal["pause", "resume", "lift", RuleKind]
+
+LEAST_LIMIT = 20  # derived: probes a second; the census, which is never cut, can send a NIC 16 in one second
+MOST_RULES = 2000  # chosen: each adds rows to every plan of the baseline, which the ledger stores twice a second
+MOST_HOST_RULES = 500  # chosen: likewise, and one for a host adds about twice as many rows as one for a rack
+
+
+class TooManyRules(Exception):
+    pass
+
+
+class Signed(BaseModel, frozen=True):
+    by: str
+    note: str = ""
+    at: float = Field(description="the writer's wall clock")
+
+    @property
+    def signature(self) -> str:
+        return f"by {self.by}" + (f" ({self.note})" if self.note else "")
+
+
+class Place(BaseModel, frozen=True):
+    scope: str = Field(description="pod, rack or host. A rack goes by the name of its ToR")
+    name: str
+
+
+class Rule(Signed, Place, frozen=True):
+    """Where several cover a host, the strictest holds. One of an unknown kind or scope is skipped."""
+
+    kind: str = Field(description="exclude, limit or only. While any pod has `only`, the others are excluded")
+    limit: int | None = Field(None, description="probes a second, for each NIC")
+
+    @property
+    def place(self) -> Place:
+        return Place(scope=self.scope, name=self.name)
+
+
+class Change(Signed, frozen=True):
+    action: str = Field(description="pause, resume, exclude, limit, only or lift")
+    places: tuple[Place, ...] = ()
+    limit: int | None = None
+
+    def bears_on(self, other: "Change") -> bool:
+        """Whether the order of the two matters."""
+        return not set(self.places).isdisjoint(other.places) or not (self.places or other.places)
+
+
+class Controls(BaseModel, frozen=True):
+    paused: Signed | None = None
+    rules: tuple[Rule, ...] = ()
+    changes: int = Field(0, description="how many there have been")
+    stamp: str = Field("", description="drawn anew at each change")
+
+    def after(self, change: Change) -> "Controls":
+        """Equal to this if the change asks for what holds already, so the first to ask stays on record."""
+        signed = change.model_dump(include=set(Signed.model_fields))
+        if change.action in ("pause", "resume"):
+            paused = (self.paused or Signed(**signed)) if change.action == "pause" else None
+            return self.model_copy(update={"paused": paused})
+        places = dict.fromkeys(change.places)
+        if change.action == "lift":
+            return self.model_copy(update={"rules": tuple(rule for rule in self.rules if rule.place not in places)})
+        rules = {(rule.place, rule.kind): rule for rule in self.rules}
+        for place in places:
+            if (old := rules.get((place, change.action))) is None or old.limit != change.limit:
+                rules[place, change.action] = Rule(kind=change.action, limit=change.limit, **dict(place), **signed)
+        if sum(rule.scope == "host" for rule in rules.values()) > MOST_HOST_RULES:
+            raise TooManyRules(f"at most {MOST_HOST_RULES} rules can name hosts: name their racks or pods instead")
+        if len(rules) > MOST_RULES:
+            raise TooManyRules(f"there can be at most {MOST_RULES} rules: name pods instead")
+        return self.model_copy(update={"rules": tuple(rules.values())})
