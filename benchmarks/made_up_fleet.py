@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Mapping
 from fnmatch import fnmatch
 from random import Random
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -21,13 +21,28 @@ from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COUNT, LOST, OVERDUE, PROMPT, QUEUED
 from hopsight.plan.arms import NO_ARMS
-from hopsight.plan.rounds import NICS, RACKS, SEGMENT, STEP_S, Avoided, Plan, aim, item_of, key_of, port_of, step_of
+from hopsight.plan.rounds import (
+    NICS,
+    OF_ARM,
+    RACKS,
+    SEGMENT,
+    STEP_S,
+    Avoided,
+    Plan,
+    aim,
+    item_of,
+    key_of,
+    port_of,
+    step_of,
+    unmarked_points,
+)
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner, share_of
 from hopsight.prober.boosts import crossings_of
 from hopsight.prober.by_cell import ReportsByCell
 from hopsight.prober.caps import FOLLOW_UP_S, NicCaps
 from hopsight.prober.followup import FollowUpPlanner
+from hopsight.prober.losses import HOST_COLUMNS
 from hopsight.prober.orders import OrderBook
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, WAYS, Graph, width
@@ -107,15 +122,17 @@ class Fleet:
         for row in segments[segments["kind"] == RACKS]:
             racks[row["first"] : row["first"] + row["span"], row["traffic"], row["large"]] += row["runs"] / row["span"]
         racks, answering = racks[steady.racks.start : steady.racks.stop], 1 - OFF_HOSTS - world.busy_share
-        hosts = (racks.sum(axis=(1, 2))[:, None] * [1, answering, 0]).astype(np.int32)
+        hosts = (racks.sum(axis=(1, 2))[:, None] * np.pad([1, answering], (0, HOST_COLUMNS - 2))).astype(np.int32)
         silent = np.zeros(0, np.int32)
         baseline = messages.Baseline(
             BASELINE_S, steady.racks.start, racks * answering, loopbacks, hosts, silent, False, {}
         )
         unharmed = world._replace(loss=0 * world.loss, full=0 * world.full)
         census = self._evidence(unharmed, self._plan(prober, segments[segments["marked"] == 1], BASELINE_S), 0.0, 1.0)
-        counts = {cell: part._replace(losses=part.losses[:0]) for cell, part in census.items()}
-        return segments, counts, self._reports.baseline(baseline)
+        return segments, self._without_losses(census), self._reports.baseline(baseline)
+
+    def _without_losses(self, census: dict[int, Any]) -> ForCells:
+        return {cell: part._replace(losses=part.losses[:0]) for cell, part in census.items()}
 
     def take_orders(self, orders: messages.Orders, cell: int = 0, prober: int = 0) -> None:
         if self._order_books[prober].take(cell, orders, 0.0, 0.0):
@@ -128,12 +145,8 @@ class Fleet:
     def round_by_cell(self, now: float) -> list[list[tuple[str, tuple]]]:
         """What arrives about the FOLLOW_UP_S that have just gone by."""
         sent = list[tuple[str, ForCells]]()
-        for follow_up in self._follow_ups:
-            plan = self._plan(self._rounds % len(self._probers), follow_up.segments(now, 1.0), FOLLOW_UP_S)
-            boosted = self._reports.boosted(messages.Boosted(crossings_of(self._site, plan.segments)))
-            sent += [("analyzer-0", self._evidence(self._world, plan, now, 1.0)), (self._probers[plan.prober], boosted)]
-            self._lose_unmarked(follow_up, plan.segments, now)
-            self.sent.update(marked=plan.marked, boosted=plan.count - plan.marked)
+        for number in range(len(self._follow_ups)):
+            sent += self._follow_up_round(number, now)
             self._rounds += 1
         due, self._due = self._due, self._due + len(self._probers) * FOLLOW_UP_S / BASELINE_S
         for turn in range(int(due), int(self._due)):
@@ -144,9 +157,18 @@ class Fleet:
                 received[cell].append((sender, message))
         return received
 
+    def _follow_up_round(self, sender: int, now: float) -> list[tuple[str, ForCells]]:
+        follow_up = self._follow_ups[sender]
+        plan = self._plan(self._rounds % len(self._probers), follow_up.segments(now, 1.0), FOLLOW_UP_S)
+        boosted = self._reports.boosted(messages.Boosted(crossings_of(self._site, plan.segments)))
+        evidence = self._evidence(self._world, plan, now, 1.0)
+        follow_up.note_lost(self._lost_unmarked(plan.segments, now))
+        self.sent.update(marked=plan.marked, boosted=plan.count - plan.marked)
+        return [("analyzer-0", evidence), (self._probers[plan.prober], boosted)]
+
     def _steady_share(self, prober: int, now: float) -> list[tuple[str, ForCells]]:
         (segments, census, baseline), world = self._shares[prober], self._world
-        self._lose_unmarked(self._follow_ups[prober % len(self._follow_ups)], segments, now)
+        self._follow_ups[prober % len(self._follow_ups)].note_lost(self._lost_unmarked(segments, now))
         drawn = segments[segments["marked"] == 1]
         share = drawn["run"].max() * world.most_loss + self._most_full  # no run is likelier to come to harm
         drawn["runs"], drawn["stride"] = self._random.poisson(drawn["runs"] * share), 251
@@ -155,11 +177,11 @@ class Fleet:
         from_analyzer = [("analyzer-0", parts) for parts in (census, harmed, self._health)]
         return [*from_analyzer, (self._probers[prober], baseline)]
 
-    def _lose_unmarked(self, follow_up: FollowUpPlanner, segments: np.ndarray, now: float) -> None:
+    def _lost_unmarked(self, segments: np.ndarray, now: float) -> np.ndarray:
         world, unmarked = self._world, segments[segments["marked"] == 0]
         share = world.most_loss + DROP * self._most_full
         unmarked["runs"] = self._random.poisson(unmarked["runs"] * share)
-        follow_up.note_lost(_lost_flows(world, unmarked, share, now, self._dice()))
+        return np.asarray(_lost_flows(world, unmarked, share, now, self._dice()))
 
     def _plan(self, prober: int, segments: np.ndarray, seconds: float) -> Plan:
         return Plan(prober, segments, round(seconds / STEP_S))
@@ -167,13 +189,15 @@ class Fleet:
     def _dice(self) -> int:
         return int(self._random.integers(1 << 60))
 
-    def _evidence(self, world: World, plan: Plan, now: float, share: float) -> dict[int, messages.Evidence]:
+    def _carried(self, world: World, plan: Plan, now: float, share: float) -> tuple[np.ndarray, messages.Heard]:
+        """The traces of its marked probes, and what their prober heard."""
         traces, states = self._traces[: plan.marked], np.zeros(plan.marked, np.uint8)
-        _carry(world, plan.segments, plan.steps, share, now, self._dice(), traces, states)
-        heard, self._next_id = (
-            messages.Heard(self._next_id, states, plan.seconds + LOOK_S, False),
-            self._next_id + len(states),
-        )
+        _carry(world._replace(arms=plan.arms), plan.segments, plan.steps, share, now, self._dice(), traces, states)
+        self._next_id += len(states)
+        return traces, messages.Heard(self._next_id - len(states), states, plan.seconds + LOOK_S, False)
+
+    def _evidence(self, world: World, plan: Plan, now: float, share: float) -> dict[int, Any]:
+        traces, heard = self._carried(world, plan, now, share)
         parts = self._by_cell.evidence(plan, traces, traces["seen"].copy(), heard)
         for evidence in parts.values():
             self.sent["background_lost"] += int(np.count_nonzero(evidence.losses["flags"] & NOT_BACKGROUND == 0))
@@ -190,16 +214,18 @@ def _route(world, row, key, path):
     """Fills in the path, which for a routed probe and for its reply follows from its flow. Returns NIC and hops."""
     graph, levels = world.graph, world.levels
     nic, hops = aim(graph, world.is_open, world.is_usable, world.arms, row, key, path)
-    for leg in range(0 if hops else 2):
+    if nic < 0:
+        return nic, hops
+    for leg in range(2):
         node, bits = (
             signed(graph.owner[graph.nic_port[nic]]),
             mix(world.salt + (nic << 20) + 2 * port_of(row, key, 0) + leg),
         )
-        for climbed in range(levels):
+        for climbed in range(levels if leg else levels - hops):
             path[levels + climbed if leg else levels - 1 - climbed] = node
             choice = (bits >> 16 * climbed & 0xFFFF) * width(graph, node, UPPER) >> 16
             node = signed(graph.peer[graph.sides[2 * node] + choice])
-    return nic, hops or 2 * levels
+    return nic, 2 * levels
 
 
 @inner
@@ -255,6 +281,8 @@ def _carry(world, segments, steps, share, now, dice, traces, states):
     """Fills in what the join and the prober would know of each marked probe. `share` is as for `_lost_flows`."""
     path, index, copies = np.zeros(MAX_HOPS, np.int32), 0, 0
     for row in segments:
+        marked = ~unmarked_points(row, world.arms)
+        pinned = signed(world.arms[row["via"]]["hops"]) if row["purpose"] == OF_ARM else 0
         for run in range(row["runs"] if row["marked"] else 0):
             nic, hops = _route(world, row, key_of(row, run), path)
             outward, mirrored, dice = world.levels if nic >= 0 else hops, 0, dice + 1
@@ -271,14 +299,14 @@ def _carry(world, segments, steps, share, now, dice, traces, states):
                 if (is_full and (bits >> 16 & 0xFFFF) < DROP * 0x10000) or (nic >= 0 and world.is_off[nic]):
                     points = min(points, tor + 1)
                 points = min(points, tor + 2) if is_silent else points
-                made = mirrored & (1 << points) - 1
+                made = mirrored & marked & (1 << points) - 1
                 seen = made & world.copies[bits & MASKS - 1]
                 trace["seen"], trace["nic"], trace["outward_hops"], trace["hops"] = seen, nic, outward, hops
                 trace["told"], trace["sequences"][0], trace["sequences"][1] = 0, copies & 0xFF, copies + 1 & 0xFF
                 copies += (made >> tor & 1) + (made >> tor + 1 & 1)
                 trace["clocks"][2 * world.levels - 1] = HELD_TICKS * is_full
                 for hop in range(hops):
-                    is_known = nic < 0 or outward - 1 <= hop <= outward or seen >> 2 * hop & 3 != 0
+                    is_known = nic < 0 or hop < pinned or outward - 1 <= hop <= outward or seen >> 2 * hop & 3 != 0
                     trace["path"][hop] = path[hop] if is_known else NONE
                 states[index] = OVERDUE if is_silent else LOST if points < 2 * hops else QUEUED if is_full else PROMPT
                 index += 1

@@ -63,6 +63,7 @@ PROBE = np.dtype(
         ("marked", "u1"),
         ("dscp", "u1"),
         ("hops", "u1"),
+        ("unmarked", "u4"),  # as in ARM
         ("route", "i4", MAX_HOPS),
     ],
     align=True,
@@ -411,7 +412,7 @@ def _expand(graph, is_open, is_usable, segments, arms, ends, indexes, out):
         key = key_of(row, signed(row["runs"]) + back)
         probe["nic"], hops = aim(graph, is_open, is_usable, arms, row, key, probe["route"])
         probe["port"], probe["payload"], probe["hops"] = port_of(row, key, place), payload_of(row, hops), hops
-        probe["marked"], probe["dscp"] = row["marked"], row["dscp"]
+        probe["marked"], probe["dscp"], probe["unmarked"] = row["marked"], row["dscp"], unmarked_layers(row, arms)
 
 
 def _expand_old(graph: Graph, segments: np.ndarray, ends: np.ndarray, indexes: np.ndarray, out: np.ndarray) -> None:

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from hopsight.cluster.holders import Holders
+from hopsight.cluster.experiments import Unmarked
 from hopsight.plan.rounds import Plan, join, pick, segments_of
 from hopsight.plan.site import Site
 from hopsight.prober.arms import ArmBook
@@ -18,10 +18,10 @@ from hopsight.topology.numbering import numbering_of
 
 
 class Experiments:
-    def __init__(self, site: Site, prober: int, losses: LossDetector, holders: Holders) -> None:
+    def __init__(self, site: Site, prober: int) -> None:
         numbering = numbering_of(site.fabric, site.graph, site.cells)
         self.book, self.marks = ArmBook(site, numbering, prober), Marks(len(site.fabric))
-        self.unmarked, self._losses, self._holders = UnmarkedReports(site, numbering, prober), losses, holders
+        self.unmarked = UnmarkedReports(site, numbering, prober)
         classes = site.probing.classes.values()
         self._plain, self._marks = np.array([(each.dscp, each.mark) for each in classes], np.uint8).T
         self._told_at = -math.inf
@@ -46,8 +46,9 @@ class Experiments:
         order = np.lexsort((arms["hops"][own], segments["large"], segments["marked"] == 0))
         return replace(plan, segments=pick(segments, order), arms=arms)
 
-    def tell(self, now: float, to_all: bool = False) -> None:
-        """Call it at every tick, and with `to_all` before each report of the baseline."""
-        if to_all or now >= self._told_at + TELL_S:
-            self._told_at = now
-            self._holders.send(self.unmarked.reports(self._losses.lost(now), to_all))
+    def reports(self, losses: LossDetector, now: float, to_all: bool = False) -> dict[int, Unmarked]:
+        """Those that are due. Call it at every tick, and with `to_all` before each report of the baseline."""
+        if not to_all and now < self._told_at + TELL_S:
+            return {}
+        self._told_at = now
+        return self.unmarked.reports(losses.lost(now), to_all)

@@ -49,7 +49,8 @@ def _frames(probe: Evidence, packet: bytes, hops: list[dict], fabric: Fabric) ->
     layers = 0
     while packet[IP_BYTES * layers + 9] == IP_IN_IP:
         layers += 1
-    outward_hops = layers or fabric.levels
+    addresses = packet[IP_BYTES * layers + 12 :][:8]
+    outward_hops = layers if addresses[:4] == addresses[4:] else fabric.levels  # a loopback is addressed to its sender
     path = [hop["switch"] or known for hop, known in zip(hops, probe.path, strict=False)] or probe.path
     macs = [int(fabric.mac[fabric.number[name]]) if name in fabric.number else 0 for name in map(str, path)]
     seen = [
