@@ -33,7 +33,7 @@ def site_of(site: Site, cell: int) -> Site:
     even_share = max(float(np.mean(site.cells.of_switch == cell)), 1 / len(site.cells))
     scope = Scope(folding.owned, folding.switches, site.nodes, min(OVERBOOKING * even_share, 1.0), folding)
     marked = site.rates.marked
-    if site.nodes > LARGE_FLEET:  # whose background would use up all that each cell is given; see `Trials.allowance`
+    if site.nodes > LARGE_FLEET:  # whose background would use up all that each cell is given; see `Dispatcher.orders`
         marked = min(max(even_share * marked, 2 * FULL_RATE), marked)
     (graph, listed), rates = build_graph(folding.fabric), replace(site.rates, marked=marked)
     return replace(
@@ -152,13 +152,12 @@ class CellEdge(Edge):
         owned_racks = self._folding.owned[self._site.fabric.first_tor : len(self._site.fabric)]
         limits = ((rack, rate) for rack, rate in orders.limited_racks if owned_racks[rack])
         each = 1.0 * orders.streams["run"] * (orders.streams["purpose"] != BOOST)
-        # While the baseline is starved the allowance is halved, so each probe counts twice.
         orders = orders._replace(
             streams=self._in_fleet(join([self._sharing.link_tests(), orders.streams])),
             avoided=self._avoided(orders.avoided),
             limited_racks=tuple((int(self._racks[self._first_rack[rack]]), rate) for rack, rate in limits),
             boosts=self._in_fleet(self._own_boosts(orders.boosts)),
-            total=float(orders.streams["runs"] @ each) * (1 + self._watch.trials.is_starved(now)),
+            total=float(orders.streams["runs"] @ each),
         )
         baselines = self._watch.evidence.baselines.fresh(now)
         racks = {name: len(baselines[name].racks) for name in orders.probers if name in baselines}

@@ -30,7 +30,9 @@ from hopsight.topology.graph import DOWN, NONE, ports_of
 from hopsight.topology.routes import DETOUR_VISITS
 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
-NEW_PAGE_CLAIM = 6  # chosen: in a large fleet, against a claim of 1 for a fault that has paged already
+# In a large fleet the trials that are likely to page are served first, and apart from all other needs.
+NEW_PAGE_RATE = 1.5 * FULL_RATE  # measured: for each; more would mostly arrive after its proof
+MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
 
 
 class Dispatcher:
@@ -51,8 +53,13 @@ class Dispatcher:
         }
         for node, trial in self._trials.items():
             urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
+        needs_copies = any(self._needs_neighbours_copies(self._trials[node], now) for node in urgent)
         self._room.reset([node for node in urgent if self._needs_its_mirror(self._trials[node], now)])
-        self._rows, self._left = list[tuple](), self._trials.allowance()
+        self._rows, self._left = list[tuple](), site.rates.marked
+        if self._trials.is_crowded:
+            self._give_to_new_pages({node: urgent.pop(node) for node in [*urgent] if self._trials[node].may_page}, fade)
+            half = site.rates.marked / 2  # the other half of a cell's share is for whichever cells are likely to page
+            self._left = half if site.scope.folding else max(self._left, half)
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
         leisure = self._trials.leisure_rate(now)
@@ -63,7 +70,7 @@ class Dispatcher:
         self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
         rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
         self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
-        if not any(self._needs_neighbours_copies(self._trials[node], now) for node in urgent):
+        if not needs_copies:
             self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
         rows = pick(rows, np.argsort(rows["marked"] == 0, kind="stable"))  # as in any plan
@@ -92,14 +99,25 @@ class Dispatcher:
         is_policed = np.isfinite(self._evidence.policers.limits[COPIES, peers[peers < self._site.nodes]]).any()
         return bool(is_policed and trial.lead["mode"] == EATEN)
 
+    def _give_to_new_pages(self, wanted: dict[int, list[Stream]], fade: float) -> None:
+        """One cause can make suspects of a whole pod, and those share what two would get."""
+        trials, beside = self._trials, Counter(self._trials.area_of[node] for node in wanted)
+        shares = {node: min(2 / beside[trials.area_of[node]], 1) for node in wanted}
+        most = max(MOST_NEW_PAGES * NEW_PAGE_RATE, self._site.rates.marked / 2)
+        each = min(NEW_PAGE_RATE, most / max(sum(shares.values()), 1), self._site.rates.marked)
+        later = [stream for streams in wanted.values() for stream in streams]
+        for node, streams in wanted.items():
+            later = later[len(streams) :]
+            given = self._give(streams, 1 - STEADY_SHARE, each * shares[node], later)
+            trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(given)
+
     def _give_by_need(self, wanted: dict[int, list[Stream]], fade: float) -> None:
         """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately
         are served first, a few at a time, and each few may take most of what is left."""
         trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
         # In a large fleet, the many suspects that one cause makes of its area share one suspect's claim.
         beside = Counter(trials.area_of[node] for node in wanted if trials.is_crowded)
-        claim = _claim_in_crowd if trials.is_crowded else _claim
-        claims = {node: claim(trials[node]) / max(beside[trials.area_of[node]], 1) for node in wanted}
+        claims = {node: _claim(trials[node]) / max(beside[trials.area_of[node]], 1) for node in wanted}
         order = sorted(wanted, key=lambda node: (trials[node].spent + trials.is_crowded * WATCH_RATE) / claims[node])
         later = [stream for node in order for stream in wanted[node]]
         for turn in np.array_split(order, max(1, min(FEW, len(order)))):
@@ -195,8 +213,3 @@ class Dispatcher:
 def _claim(trial: Trial) -> float:
     """To the probes that are short."""
     return (1 + trial.is_promising) * (1 if trial.is_likely else 1 / FEW**2)
-
-
-def _claim_in_crowd(trial: Trial) -> float:
-    """A large fleet never has enough for all. The trials that are likely to end in a new page come first."""
-    return _claim(trial) * NEW_PAGE_CLAIM if trial.may_page else min(_claim(trial), 1)

@@ -33,6 +33,10 @@ LOUDER, QUIETER = range(2)
 MOST_LEADS = 16
 MOST_ODDS = 4  # chosen: times those that make a suspect
 STRONG_ODDS = 2.0  # chosen: about one more loss
+MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
+ROUTE_ODDS = (
+    8.0  # derived: those, and the loss that led to the boost, against background on a route of a dozen switches
+)
 LOSSES_PER_NIC = 2  # chosen: a NIC's share of its rack's losses is measured over so many for each NIC
 REPEAT_NOISE = 5e-4  # chosen: the noise that a port is given for each loss beyond its share
 LONGER_MEMORY = 6  # measured: a large fleet has many noisy racks, so it measures noise over this many times the losses
@@ -78,16 +82,27 @@ class Screen:
         for number in np.flatnonzero((losses["nic"] < 0) & (losses["flags"] == UNMARKED)).tolist():
             if (key := int(losses["key"][number])) in self._boosted:
                 is_steady[number], self._boosted[key] = False, self._boosted[key] + 1
-                self.leads += [(losses[number].copy(), True)] * (self._boosted[key] == 2)
+                self.leads += [(losses[number].copy(), True)] * (self._boosted[key] == MARKED_AFTER)
+        priors = self._odds_of_routes(losses)
         if now > self._read_at and self.tables.is_crowded:  # a localizer that is behind reads many rounds at one moment
             self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
-        _add(self._evidence.known, self.tables, rows, is_steady, now - self._reviewed_at, self._batch_s, now, is_lead)
+        seconds = now - self._reviewed_at
+        _add(self._evidence.known, self.tables, rows, is_steady, priors, seconds, self._batch_s, now, is_lead)
         for number in np.flatnonzero(is_lead)[: max(MOST_LEADS - len(self.leads), 0)].tolist():
             self.leads.append((losses[number].copy(), False))
             self._boosted[int(losses["key"][number])] = 0
             if len(self._boosted) > 100 * MOST_LEADS:
                 del self._boosted[next(iter(self._boosted))]
         return is_steady
+
+    def _odds_of_routes(self, losses: np.ndarray) -> np.ndarray:
+        """For each loss. A marked boost's shows where a route loses what its unmarked boost did, so that evidence is
+        now the switch's. A large fleet's bar is higher than the few losses of one marked boost can reach."""
+        odds = np.zeros(len(losses))
+        if self.tables.is_crowded:
+            for number in np.flatnonzero((losses["nic"] < 0) & (losses["flags"] & UNMARKED == 0)).tolist():
+                odds[number] = ROUTE_ODDS * (self._boosted.get(int(losses["key"][number]), 0) >= MARKED_AFTER)
+        return odds
 
     def review(self, marked: np.ndarray, now: float) -> None:
         """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and
@@ -233,7 +248,7 @@ def _share(test, gap):
 
 
 @hot
-def _add(known, tables, rows, is_steady, seconds, batch_s, now, is_lead):
+def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead):
     for number, row in enumerate(rows):
         loss, path = row["loss"], row["path"][: row["hops"]]
         is_policed = loss["flags"] & TAIL and loss["together"] > 1
@@ -267,10 +282,11 @@ def _add(known, tables, rows, is_steady, seconds, batch_s, now, is_lead):
                             others += max(suspected - own * tables.suspected[node], 0)
                             share = _share(test, gap) if known.places.graph.level[node] < lowest else 1.0
                             test["odds"][tier] += share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
-                            test["odds"][tier] = min(test["odds"][tier], MOST_ODDS * tables.needed)
+                            prior = priors[number] * (tier == LOUDER and causes < SOUGHT[LOUDER])
+                            test["odds"][tier] = min(test["odds"][tier] + prior, MOST_ODDS * tables.needed)
                             if tier == LOUDER:
                                 gain = share * loss["events"] * math.log1p(weight * SOUGHT[tier] / (others + at_nic))
-                                test["spread"] = min(test["spread"] + gain, MOST_ODDS * tables.needed)
+                                test["spread"] = min(test["spread"] + gain + prior, MOST_ODDS * tables.needed)
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
                         # A busy test has more chances to pass any threshold.

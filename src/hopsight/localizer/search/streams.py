@@ -322,13 +322,9 @@ class Streams:
     def _detours(self, port: int, cell: int) -> list[Stream]:
         """Over that link, and as a control over another of its switch. Both start from the other's far end."""
         graph, states = self._site.graph, self._evidence.links.table["state"]
-        others = [
-            other
-            for other in ports_of(graph, graph.owner[port], LOWER)
-            if graph.peer[other] != graph.peer[port]
-            and self._can_loop(graph.peer[other])
-            and max(states[other], states[graph.far_port[other]]) < State.shut
-        ]
+        ports = np.array(ports_of(graph, graph.owner[port], LOWER))
+        is_usable = (graph.peer[ports] != graph.peer[port]) & self._evidence.can_loop[graph.peer[ports]]
+        others = ports[is_usable & (np.maximum(states[ports], states[graph.far_port[ports]]) < State.shut)].tolist()
         if not others:
             return []
         other = self._random.choice(others)

@@ -57,14 +57,15 @@ from hopsight.localizer.tuning import (
     WATCH_RATE,
 )
 from hopsight.plan.rounds import RUN
-from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, WAYS, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 MASKED_ODDS = RARE_COST + 1.5  # chosen: sound gear that fits just as well as a fault already wins by RARE_COST
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, even as a standby
 URGENT_REST_S = 0.2  # derived: in a large fleet, between two weighings of a suspect; orders change no faster
-LEAST_WEAK = 6  # chosen: there, places that are kept for the weaker suspicions, as of one server's cable
-NEW_PAGE_RATE, MOST_SHARES = 1.5 * FULL_RATE, 3  # chosen: a cell gets this for each likely page, up to so many shares
+PAGE_REST_S = 0.08  # chosen: the same for one that is likely to page, which are few; two follow-up rounds
+SWITCHES_PER_WEAK = 300  # chosen: there, for each trial at a time of a weaker suspicion, as of one server's cable
+WORSE_FOR_LARGE = 3  # chosen: times the loss of small probes; bit errors take 5 to 25 times as many
 NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
 IDLE_REST_S = 0.8  # chosen: there, between two weighings of a lead that lacks losses and has had few more
 EVERYDAY_PROBES = 20_000  # derived: the promised loss takes 20 of them
@@ -117,6 +118,7 @@ class Trials(dict[int, Trial]):
             is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
             is_bystander = trial.weighed > FEW and not trial.is_promising  # its losses were all given to others
             rest_s = (RECENT_S if is_bystander else URGENT_REST_S) if is_urgent else 1 + trial.is_congested / 2
+            rest_s = PAGE_REST_S if trial.may_page and trial.is_promising else rest_s
             if news < min(NEAR_PROOF, 2 * trial.weighed) and trial.is_promising:
                 rest_s = max(rest_s, IDLE_REST_S)
             if now - self._behind_at < ACTIVE_S and news < ENOUGH and _has_paged(trial):
@@ -149,14 +151,6 @@ class Trials(dict[int, Trial]):
     def is_starved(self, now: float) -> bool:
         """Then each marked probe takes the place of many of the baseline's, by which new faults are noticed."""
         return self.is_crowded and self._evidence.baselines.is_shed(now)
-
-    def allowance(self) -> float:
-        """The marked probes that may be ordered. A large fleet's cell has half of its share for sure. The other half
-        goes to whichever cells are likely to page."""
-        marked = self._site.rates.marked
-        if not (self.is_crowded and self._site.scope.folding):
-            return marked
-        return marked / 2 + min(NEW_PAGE_RATE * sum(trial.may_page for trial in self.values()), MOST_SHARES * marked)
 
     def leisure_rate(self, now: float) -> float:
         """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
@@ -231,15 +225,14 @@ class Trials(dict[int, Trial]):
         unsure = (trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising)
         fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         is_starved = self.is_starved(now)
-        urgent = sum(trial.stage in (Stage.suspect, Stage.proved) for trial in self.values()) - fresh.total()
-        least_weak = int(LEAST_WEAK * self._site.scope.share) or 1
-        weak = sum(trial.stage is Stage.suspect and not trial.may_page for trial in self.values())
+        most_weak = max(np.count_nonzero(self._site.scope.owned) / SWITCHES_PER_WEAK, 2)
+        weak = sum(t.stage is Stage.suspect and not (t.may_page or t.is_congested) for t in self.values())
         for node, way, cell in self._own_suspects(LOUDER, now - 1):
             is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             is_weak = self.is_crowded and not self._screen.is_strong(node)
-            if is_weak and weak >= least_weak and urgent + fresh.total() >= most / (1 + 2 * is_starved):
+            if is_weak and weak >= most_weak:
                 continue  # it would take probes from likelier ones, and its boosts will soon show whether it is faulty
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
             is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
@@ -335,7 +328,7 @@ class Trials(dict[int, Trial]):
         if trial.is_doubted and not (is_harmless or trial.is_explained) and now - trial.lost_at < ACTIVE_S:
             self.doubted_at[node] = now
         if trial.stage is not Stage.followed:
-            trial.aim = _aim_at(weighing)
+            trial.aim = self._aim(weighing)
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
             trial.move(Stage.suspect, now)
         self._screen.tables.suspected[node] = weighing.fault["rate"] * (
@@ -353,7 +346,7 @@ class Trials(dict[int, Trial]):
                 if self._leads_to_work(proof.fault):
                     trial.worked_on = proof.fault
             case Proof() as proof:
-                self._accept(trial, proof, _aim_at(weighing), now, may_rest=not second and not is_by_size)
+                self._accept(trial, proof, self._aim(weighing), now, may_rest=not second and not is_by_size)
         if is_by_size and trial.stage is Stage.proved:
             trial.aim = replace(trial.aim, cell=trial.aim.cell | LARGE)
         if (
@@ -401,6 +394,21 @@ class Trials(dict[int, Trial]):
         lost = weighing.rows["loss"]["probes"] @ (weighing.shares * (hops["cell"] & LARGE > 0))
         spared = probed_by(self._evidence.places, fault) * (critical - fault["rate"])
         return bool(lost * math.log(critical / fault["rate"]) - spared > -2 * CLEAR_ODDS)
+
+    def _aim(self, weighing: Weighing) -> Aim:
+        """In a large fleet a trial keeps to large probes while it loses far more of those. Bit errors take a few small
+        ones too, and a trial that turned to those would be cleared, and seldom be opened again."""
+        if not self.is_crowded:
+            return _aim_at(weighing)
+        hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
+        counts = self._evidence.places.own(int(weighing.fault["node"]))[WAY : WAY + WAYS, :, PROBES]
+        on_ways = counts[np.unique(hops["way"][weighing.shares > 0.5])]
+        small, large = on_ways[:, ::2].sum(), on_ways[:, LARGE::2].sum()
+        of_large = weighing.shares * (hops["cell"] & LARGE)
+        lost_large, lost_small = of_large.sum(), (weighing.shares - of_large).sum()
+        if lost_large > 0.5 and lost_large * small > WORSE_FOR_LARGE * lost_small * large:
+            weighing = weighing._replace(shares=of_large)
+        return _aim_at(weighing)
 
     def _aim_afresh(self, trial: Trial, now: float) -> None:
         found, trial.promising_since = self._screen.tables.suspicions[trial.node, LOUDER], math.inf
@@ -465,7 +473,7 @@ class Trials(dict[int, Trial]):
 
     def _pursue(self, trial: Trial, second: Weighing, now: float) -> None:
         """Once it pages the trial follows it, and the first fault is set aside until it ends."""
-        trial.lead, trial.aim, trial.rival, trial.second_at = second.fault, _aim_at(second), second.rival, now
+        trial.lead, trial.aim, trial.rival, trial.second_at = second.fault, self._aim(second), second.rival, now
         trial.move(Stage.proved, now)
         match check(self._evidence, second, now):
             case Wait() as wait:
