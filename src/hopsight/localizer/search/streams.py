@@ -152,7 +152,7 @@ class Streams:
 
     def _is_everyday(self, trial: Trial) -> bool:
         """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
-        return trial.is_congested and self._trials.is_crowded
+        return trial.is_everyday and self._trials.is_crowded
 
     def _rate(self, trial: Trial, now: float) -> float:
         if self._is_everyday(trial):
@@ -164,7 +164,7 @@ class Streams:
         if not trial.is_promising or trial.lead is None:
             return FULL_RATE / (FEW if trial.stage is Stage.lingering else 1)
         enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > FEW else np.inf
-        is_stuck = trial.is_congested or (trial.wait is Wait.rival and now - trial.promising_since > ACTIVE_S)
+        is_stuck = trial.is_everyday or (trial.wait is Wait.rival and now - trial.promising_since > ACTIVE_S)
         return min(2 * FULL_RATE, enough) / (FEW if is_stuck or trial.wait is Wait.far_end else 1)
 
     def _following(self, trial: Trial, now: float) -> Stream:

@@ -157,7 +157,7 @@ class Trial:
     def may_page(self) -> bool:
         """Whether it is likely to end in a new page. In a large fleet such trials come first."""
         is_open = self.stage in (Stage.suspect, Stage.proved) and (self.needs_proof or not self.was_critical)
-        return is_open and not self.is_congested and (self.is_strong or self.is_promising)
+        return is_open and not self.is_everyday and (self.is_strong or self.is_promising)
 
     @property
     def is_doubted(self) -> bool:
@@ -171,6 +171,12 @@ class Trial:
     @property
     def is_congested(self) -> bool:
         return self.lead is not None and self.lead["pattern"] == QUEUE
+
+    @property
+    def is_everyday(self) -> bool:
+        """Whether it is taken for congested. A fault's first losses may look so too, as when an outage cuts a run. So
+        one that the screen suspects strongly is not, until that has been proved."""
+        return self.is_congested and not (self.is_strong and self.fault is None)
 
     def is_active(self, now: float) -> bool:
         """Whether its fault is losing probes now. A loud one would soon have lost another."""

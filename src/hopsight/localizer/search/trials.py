@@ -115,7 +115,7 @@ class Trials(dict[int, Trial]):
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
-            is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
+            is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_everyday)
             is_bystander = trial.weighed > FEW and not trial.is_promising  # its losses were all given to others
             rest_s = (RECENT_S if is_bystander else URGENT_REST_S) if is_urgent else 1 + trial.is_congested / 2
             rest_s = PAGE_REST_S if trial.may_page and trial.is_promising else rest_s
@@ -222,7 +222,8 @@ class Trials(dict[int, Trial]):
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
-        unsure = (trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising)
+        unsure = [trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising]
+        unsure = [trial for trial in unsure if trial.is_strong or not self.is_crowded]  # the weak have their own places
         fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         is_starved = self.is_starved(now)
         most_weak = max(np.count_nonzero(self._site.scope.owned) / SWITCHES_PER_WEAK, 2)
@@ -231,15 +232,14 @@ class Trials(dict[int, Trial]):
             is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
-            is_weak = self.is_crowded and not self._screen.is_strong(node)
-            if is_weak and weak >= most_weak:
-                continue  # it would take probes from likelier ones, and its boosts will soon show whether it is faulty
+            if self.is_crowded and not self._screen.is_strong(node):  # if it waits, boosts may yet make it strong
+                weak += weak < most_weak and self._suspect(node, Aim(way, cell), now)
+                continue
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
             is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
             is_loud = self._screen.tables.suspicions[node, LOUDER]["loss"] > LOUD  # so it needs few probes
             if fresh.total() < max(most * (FEW if is_apart else 1), 2 * FEW * is_loud):
-                fresh[self.area_of[node]] += (is_new := self._suspect(node, Aim(way, cell), now))
-                weak += is_weak and is_new
+                fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
@@ -272,6 +272,7 @@ class Trials(dict[int, Trial]):
         if is_long:
             trial.promising_since = math.inf
             self.count_afresh(trial, now)
+        trial.is_strong = self.is_crowded and (aim.port != NONE or self._screen.is_strong(node))
         self._screen.tables.suspected[node] = 2 * SOUGHT[LOUDER]
         return True
 
@@ -644,7 +645,8 @@ class Trials(dict[int, Trial]):
         aimed at, and which the screen would take for noise once the trial had ended."""
         likeliest = self._screen.likeliest(trial.node)
         trial.is_screened = likeliest is not None
-        trial.is_strong = self.is_crowded and trial.is_screened and self._screen.is_strong(trial.node)
+        if self.is_crowded and trial.aim.port == NONE:  # or else a link's other end has asked for it
+            trial.is_strong = trial.is_screened and self._screen.is_strong(trial.node)
         if likeliest and trial.aim.port == NONE and now > max(trial.aimed_until, trial.began_at + 1):
             trial.aim = Aim(*likeliest)
 

@@ -1,0 +1,122 @@
+"""A large fleet has more suspects than marked probes. Those that are likely to page get them first."""
+
+import numpy as np
+import pytest
+
+from hopsight.cluster import messages
+from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.localizer.coverage.survey import OVERLOADED
+from hopsight.localizer.evidence.merging import Merger
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.tuning import QUIET_RATE
+from hopsight.plan.rounds import REPEAT, Avoided
+from hopsight.topology.graph import BOUNCE, DOWN
+from tests.localizer.test_crowding import LARGE as FLEET
+from tests.localizer.test_crowding import ordered_for, report, suspect
+from tests.localizer.test_work_and_size import routes_to
+
+FAULTY = "tor-3-3"
+
+
+def look_at(bench, routes: list[list[str]], runs: int, *how, **kind) -> messages.Evidence:
+    """One round, of which the localizer has not heard yet."""
+    bench.waits_s = 0.001
+    bench.send(routes, runs, *how, **kind)
+    bench.waits_s = 0.0
+    return bench._waiting.pop()[1]
+
+
+def lose_at_hosts(bench, tor: str, hosts: list[int]) -> None:
+    look = look_at(bench, routes_to(tor), len(hosts), 2, REPEAT)
+    first = bench.site.fabric.rack_start[bench.number[tor] - bench.site.fabric.first_tor]
+    look.losses["nic"] = first + np.array(hosts)
+    bench.watch.read("analyzer-0", look, bench.now)
+
+
+def with_baseline(bench, seconds: float):
+    routed = np.full((len(bench.site.fabric) - bench.site.fabric.first_tor, bench.site.classes, 2), 1000.0)
+    for number, _ in enumerate(bench.rounds(seconds)):
+        bench.report_unmarked(bench.unmarked(0), routed)
+        yield number
+
+
+def test_a_fault_gets_its_probes_though_dozens_of_racks_lose_as_many_at_one_port(new_bench):
+    bench = new_bench(searching=True, **FLEET, hosts_per_tor=16)
+    noisy = [f"tor-{pod}-0" for pod in range(4, 26)]
+    for number in with_baseline(bench, 4):
+        for tor in noisy[number % 2 :: 2] * (number > 4):
+            lose_at_hosts(bench, tor, [0])
+        if number >= 20:
+            lose_at_hosts(bench, FAULTY, [number % 16])
+    assert bench.watch.trials[bench.number[FAULTY]].is_strong
+    assert ordered_for(bench, FAULTY) > 18_000
+    assert not any(trial.is_strong for node, trial in bench.watch.trials.items() if bench.site.name_of(node) in noisy)
+
+
+def test_a_faulty_tor_stays_a_suspect_while_it_waits_for_marked_probes(new_bench):
+    """A routed probe crosses it twice, and the suspicion at one visit must not explain away the loss at the other."""
+    bench = new_bench(searching=True, **FLEET, hosts_per_tor=16)
+    for number in with_baseline(bench, 12):
+        if number > 4 and number % 4 == 0:
+            lose_at_hosts(bench, FAULTY, [number // 4 % 16])
+    assert bench.watch.trials[bench.number[FAULTY]].is_screened
+    assert bench.watch.trials[bench.number[FAULTY]].stage is Stage.suspect
+
+
+def test_everyday_congestion_does_not_keep_a_trial(new_bench):
+    bench = new_bench(searching=True, **FLEET)
+    trial, routes = suspect(bench, FAULTY), bench.to_hosts(FAULTY)
+    for rate, seconds in ((0.01, 0.25), (0.002, 4)):
+        bench.drops.clear()
+        bench.drop(FAULTY, rate, ahead="host", shape="queue", held_ticks=10)
+        bench.probe(routes, seconds)
+    assert trial.is_congested and bench.watch.trials.get(trial.node) is not trial
+
+
+def test_a_trial_keeps_to_large_probes_though_bit_errors_take_a_few_small_ones(new_bench):
+    bench = new_bench(searching=True, **FLEET)
+    trial = Trial(bench.number[FAULTY], Stage.suspect, Aim(BOUNCE, PINNED | LARGE), bench.now)
+    bench.watch.trials.count_afresh(trial, bench.now)
+    bench.drop(FAULTY, 0.001, large_only=True)
+    bench.drop(FAULTY, 0.00006)
+    bench.probe(bench.loopbacks(FAULTY), 0.25, large=True)
+    bench.probe(bench.loopbacks(FAULTY), 1, rate=60_000)
+    assert trial.lead is not None and trial.aim.cell & LARGE
+
+
+def test_a_localizer_that_is_behind_drops_its_quiet_suspects_and_says_so(new_bench):
+    bench = new_bench(searching=True, **FLEET)
+    trials, loud = bench.watch.trials, suspect(bench, FAULTY)
+    trials.count_afresh(quiet := Trial(bench.number["tor-4-4"], Stage.quiet, Aim(DOWN, 0), bench.now), bench.now)
+
+    def says_so_after(gap_s: float, seconds: float) -> bool:
+        bench.now += gap_s
+        list(bench.rounds(seconds))
+        return OVERLOADED in bench.watch.surveyor.report([], [], {}, Avoided(), bench.now).untested
+
+    assert not says_so_after(0, 0.5) and quiet.node in trials
+    assert says_so_after(0.4, 0.5) and quiet.node not in trials and loud.node in trials
+    assert not says_so_after(0, 6)
+
+
+def test_probes_in_no_hurry_give_way_while_the_baseline_is_shed(new_bench):
+    bench = new_bench(searching=True, pods=104, tors_per_pod=40)
+    report(bench, pace_percent=15)
+    assert bench.watch.trials.leisure_rate(bench.now) == QUIET_RATE / 16
+
+
+def test_a_ticks_looks_are_counted_the_same_when_they_are_read_as_one(new_bench):
+    apart, together = new_bench(**FLEET), new_bench(**FLEET)
+    apart.drop(FAULTY, 0.01)
+    apart.missing["leaf-*"] = 0.2
+    looks = [look_at(apart, routes_to(FAULTY), 40)._replace(age_s=age, seconds=0.04) for age in (0.09, 0.15, 0.11, 1.4)]
+    letters = [("analyzer-0", look) for look in looks]
+    merged = Merger(together.site).merged(letters)
+    assert [(look.age_s, look.seconds) for _, look in merged] == [(0.15, pytest.approx(0.1)), (1.4, 0.04)]
+    for bench, own in ((apart, letters), (together, merged)):
+        for sender, look in own:
+            bench.watch.read(sender, look, bench.now)
+    assert together.evidence.log.end == apart.evidence.log.end > 0
+    assert np.array_equal(together.evidence.mirrors.tallies, apart.evidence.mirrors.tallies)
+    assert np.allclose(together.evidence.places.total, apart.evidence.places.total)
+    assert np.allclose(together.evidence.mirrors.shares, apart.evidence.mirrors.shares, atol=0.05)
