@@ -115,7 +115,7 @@ class Probing(Strict):
     budget: float | None = Field(None, ge=0.001, description="cap on probes a second for each NIC, fleet average")
     max_gbit: float = Field(50, gt=0, le=10_000, description="cap on one prober's large probes")
     max_rate: int = Field(5_000_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
-    cell_size: int | None = Field(1000, ge=1, description="divide the fabric into cells of so many switches at most")
+    cell_size: int | None = Field(2000, ge=1, description="divide the fabric into cells of so many switches at most")
     # Gains more faults paged in time, for about a quarter of the mirror copies. Off until it is shown to be as free of
     # false statements as the other core. Turn it on only to compare the two. journal/marks-by-segment.md
     experiments: bool = Field(False, description="decide by a controlled experiment on each suspect")
