@@ -34,9 +34,7 @@ MOST_LEADS = 16
 MOST_ODDS = 4  # chosen: times those that make a suspect
 STRONG_ODDS = 2.0  # chosen: about one more loss
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
-ROUTE_ODDS = (
-    8.0  # derived: those, and the loss that led to the boost, against background on a route of a dozen switches
-)
+ROUTE_ODDS = 5.5  # derived: for each loss of that one, so that one makes a weak suspect and two a strong one
 LOSSES_PER_NIC = 2  # chosen: a NIC's share of its rack's losses is measured over so many for each NIC
 REPEAT_NOISE = 5e-4  # chosen: the noise that a port is given for each loss beyond its share
 LONGER_MEMORY = 6  # measured: a large fleet has many noisy racks, so it measures noise over this many times the losses
