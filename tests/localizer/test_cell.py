@@ -1,0 +1,60 @@
+"""What a cell of pods costs does not depend on how many other pods there are. The work is counted, not timed."""
+
+import sys
+import tracemalloc
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+
+from hopsight.base.config import Promise
+from hopsight.cluster.encoding import encode
+from hopsight.plan.site import Site
+from hopsight.prober.caps import FOLLOW_UP_S
+from hopsight.topology.load import fabric_of
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.sim.agenda import Agenda
+
+BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
+WARM_UP_S, COUNTED_S = 2.0, 2.0
+
+
+def work_of_a_cell(pods: int) -> Counter[str]:
+    """That of the last cell's owner. Its compiled loops go over its messages, or over its own nodes and ports."""
+    from cell_load import BOOT, Owner, scenario_with
+    from made_up_fleet import Fleet, draw_world
+
+    scenario = scenario_with(pods, cell_size=250)
+    scenario.fabric = scenario.fabric.model_copy(update={"spines_per_plane": 4, "hosts_per_tor": (8, 8)})
+    scenario.cluster.probers, scenario.events = pods // 12, []
+    site = Site.of(fabric_of(topology_of(scenario)), Promise(), scenario.system_probing, b"the work of one cell")
+    random, agenda, work = np.random.default_rng(1), Agenda(BOOT), Counter[str]()
+    fleet = Fleet(site, draw_world(site, scenario, random), random, in_turns=False)
+    owner = Owner(site, len(site.cells) - 1, fleet, agenda, [])
+    owner.share = lambda *_: None
+
+    def count_call(*_: object) -> None:
+        work["calls"] += 1
+
+    while agenda.now < BOOT + WARM_UP_S + COUNTED_S:
+        agenda.run_until(now := agenda.now + FOLLOW_UP_S + 1e-9)
+        received = fleet.round_by_cell(now)[owner.cell]
+        if now < BOOT + WARM_UP_S:
+            owner.tick(received, now)
+            continue
+        work["bytes heard"] += sum(len(encode(message)) for _, message in received)
+        tracemalloc.start()
+        sys.setprofile(count_call)
+        owner.decider.tick(received, now)
+        sys.setprofile(None)
+        work["bytes of scratch"] += tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+    graph = owner.decider.watch.evidence.site.graph
+    return work + Counter(nodes=len(graph.level), ports=len(graph.peer))
+
+
+def test_a_cells_work_does_not_grow_with_the_fleet(monkeypatch):
+    monkeypatch.syspath_prepend(BENCHMARKS)
+    small, large = work_of_a_cell(24), work_of_a_cell(192)
+    assert len(small) == 5
+    assert {what: large[what] / small[what] for what in small if large[what] > 1.5 * small[what]} == {}
