@@ -12,7 +12,7 @@ News of the ledger lets alerts pass whatever the answer. No event is given up fo
 | send `ledger.*` only to receivers that ask | not built: it does nothing for `alert.acknowledged`, and today's receivers rely on the news |
 | **list the failures that are surely about the receiver** | of 76 new cases, 62 failed before and none does now |
 
-401, 429 and 503 still hold back alerts, since the runbook offers them as the way to get every event in order after an outage.
+401, 429 and 503 still hold back alerts, since the runbook offers them as the way to get every event in order after an outage; but not [for good](bugs/N953.md).
 A failure to connect does too: the receiver has not seen the message.
 
 **What went wrong on the way.**

@@ -11,4 +11,4 @@
 
 **Fix.** The list is turned round: see [webhook-crashes.md](../webhook-crashes.md). The same receiver now has the next alert after 2.0 s.
 
-**What is left.** An alert that always gets 401, 429 or 503 still holds back the rest.
+An alert that always gets 401, 429 or 503 is [N953](N953.md).

@@ -54,7 +54,8 @@ class Run:
             self.notifier.stop()
 
     def lineage(self) -> SimpleNamespace:
-        return SimpleNamespace(writer_of=lambda *_: SimpleNamespace(id=0), after=lambda told: self._generations[told:])
+        first = SimpleNamespace(id=0)
+        return SimpleNamespace(current=first, writer_of=lambda *_: first, after=lambda told: self._generations[told:])
 
     def alerts(self, cursor: int, wait_s: float = 0, limit: int = 1) -> SimpleNamespace:
         self.wait(0.01 + max(0, min([wait_s, *(event.at - self.now for event in self._events[cursor:])])))
@@ -454,3 +455,36 @@ def test_however_it_fails_while_it_is_down_it_gets_every_event_in_order(run, way
             return status if is_down else 204
 
         assert list(run(UPDATED, answer, until=1000).accepted) == names(UPDATED)
+
+
+@pytest.mark.parametrize("status", [401, 429, 503])
+@pytest.mark.parametrize("unwanted", names(ONE_ALERT))
+def test_an_event_that_it_always_puts_off_holds_back_no_other_for_good(run, status, unwanted):
+    events = [*ONE_ALERT, (100, "c", "firing"), (300, "d", "firing")]
+    world = run(events, failing_on(unwanted, status, 0), until=400)
+    assert world.accepted.keys() == set(names(events)) - {unwanted} and not world.notifier.trouble
+    assert world.accepted["c firing"] < 140 and world.accepted["d firing"] < 301
+    assert len(world.progress.rejected) == 1, "it is kept"
+
+
+def test_nor_do_many(run):
+    states = "firing", "acknowledged", "resolved"
+    events = [(10 * step + n / 10, f"tor-{n}", state) for step, state in enumerate(states) for n in range(20)]
+    world = run(events, lambda _, event: 401 if "acknowledged" in event else 204)
+    assert world.accepted.keys() == {name for name in names(events) if "acknowledged" not in name}
+    assert max(world.accepted.values()) < 60
+
+
+@pytest.mark.parametrize("took_s", [0, 3])
+def test_one_that_puts_off_everything_for_a_while_gets_each_switchs_events_in_order(run, took_s):
+    """Only if it comes back just between two requests can another switch's event come first."""
+    events = [*UPDATED, (21, "c", "firing"), (22, "c", "resolved"), (23, "a", "resolved")]
+    for back_at in range(30, 200, 3):
+
+        def answer(world: Run, _: str, back_at: int = back_at) -> int:
+            world.wait(took_s * (is_down := 4 < world.now < back_at))
+            return 503 if is_down else 204
+
+        accepted = list(run(events, answer, until=300).accepted)
+        assert sorted(accepted, key=lambda name: name[0]) == sorted(names(events), key=lambda name: name[0])
+        assert took_s or accepted == names(events)

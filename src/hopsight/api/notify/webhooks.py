@@ -6,6 +6,7 @@ a later event of its switch is accepted, so each switch's events still come in o
 A crash (see `answers`) may be about the event or the receiver. So the event that was accepted last is repeated: if that
 goes through and the new one still does not, it is rejected. Without that sign it is set aside in doubt, and its
 switch's later events wait behind it. Either way it is kept until the receiver takes it: see `set_aside`.
+An event that the receiver keeps putting off is set aside only if it takes a later one: see `passing`.
 
 Any api node may send, after claiming the attempt in the ledger. A node that dies or stalls between sending and saying
 so causes a repeat, with the same `webhook-id`. Where the ledger began a generation, see `recoveries`.
@@ -26,7 +27,7 @@ from typing import Protocol
 
 import structlog
 
-from hopsight.api.notify import set_aside
+from hopsight.api.notify import passing, set_aside
 from hopsight.api.notify.answers import BUSY, REJECTIONS, TOO_MANY, UNKNOWN_TYPE, WAITS, is_crash
 from hopsight.api.notify.notifier import REQUEST_S, Notifier, Undelivered
 from hopsight.api.notify.recoveries import Message, next_message, untold
@@ -50,6 +51,8 @@ LIMITED_S = 1.1  # TOO_MANY and BUSY may be a limit on its rate, commonly of one
 RECOVERED_TRIED_S = 1.5  # a receiver may know only alerts, and after a mere outage no page should wait long
 RETRY_REJECTED_S, RETRY_UNANSWERED_S = 10.0, 60.0  # the latter may hold every other event for REQUEST_S
 LOSS_TOLD_S = 86_400.0
+PUT_OFF_FOR_S = 30.0  # between two tries of a later event, while one gets 401, 429 or 503
+CHANGING = "position", "rejected", "held", "accepted", "put_off"  # the fields of `Progress` that a delivery changes
 
 log = structlog.get_logger()
 
@@ -98,6 +101,8 @@ class WebhookNotifier(Notifier):
         self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
         self._led_by: set[int] = set()  # the rejected events that have just had their try before it
         self._cut_short: set[int] = set()  # those whose last turn ended before it reached them
+        self._stuck_at, self._pass_at = 0, math.inf  # the event that was last put off, and when to try to pass it
+        self._passes_tried = 0
 
     def _step(self) -> None:
         """A claim is refused once the generation is over, so all that is read before one is of the same."""
@@ -131,10 +136,50 @@ class WebhookNotifier(Notifier):
                 if error.status == TOO_MANY:  # or those that lead would use up its limit every time
                     self._led_by = led_by
                 self._was_busy = error.status == BUSY
+                if error.status in WAITS and self._is_time_to_pass(due[0], progress) and self._pass(due, lineage):
+                    return
                 raise
             if self._leading_to != (progress.position, due[0]):
                 self._led_by = led_by | {due[0]}
                 self._pause(LIMITED_S * self._was_busy)
+
+    def _is_time_to_pass(self, position: int, progress: Progress) -> bool:
+        """A receiver that is known to put off single events is given no time."""
+        now, is_picky = self._clock.monotonic(), any(old.position in progress.put_off for old in progress.rejected)
+        if position != self._stuck_at:
+            self._stuck_at, self._pass_at = position, now + PUT_OFF_FOR_S
+        if is_due := is_picky or now >= self._pass_at:
+            self._pass_at = now + PUT_OFF_FOR_S
+        return is_due
+
+    def _pass(self, stuck: tuple[int, AlertEvent], lineage: Lineage) -> bool:
+        """Whether a later event was accepted. Each attempt takes another, since several may be put off."""
+        progress = self._deliveries.read(self.name)
+        if not progress or len(progress.held) + len(progress.rejected) >= MOST_ASIDE:
+            return False
+        if stuck[0] <= progress.position and stuck[0] not in {*dict(progress.held), *(r[0] for r in progress.rejected)}:
+            return False  # another node has got it through
+        held_back = set_aside.held_back(progress)
+        freed = [position for position, switch in progress.held if switch not in held_back][: passing.LOOKED_AHEAD]
+        new = self._history.alerts(progress.position, limit=passing.LOOKED_AHEAD).events
+        waiting = [*((at, self._event_at(at)) for at in freed), *enumerate(new, progress.position + 1)]
+        others = passing.candidates(progress, stuck, waiting)
+        if not others or self._history.lineage().current.id != lineage.current.id:
+            return False
+        if not (claim := self._deliveries.claim(self.name, progress)):
+            return False
+        (position, event), after = others[-1 - self._passes_tried % len(others)], claim
+        self._passes_tried += 1
+        try:
+            self._send(Message.of(event, lineage.writer_of("alerts", position).id))
+            after = passing.after_passing(claim, stuck, waiting, (position, event), self._clock.time())
+            self._rejected_at[stuck[0]], self._passes_tried = self._clock.monotonic(), 0
+            log.warning(f"webhook {self.name} keeps putting off event {stuck[1].seq} of {stuck[1].switch}")
+        except Undelivered:
+            return False
+        finally:
+            self._deliveries.release(self.name, claim, {field: getattr(after, field) for field in CHANGING})
+        return True
 
     def _claim_in_turn(self, progress: Progress) -> Progress | None:
         """A node that had no answer goes last. If only its own path is broken, it would hold each event for seconds."""
@@ -305,8 +350,7 @@ class WebhookNotifier(Notifier):
         except Undelivered as error:
             after = self._after_refusal(position, event, claim, error)
         finally:  # released after a failure too: another node may be able to reach the receiver
-            changes = {field: getattr(after, field) for field in ("position", "rejected", "held", "accepted")}
-            self._deliveries.release(self.name, claim, changes)
+            self._deliveries.release(self.name, claim, {field: getattr(after, field) for field in CHANGING})
         kept = {old.position for old in after.rejected} | {after.accepted, position * was_history}
         if given_up := sorted({old.position for old in claim.rejected if old.passed_by != old.position} - kept):
             log.error(f"webhook {self.name} rejected the events at positions {given_up}, and will not get them again")
@@ -327,6 +371,7 @@ class WebhookNotifier(Notifier):
     def _after_refusal(self, position: int, event: AlertEvent, claim: Progress, error: Undelivered) -> Progress:
         """Raises the error if that is about the receiver."""
         is_retry, crashed = set_aside.entry_at(claim, position) is not None, is_crash(error)
+        crashed |= is_retry and error.status in WAITS and position in claim.put_off
         if not (error.status in REJECTIONS or (crashed if is_retry else self._has_lasted(crashed, CRASHING_FOR_S))):
             raise error
         is_in_doubt = crashed and not (is_retry or self._took_repeat)

@@ -32,6 +32,7 @@ class Progress(BaseModel, frozen=True):
     position: int  # of the last event that the receiver accepted or rejected, or that is held
     rejected: tuple[Rejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
     held: tuple[tuple[int, str], ...] = ()  # the position and switch of those that wait, untried, behind one of these
+    put_off: tuple[int, ...] = ()  # of the rejected, those that got 401, 429 or 503 while a later event was accepted
     accepted: int = 0  # of the event that it accepted last, if that may be repeated
     told: int = 0  # the last generation of the ledger that the receiver was told of
     closed: tuple[str, ...] = ()  # the switches whose lost alerts were resolved since
