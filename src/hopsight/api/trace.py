@@ -35,7 +35,7 @@ def outward_hops(probe: Evidence) -> int:
 
 
 def _listed(probe_id: str, events: Iterable[AlertEvent]) -> tuple[str, Evidence] | None:
-    listings = ((event.switch, probe) for event in events for probe in event.evidence)
+    listings = ((event.switch, probe) for event in events for part in event.all_parts for probe in part.evidence)
     return next((listing for listing in listings if listing[1].probe_id == probe_id and listing[1].path), None)
 
 

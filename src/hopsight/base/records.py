@@ -198,6 +198,11 @@ class AlertEvent(Part, _Heading):
         """Whether it is only filed under its switch, and nothing has been proved of that: see localizer/groups.py."""
         return self.either is not None and not self.signature
 
+    @property
+    def ends(self) -> list[str]:
+        """The switches whose maintenance bars it from paging. One link's far end must not hold back another part."""
+        return [self.switch, self.peer] if self.peer and not self.parts else [self.switch]
+
     def calls_anew(self, before: "AlertEvent") -> bool:
         """Whether this update calls for a person again. Stored events with no `page` did so only by their severity."""
         is_rise = (before.severity, self.severity) == ("warning", "critical")

@@ -181,7 +181,7 @@ class Ledger:
         """
         fence = [] if generation is None else [in_generation(generation)]
         latest_key, value = keys.named(keys.LATEST_ALERT, event.switch), codec.encode_alert(event)
-        ends = [event.switch, *filter(None, [event.peer])] if event.state == "firing" or is_rise else []
+        ends = event.ends if event.state == "firing" or is_rise else []
         watched = [keys.named(keys.MAINTENANCE, end) for end in ends]
         if event.state == "firing" and event.peer:  # two localizers may each take themselves to be in charge
             watched.append(keys.named(keys.LATEST_ALERT, event.peer))

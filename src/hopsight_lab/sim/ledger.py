@@ -84,7 +84,7 @@ class MemoryLedger:
             self._latest.get(event.peer or ""),
             event.state == "firing",
         )
-        is_barred = (is_new or is_rise) and any(work.switch in (event.switch, event.peer) for work in self.works)
+        is_barred = (is_new or is_rise) and any(work.switch in event.ends for work in self.works)
         if event != last and (is_barred or (is_new and theirs and theirs.names_link_of(event))):
             return False
         if follows := event.seq == (last.seq if last else 0) + 1:

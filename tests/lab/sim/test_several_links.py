@@ -61,6 +61,19 @@ def test_a_switch_that_dies_and_returns_pages_once_more_and_goes_back_to_its_cab
     assert (peers(events[-1]), events[-1].page, Alert(tuple(events)).worst.kind) == ({FIRST, SECOND}, 3, "down")
 
 
+def test_a_cable_that_loses_only_during_maintenance_never_pages() -> None:
+    work = {"at": 2, "for": 4, "kind": "maintenance", "switch": TOR}
+    passing, lasting = link("host-0-1-4", 3, 0.05) | {"for": 1}, link(SECOND, 7, 0.05)
+    events = told(9, link(FIRST, 0, 0.02), work, passing, lasting)
+    assert [(peers(event), event.page) for event in events] == [({FIRST}, 1), ({FIRST, SECOND}, 2)]
+
+
+def test_work_at_one_links_far_end_does_not_hold_back_the_page_for_another() -> None:
+    work = {"at": 2, "kind": "maintenance", "switch": "leaf-0-0"}
+    events = told(12, link("leaf-0-0", 0, 0.005), work, link(FIRST, 3, 0.05) | {"for": 3})
+    assert (peers(events[-1]), events[-1].grew) == ({"leaf-0-0", FIRST}, "scope")
+
+
 @pytest.mark.parametrize(
     ("fields", "ends"),
     [({}, ["leaf-0-0", TOR]), ({"stage": "egress", "eats_mirror": True}, [TOR, "leaf-0-0"])],

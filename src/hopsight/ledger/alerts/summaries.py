@@ -146,6 +146,6 @@ def _encode_index(start: int, events: list[AlertEvent]) -> bytes:
     switches, probes = Positions(), []
     for at, event in enumerate(events, start + 1):
         switches.setdefault(event.switch, []).append(at)
-        if listed := [int(probe.probe_id) for probe in event.evidence]:
+        if listed := [int(probe.probe_id) for part in event.all_parts for probe in part.evidence]:
             probes.append((at, min(listed), max(listed)))
     return codec.pack(switches, probes)
