@@ -142,7 +142,12 @@ def test_it_follows_the_localizers(monkeypatch, site, for_s, quiet_s, within_s):
 @pytest.mark.parametrize("quiet_s", [2, 4, 20])
 def test_when_the_views_stop_an_api_node_is_blind_just_while_there_is_none(monkeypatch, site, quiet_s, then, filed):
     """Until the next view comes the two causes look the same, so no choice of topology may depend on the silence."""
-    _, blind_at = run_api(monkeypatch, site, "no quorum", 0, quiet_s, then, filed)
+    left_at, blind_at = run_api(monkeypatch, site, "no quorum", 0, quiet_s, then, filed)
+    if then:
+        assert left_at <= quiet_s + tracking.COVERAGE_POLL_S
+    elif quiet_s < tracking.RECOVERY_S or not filed:
+        assert left_at == math.inf
+    assert min(blind_at, default=math.inf) >= STALE_AFTER_S - 2 * tracking.COVERAGE_POLL_S
     assert max(blind_at, default=0) <= quiet_s + tracking.COVERAGE_POLL_S
     assert set(np.arange(STALE_AFTER_S, quiet_s, STEP_S)) <= set(blind_at)
 

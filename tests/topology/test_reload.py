@@ -84,6 +84,7 @@ def test_nodes_refuse_a_broken_topology_and_take_up_one_that_numbers_everything_
 
     until(lambda: history()[1] == 200 and len(ask("/console/alert").json()["curve"]) > 1, 20)
     before, began_at = (client.probe(old_probe), 200), curve_start()
+    assert "tor-0-0" in [hop.switch for hop in before[0].hops]
 
     cluster.config.topology.write_text('{"switches": [')
     until(lambda: "keeping the old topology" in (cluster.folder / "logs" / "prober-0.log").read_text(), 30)

@@ -1,5 +1,7 @@
-"""An alert that lists causes which bring the same packets is true only if one of them is really so."""
+"""An alert that lists causes which bring the same packets is true only if one of them is really so. A cause that is
+no fault counts only in the settings in which its packets are those of a fault: anywhere else the page is needless."""
 
+from itertools import product
 from typing import Any
 
 from hopsight.base.records import Cause
@@ -7,6 +9,7 @@ from hopsight_lab.checks.limits import AFTERMATH_S
 from hopsight_lab.record.record import Alert, Episode, Record
 
 NEARLY_EVERYTHING = 0.95  # a queue that drops no more than this while it is full can be told from an outage
+TOGETHER_S = 2.0  # two causes that begin further apart than this can be told from one
 
 
 def sound_gear_behind(record: Record, alert: Alert) -> list[Episode[Any]]:
@@ -14,7 +17,7 @@ def sound_gear_behind(record: Record, alert: Alert) -> list[Episode[Any]]:
     for cause in alert.either.causes if alert.either else ():
         needed = [_lately(episodes, alert) for episodes in _needed_for(record, cause)]
         at_each = any if cause.kind == "full_queue" else all  # a link's queue is at one of its ends
-        if needed and all(at_each(name in _places(each) for name in cause.switches) for each in needed):
+        if needed and at_each(_began_together(needed, name) for name in cause.switches):
             return [episode for each in needed for episode in each if episode.switches & {*cause.switches}]
     return []
 
@@ -34,12 +37,22 @@ def _needed_for(record: Record, cause: Cause) -> list[list[Episode[Any]]]:
     """One event of each list. Hosts that answer late are not silent."""
     racks = [it for it in record.of_kind("host_off", "host_down", "host_firewall", "host_stall") if it.spec.rack]
     silent = [it for it in racks if it.spec.share == 1 and (it.spec.kind != "host_stall" or it.spec.drop == 1)]
+    limited, tops = _places(record.of_kind("decap_limit")), {*next(iter(record.layout.tiers.values()))}
+    # Probes for a switch that is off are dropped at the top, which is just where they would die if it were dead.
+    is_under_top = all(tops.intersection(record.layout.neighbours(name)) for name in cause.switches)
+    # Loopbacks need no host, so they show a ToR to be alive unless it or a switch above it stops them.
+    lacks_loopbacks = {*cause.switches} <= limited.union(*map(record.layout.below, limited))
     return {
-        "switched_off": [record.of_kind("switch_off")],
-        "hosts_and_mirror": [silent, record.mirrors_off],
+        "switched_off": [record.of_kind("switch_off")] * is_under_top,
+        "hosts_and_mirror": [silent, record.mirrors_off] * lacks_loopbacks,
         "hosts_and_ip_in_ip": [silent, [it for it in record.of_kind("decap_limit") if not it.spec.per_second]],
         "full_queue": [[it for it in record.of_kind("congestion") if it.spec.drop > NEARLY_EVERYTHING]],
     }.get(cause.kind, [])
+
+
+def _began_together(needed: list[list[Episode[Any]]], switch: str) -> bool:
+    starts = ([episode.start for episode in each if switch in episode.switches] for each in needed)
+    return any(max(chosen) - min(chosen) <= TOGETHER_S for chosen in product(*starts))
 
 
 def _lately(episodes: list[Episode[Any]], alert: Alert) -> list[Episode[Any]]:

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from hopsight_lab.checks.downtime import Downtime
+from hopsight_lab.checks.either import TOGETHER_S, is_total
 from hopsight_lab.checks.limits import AFTERMATH_S, CRITICAL_RATE, NOTICE_S
 from hopsight_lab.record.record import Episode, Fault, Record
 
@@ -64,7 +65,7 @@ def notices_in_time(record: Record) -> Iterator[str]:
 
 def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     spec, layout = episode.spec, record.layout
-    if episode.nodes:
+    if episode.nodes or _stops_all_copies(record, episode):
         return {("blind", "")}
     if spec.kind == "prober_loss":
         return {("prober_loss", spec.prober)}
@@ -84,10 +85,24 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     near = layout.around(episode.switches) if beside else ()
     notices = {(kind, end) for kind in own for end in (episode.ends if spec.kind == "link_down" else episode.switches)}
     notices |= {(kind, switch) for kind in beside for switch in near}
+    if episode in record.faults and is_total(episode):
+        notices |= {("ambiguous_loss", twin) for twin in _twins_that_are_off(record, episode)}
     if spec.kind == "congestion" and spec.queue_ms >= LONG_QUEUE_MS:
         behind = episode.switches.union(*map(layout.below, episode.switches))
         notices |= {("slow_replies", tor) for tor in behind.intersection(layout.tiers["tor"])}
     return notices | ({("prober_loss", spec.peer)} if layout.tier_of(episode.peer or "") == "prober" else set())
+
+
+def _twins_that_are_off(record: Record, fault: Fault) -> set[str]:
+    """They share its traffic, and went off as it stopped. Nothing shows which of them is the dead one."""
+    layout, off = record.layout, record.of_kind("switch_off")
+    off_then = {name for other in off if abs(other.start - fault.start) <= TOGETHER_S for name in other.switches}
+    alike = layout.around(layout.neighbours(fault.spec.switch))
+    return {name for name in off_then & alike if layout.tier_of(name) == layout.tier_of(fault.spec.switch)}
+
+
+def _stops_all_copies(record: Record, episode: Episode[Any]) -> bool:
+    return episode in record.mirrors_off and episode.switches | record.layout.unmirrored == {*record.layout.switches}
 
 
 def _silences_hosts(record: Record, fault: Fault) -> bool:

@@ -114,8 +114,9 @@ def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
         if {alert.switch, alert.peer} != {fault.switch, fault.peer}:
             return "does not name the link"
         return None if alert.chip is None or alert.chip == _chip_of_link(record, alert) else "names a sound chip"
-    causes = alert.either.causes if alert.either else []
-    if any((cause.kind, cause.switches) == ("fault", [fault.switch]) for cause in causes) and alert.peer:
+    causes = {(cause.kind, *cause.switches) for cause in alert.either.causes} if alert.either else set()
+    links = {("link", alert.switch, alert.peer), ("link", alert.peer, alert.switch)}
+    if ("fault", fault.switch) in causes and causes & links:
         return None  # it says that the fault is on that link, or anywhere in this switch
     if alert.peer and (fault.chip is None or _chip_of_link(record, alert) != fault.chip):
         return "puts it on one link"

@@ -315,6 +315,7 @@ BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
     ("notices_true", "has no cause", lambda r: notify(r, "last_hop_loss", SOUND, 10)),
     ("notices_true", "has no cause", lambda r: notify(r, "host_moved", SOUND, 10)),
     ("notices_true", "has no cause", lambda r: notify(r, "blind", "", 10)),
+    ("notices_true", "has no cause", lambda r: notify(r, "blind", "", 55)),  # while one mirror is off
     ("no_stale_alerts", "after its fault ended", lambda r: change(r.alerts, 0, seen_at=41)),
     ("no_all_clear_between_spells", "comes back", lambda r: happen(r, "loss", 40, switch=FAULTY, rate=0.001)),
     ("no_blind_all_clear", "resolves 13 s into", lambda r: change(r.alerts, 2, seen_at=18)),

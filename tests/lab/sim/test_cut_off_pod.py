@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopsight_lab.checks.evidence import false_alerts
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
@@ -36,6 +37,7 @@ def test_sound_tors_are_not_blamed_beside_a_dead_one_when_both_leaves_drop_all_g
     record = run(16, DEAD_TOR, *each(LEAVES, ALL_GOING_DOWN | {"at": 10}))
     said = [(alert.suspects, alert.kind) for alert in record.claims]
     assert said == [([TORS[0]], "down"), (TORS[1:] + LEAVES, "down")]
+    assert not false_alerts(record)
     assert_notices(record, 15, 16, TORS[1:])
 
 

@@ -28,4 +28,5 @@ def test_one_that_drops_all_of_it_is_listed_beside_outages(events: list[dict], c
     fields = {"seed": 1, "duration": 6, "fabric": FABRIC | {"erspan": 2}, "cluster": {"analyzers": 1}, "events": events}
     record = (simulation := Simulation(Scenario.model_validate(fields))).run()
     assert causes_paged(record) == [{("fault", it.switch), ("full_queue", it.switch)} for it in record.firing]
+    assert record.firing or not record.faults
     assert not any(event.congestion_ruled_out for _, event in simulation.ledger.alerts)

@@ -18,9 +18,7 @@ RESTART = {"at": 11, "for": 1, "kind": "kill", "process": "analyzer-0"}
 
 def paged(*events: dict) -> list[str]:
     fields = {"seed": 5130, "duration": WORK_ENDS_AT + PROMISE_S, "fabric": FABRIC, "noise": NOISE, "events": events}
-    simulation = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}}))
-    simulation._length_s = lambda: fields["duration"]  # nothing is asked of the time after the events
-    record = simulation.run()
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}})).run()
     assert all(WORK_ENDS_AT < alert.seen_at < WORK_ENDS_AT + PROMISE_S for alert in record.firing)
     return [alert.switch for alert in record.firing]
 

@@ -23,7 +23,7 @@ def run(*events: dict) -> Record:
 
 
 def paged(record: Record) -> set[str]:
-    return {switch for alert in record.firing for switch in alert.suspects}
+    return {" or ".join(alert.suspects) for alert in record.firing}
 
 
 @pytest.mark.parametrize("at", [pytest.param(5, id="dead before"), pytest.param(8.5, id="dies in the gap")])

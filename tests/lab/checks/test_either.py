@@ -1,0 +1,54 @@
+"""A page that lists a cause which is no fault is excused only where that cause brings a fault's packets."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from hopsight.base.records import AlertEvent, Cause, Either
+from hopsight_lab.checks.either import sound_gear_behind
+from hopsight_lab.checks.precision import wrong_part
+from hopsight_lab.record.layout import Layout
+from hopsight_lab.record.record import Alert, Episode, Record
+from hopsight_lab.scenario.schema import Scenario
+
+FABRIC = {"pods": 1, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 4}
+TOR = "tor-0-1"
+OFF, DARK = ({"at": 8, "kind": kind, "switch": TOR} for kind in ("switch_off", "mirror_off"))
+SILENT = {"at": 8, "kind": "host_down", "rack": TOR}
+NO_IP_IN_IP = {"at": 0, "kind": "decap_limit", "switch": TOR, "per_second": 0}
+
+
+def record_of(events: list[dict], levels: int = 4) -> Record:
+    scenario = Scenario.model_validate({"duration": 20, "fabric": FABRIC | {"levels": levels}, "events": events})
+    layout = Layout(scenario.fabric)
+    episodes = [Episode(n, event, event.at, 20, layout.place_of(event)) for n, event in enumerate(scenario.events)]
+    return Record(scenario, layout, SimpleNamespace(), episodes, None, None, None, [], [], [], [])
+
+
+def page(*kinds: str, **fields: object) -> Alert:
+    either = Either(causes=[Cause(kind=kind, switches=[TOR], text="") for kind in ("fault", *kinds)])
+    event = AlertEvent(switch=TOR, seq=1, state="firing", at=0, kind="loss", either=either, signature=[1], **fields)
+    return Alert.of(event, 12)
+
+
+@pytest.mark.parametrize(
+    ("cause", "events", "levels", "is_excused"),
+    [
+        pytest.param("switched_off", [OFF], 2, True, id="off, under the top"),
+        pytest.param("switched_off", [OFF], 4, False, id="off, where its probes end far above it"),
+        pytest.param("switched_off", [OFF | {"switch": "tor-0-2"}], 2, False, id="another is off"),
+        pytest.param("hosts_and_mirror", [NO_IP_IN_IP, SILENT, DARK], 4, True, id="hosts and mirror"),
+        pytest.param("hosts_and_mirror", [SILENT, DARK], 4, False, id="though loopbacks pass"),
+        pytest.param("hosts_and_mirror", [NO_IP_IN_IP, SILENT | {"at": 2}, DARK], 4, False, id="one after the other"),
+        pytest.param("hosts_and_mirror", [NO_IP_IN_IP, DARK], 4, False, id="the mirror alone"),
+        pytest.param("hosts_and_ip_in_ip", [NO_IP_IN_IP | {"at": 8}, SILENT], 4, True, id="hosts and IP-in-IP"),
+        pytest.param("hosts_and_ip_in_ip", [NO_IP_IN_IP, SILENT], 4, False, id="which it never ended"),
+    ],
+)
+def test_sound_gear_excuses_a_page_only_where_its_packets_are_a_faults(cause, events, levels, is_excused) -> None:
+    assert bool(sound_gear_behind(record_of(events, levels), page(cause))) == is_excused
+
+
+def test_a_list_of_causes_does_not_excuse_one_port_for_the_whole_switch() -> None:
+    record = record_of([{"at": 1, "kind": "loss", "switch": TOR, "rate": 0.01}])
+    assert wrong_part(record, page("full_queue", peer="host-0-1-1"), record.faults[0].spec) == "puts it on one link"
