@@ -305,3 +305,14 @@ def test_a_prober_has_no_uplink_to_be_dead(bench):
     fault = np.zeros(1, FAULT)[0]
     fault["node"], fault["mode"], fault["pattern"] = len(bench.site.fabric), SHOWN, OUTAGE
     assert not _dead_way_out(bench.evidence.known, SimpleNamespace(fault=fault, rows=bench.rows_near(TOR)))
+
+
+@pytest.mark.parametrize(("switch", "is_named"), [("border-0", False), (SPINE, True)])
+def test_what_one_neighbour_eats_is_not_put_on_a_switch_by_the_few_egress_copies_that_it_misses(
+    bench, switch, is_named
+):
+    bench.missing[SPINE] = 0.12
+    bench.drop(switch, 0.005, behind=SPINE if switch != SPINE else "leaf-*", eats_copy=switch != SPINE)
+    bench.probe(bench.loopbacks(SPINE), seconds=3)
+    place = first_place(bench, SPINE) + WAY + UP
+    assert is_proved(bench, SPINE, place, slot=BY_WAY, mode=SHOWN) == is_named

@@ -103,6 +103,16 @@ def test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds(new_bench, rat
         assert is_noticed, seed
 
 
+def test_heavy_loss_at_the_last_hop_is_forgotten_soon_after_its_end(bench) -> None:
+    for seconds, rate in ((6, 0.3), (6, 0)):
+        bench.drops.clear()
+        bench.drop("host", rate, behind=TOR)
+        for _ in bench.rounds(seconds):
+            bench.send(bench.to_hosts(TOR), 200, 4)
+            is_noticed = bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]]
+        assert is_noticed == bool(rate)
+
+
 @pytest.mark.parametrize("is_lasting", [False, True])
 def test_replies_that_seem_lost_at_the_hosts_as_a_leaf_dies_are_no_loss_at_the_last_hop(bench, is_lasting) -> None:
     """They lack the ToR's copy. The far more that have it are told of half a second later."""
@@ -216,16 +226,17 @@ def test_no_loss_is_put_on_a_switch_that_routing_has_just_gone_round(bench) -> N
     assert not noticed(bench)
 
 
-@pytest.mark.parametrize(("missing", "is_noticed"), [(0, True), (0.55, False)])
-def test_a_switch_is_called_off_only_if_the_mirrors_above_would_show_probes_dying(bench, missing, is_noticed) -> None:
+@pytest.mark.parametrize("is_off", [True, False], ids=["off", "dead"])
+@pytest.mark.parametrize("missing", [0, 0.55, 0.7, 0.85])
+def test_a_switch_is_called_off_only_if_the_mirrors_above_would_show_probes_dying(bench, missing, is_off) -> None:
     spine, found = "spine-1-0", set()
     bench.missing |= {spine: 1, "border-*": missing}
     bench.drop(spine, 1, eats_copy=True)
     for _ in bench.rounds(7):
         bench.send(bench.loopbacks("tor-1-1"), 100, run=2)
-        bench.send([route for route in bench.to_hosts("tor-1-1") if spine not in route], 100, run=2)
+        bench.send([route for route in bench.to_hosts("tor-1-1") if not (is_off and spine in route)], 100, run=2)
         found |= noticed(bench)
-    assert (("out_of_service", spine) in found) == is_noticed
+    assert (("out_of_service", spine) in found) == (is_off and missing < 0.75)
 
 
 def test_a_notice_outlives_a_gap_in_its_evidence_and_ends_at_once_when_it_is_refuted(bench) -> None:

@@ -1,12 +1,14 @@
 """An alert gives a direction, a kind or a place only as far as the probes that bear on it have shown it."""
 
 import numpy as np
+import pytest
 
-from hopsight.base.records import AlertEvent
+from hopsight.base.records import AlertEvent, Wait
 from hopsight.cli import display
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.events import Events
-from hopsight.localizer.search.trial import Aim
+from hopsight.localizer.inference import proof
+from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
 
 TOR, LEAF = "tor-1-1", "leaf-1-1"
@@ -42,3 +44,25 @@ def test_a_probe_that_is_lost_further_on_with_the_copies_between_looks_the_same_
     here.probe(here.loopbacks("leaf-[01]-*"))
     display.show_evidence(said_of(here, LEAF))
     assert "may have been lost further on" in " ".join(capsys.readouterr().out.split())
+
+
+def test_a_loss_that_ended_unproved_is_not_told_later_at_its_mean_with_a_few_strays(new_bench, monkeypatch) -> None:
+    bench, tor = new_bench(searching=True), "tor-1-1"
+    trials, proved = bench.watch.trials, []
+    trials.count_afresh(Trial(bench.number[tor], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    for seconds, rate, checked in ((1, 1.2e-3, lambda *_: Wait.rival), (4, 0, None), (3, 5e-5, proof.check)):
+        monkeypatch.setattr("hopsight.localizer.search.trials.check", checked or (lambda *_: Wait.rival))
+        bench.drops.clear()
+        bench.drop(tor, rate, ahead="host")
+        for _ in bench.rounds(seconds):
+            bench.send(bench.to_hosts(tor), 120, 25)
+            proved += [trial.fault["rate"] for trial in trials.values() if trial.fault is not None]
+    assert not proved
+
+
+@pytest.mark.parametrize(("shape", "direction"), [("random", "across"), ("whole", "any")])
+def test_short_outages_are_not_said_to_spare_what_goes_up_just_after_them(bench, shape: str, direction: str) -> None:
+    routes = [[*way[:4], LEAF, f"tor-1-{n}", *way[4:]] for way in bench.loopbacks(LEAF) for n in range(4)]
+    bench.drop(LEAF, 0.01, behind="tor-*", ahead="tor-*", shape=shape)
+    bench.probe(routes, run=4)
+    assert said_of(bench, LEAF).direction == direction

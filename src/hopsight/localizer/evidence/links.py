@@ -63,14 +63,15 @@ class State(IntEnum):
 # copies leave possible; `shown_at` is the latest whose last copy was from this link's own switch. `eaten` are the odds
 # that the runs bound for it vanish in that switch, copy and all; once that is sure, it `is_eaten` until one passes.
 # Of the last few deaths that its switch has `shown`, some had `left` it, by their egress copies. Where none had, the
-# routed runs that had are `beyond` this link, and died on another.
+# routed runs that had are `beyond` this link, and died on another. `unseen` of the dying runs may have gone on
+# by another link, past mirrors that were dark.
 LINK = np.dtype(
     [("state", "i8")]
     + [
         (name, "f8")
         for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "shown_at", "dying", "odds", "lost")
     ]
-    + [(name, "f8") for name in ("shown", "left", "beyond", "eaten")]
+    + [(name, "f8") for name in ("shown", "left", "beyond", "unseen", "eaten")]
     + [("is_eaten", "i8")]
 )
 EATEN_ODDS = 2 * FEW
@@ -184,7 +185,8 @@ class Links:
         self.tries[[*self._fresh]] += 1
         self.tries[ports] *= is_unbroken
         links["blocked_at"][is_blocked], links["dead_at"][links["state"] == State.dead] = now, now
-        links["dying"], links["beyond"], links["lost"] = 0, 0, links["lost"] * fade * (links["deaths"] > 0)
+        links["dying"] = links["beyond"] = links["unseen"] = 0
+        links["lost"] *= fade * (links["deaths"] > 0)
         self.table[ports], self.troubled, self._reviewed_at = links, ports[links["deaths"] > 0], now
         self._note_bypassed(now)
         self._lost *= fade
@@ -340,9 +342,13 @@ class Links:
         beside = _sum_up_beside(places, self.table, self.ancestors, self._lost_by_port, faults, ports, now)
         # A probe is seen to die there only if the link's own switch copied it. What a policer takes of its copies is
         # known only roughly, so the odds are those that hold whether it takes all of that or less.
-        policed, dying = self._policed[owner].clip(0, 1 - 1 / FEW), links["dying"] - links["beyond"] + beside["claimed"]
+        # The same goes for a mirror that cannot copy large probes, since any share of them may be large.
+        drops_large = (side == LOWER) & _cannot_copy_large.py_func(self._missing, owner)
+        policed = np.maximum(self._policed[owner], drops_large).clip(0, 1 - 1 / FEW)
+        dying = links["dying"] - links["beyond"] + beside["claimed"]
+        missed = np.maximum(policed, self._missing[owner, 0, LONE_COPY]).clip(max=1 - 1 / FEW)
         most, least = (
-            -dying * np.log(share) - (1 - share) * expected * (1 - taken) for taken in (policed, policed / COPY_MARGIN)
+            -dying * np.log(share) - (1 - share) * expected * (1 - taken) for taken in (missed, policed / COPY_MARGIN)
         )
         odds = most.clip(max=0) + least.clip(min=0)
         # Beside a loud fault: were it shut, its routed probes would go by the other links, and die as theirs do.
@@ -355,7 +361,8 @@ class Links:
         is_beside_loud = (lossy > 0) & (lossy < working)
         # A death may be told of a review or two after its probe was counted, so no one review may turn a link.
         most = np.where(is_beside_loud | (links["state"] >= State.shut), DEAD_ODDS / 2, np.inf)
-        return np.where(is_beside_loud, beside_loud, odds).clip(-most, most)
+        is_unseen = links["unseen"] > links["dying"] / 2  # what hosts lose then seems to die on any link that is shut
+        return np.where(is_beside_loud, beside_loud, odds).clip(-most, np.where(is_unseen, 0, most))
 
     def has_newly_blocked(self, node: int, now: float) -> bool:
         ports = self.having(State.blocked, State.shut)
@@ -541,6 +548,33 @@ def worst_link(links, row):
 
 
 @inner
+def _cannot_copy_large(missing, nodes):
+    """A mirror that misses far more large copies than small ones may miss all of the largest, which go to hosts."""
+    small = missing[nodes, 0, ANY_COPY]
+    return (small < 1 / FEW) & (missing[nodes, LARGE, ANY_COPY] > small + 1 / FEW)
+
+
+@inner
+def _chance_uncopied(missing, node, loss):
+    return 1.0 if loss["large"] and _cannot_copy_large(missing, node) else missing[node, 0, ANY_COPY]
+
+
+@inner
+def _chance_unseen(graph, links, ancestors, missing, row):
+    """That a probe on its way down got to its host by a link that works, and left no further copy."""
+    loss, node = row["loss"], signed(row["path"][row["seen_at"]]["node"])
+    tor, to_go = signed(row["path"][loss["outward_hops"]]["node"]), signed(loss["outward_hops"]) - row["seen_at"]
+    at_tor, worst = _chance_uncopied(missing, tor, loss), 0.0
+    if to_go < 2 or at_tor < 1 / 2:
+        return 0.0
+    for port in range(graph.sides[2 * node + LOWER], graph.sides[2 * node + LOWER + 1]):
+        peer = signed(graph.peer[port])
+        if not links[port]["deaths"] and is_above(graph, ancestors, peer, tor):
+            worst = max(worst, _chance_uncopied(missing, peer, loss))
+    return min(worst, at_tor) ** to_go
+
+
+@inner
 def _note_dying(graph, links, ancestors, egress, missing, row):
     """A routed run counts in equal shares for each troubled link that it may have taken; for a shut one only if there
     is no other; and last of all for one on which loopbacks leave other copies than it did."""
@@ -554,6 +588,7 @@ def _note_dying(graph, links, ancestors, egress, missing, row):
         has_stayed = not last and egress[node] == EGRESS_ALL and missing[node, 0, LONE_COPY] < 1 / FEW
         if has_stayed or graph.level[tor] > 1:
             return
+    unseen = _chance_unseen(graph, links, ancestors, missing, row)
     for turn in range(2):
         for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side] + width(graph, node, side)):
             link = links[port]
@@ -567,6 +602,7 @@ def _note_dying(graph, links, ancestors, egress, missing, row):
                 choices, best = 1 + choices * (rank == best), rank
             elif turn and rank == best:
                 link["dying"] += row["loss"]["runs"] / choices
+                link["unseen"] += row["loss"]["runs"] / choices * unseen
                 link["beyond"] += row["loss"]["runs"] / choices * (is_unlike and last == 1)
 
 

@@ -15,7 +15,7 @@ from hopsight.localizer.evidence.cuts import LISTED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import SHOWN, take
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
-from hopsight.localizer.tuning import ACTIVE_S, FULL_SHARE, LOUD, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, FULL_SHARE, LOUD, SHUT_S, SILENT_S
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
@@ -77,9 +77,15 @@ def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:
         others.append(_cause(site, "switched_off", [node], "it was switched off"))
     if evidence.is_missed[node] and node not in evidence.gaps.dead and not evidence.mirrors.is_heard(now, node):
         text = "its mirror and its hosts stopped together" if is_tor else "the mirrors and hosts there stopped together"
-        others += [_cause(site, "hosts_and_mirror", [node], text)] * (not evidence.can_loop[node])
+        others += [_cause(site, "hosts_and_mirror", [node], text)] * (not _was_looped(evidence, node))
     seen = f"{name} and its {'rack' if is_tor else 'racks'} are unreachable"
     return Either(seen=seen, causes=[_cause(site, "fault", [node], "it is dead"), *others]) if others else None
+
+
+def _was_looped(evidence: Evidence, node: int) -> bool:
+    """Whether loopbacks came back through it for as long as anything passed it. Hosts and mirrors do not stop those."""
+    looped_at = evidence.links.table["passed_at"][ports_of(evidence.site.graph, node, UPPER)].max()
+    return bool(evidence.can_loop[node] or looped_at > max(evidence.mirrors.passed_at[node] - SHUT_S, 0))
 
 
 def _looks_dead_if_off(site: Site, node: int) -> bool:
@@ -125,7 +131,8 @@ def _cut_off(evidence: Evidence, now: float) -> Iterator[Group]:
         if rates[upper] < ROUGHLY_ALL:
             uppers.setdefault(tuple(cuts.below(upper).tolist()), []).append(upper)
     for below, above in uppers.items():
-        is_looped, is_top = evidence.can_loop[above].any(), site.graph.level[above[0]] == 0
+        is_looped = evidence.can_loop[above].any() or all(_was_looped(evidence, node) for node in below)
+        is_top = site.graph.level[above[0]] == 0
         is_gone = evidence.lifeless_at > now - ACTIVE_S if is_looped else evidence.is_missed
         is_gone = is_gone & evidence.would_show_death() & ((rates < LOUD) | ~evidence.is_dead(now))
         if len(stopped := [node for node in below if is_gone[node]]) < 2:

@@ -65,12 +65,14 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
         at_place = fault["events"] * np.log(max(probed_by(places, other), 1) / max(probed_by(places, fault), 1))
         return bool(min(at_place, odds.sum()) > SPARED_ODDS)
 
+    # A loopback goes up through a switch just after crossing it east-west, so a short outage takes it at that crossing.
+    is_in_spells = fault["pattern"] == OUTAGE and fault["rate"] < 1 / 2
     return Extent(
         by_size,
         int(fault["traffic"]) if is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY) else ANY,
         is_spared(of_small, "sort", fault["sort"] & ~LARGE),
         bool(of_small.sum() < -RIVAL_ODDS and _is_alike(seen[..., LARGE], seen[..., 0])),
-        all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
+        not is_in_spells and all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
         bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
         _less_hosts(_at_its_worst(places, weighing, hops["cell"] & LARGE != 0), weighing, hops),
     )

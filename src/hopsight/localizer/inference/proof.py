@@ -331,6 +331,9 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         | _is_on_both_sides(evidence, weighing, events * on_one)
         | _were_eaten_as_they_turned(evidence, weighing, events * on_one)
     )
+    # If most may be one neighbour's, so may the few that lack this switch's egress copy, though those seem the surest.
+    if step > 0 and not is_spread and own_events @ (is_shared & ~unnamed) > FEW / 2 * (own_events @ ~is_shared):
+        is_located &= is_shared
     # Some of a prober's own losses lack their last copy by chance, and then seem to be the top switch's alone.
     by_chance = beside["weights"][:, :HOST].max(axis=1)
     if not is_spread and (alone := at_prober & ~is_shared & (events > 0)).any():
@@ -620,9 +623,9 @@ def _ends_of(evidence: Evidence, fault: np.void) -> list[int]:
 def _died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """The loopbacks that died on their way to a switch while routing went round it. Some of its links may have read as
     dead then, and once it is back nothing else says that it was off."""
-    rows, is_over = weighing.rows, not _is_on_dead_links(evidence, weighing)
+    rows, losses = weighing.rows, weighing.rows["loss"]
     was_off = rows["sent_by"] < evidence.avoided_at[_ends_of(evidence, weighing.fault)].max()
-    return np.asarray(was_off & is_over & (rows["loss"]["nic"] < 0) & (rows["explained"] >= 1))
+    return np.asarray(was_off & (losses["nic"] < 0) & (losses["together"] == losses["arrived"]))
 
 
 def _may_be_twins(evidence: Evidence, weighing: Weighing) -> np.ndarray:

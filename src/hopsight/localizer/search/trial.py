@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.base.records import Wait
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
-from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.inference.patterns import QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, odds_against
 from hopsight.localizer.search.other_links import OtherLink
 from hopsight.localizer.tuning import (
@@ -21,6 +21,7 @@ from hopsight.localizer.tuning import (
     QUIET_S,
     RECENT_S,
     SILENT_S,
+    SOUGHT,
 )
 from hopsight.topology.graph import NONE
 
@@ -70,6 +71,7 @@ class Trial:
     is_screened: bool = True  # whether the screen still suspects it
     is_strong: bool = False  # in a large fleet: whether it does so far past its bar
     aimed_until: float = -math.inf  # its aim is not the screen's to change
+    surest: tuple[int, float] = (NONE, 0.0)  # a lead's place, and the most that it has surely lost: see `has_fallen`
     # Since its counts began
     began_at: float = 0.0
     first_row: int = 0
@@ -120,6 +122,16 @@ class Trial:
         if stage is not self.stage:
             assert stage in NEXT_STAGES[self.stage]
             self.stage, self.staged_at = stage, now
+
+    def has_fallen(self, lead: np.void) -> bool:
+        """Whether its count spans the end of a louder loss. The mean would pass for a quiet fault that goes on."""
+        place, least = self.surest if self.surest[0] == lead["place"] else (int(lead["place"]), 0.0)
+        if lead["pattern"] == RANDOM and lead["rate"] < min(least, SOUGHT[0]) / 2:
+            self.surest = NONE, 0.0
+            return True
+        if lead["pattern"] == RANDOM and lead["events"] > 2 * FEW:
+            self.surest = place, max(least, lead["rate"] * (1 - 2 / math.sqrt(lead["events"])))
+        return False
 
     @property
     def is_promising(self) -> bool:

@@ -297,7 +297,7 @@ class Trials(dict[int, Trial]):
                 break
         if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
             evidence.policers.note_policing(weighing.rival)
-        if weighing and trial.fault is None and _is_past_burst(weighing, now):
+        if weighing and trial.fault is None and (_is_past_burst(weighing, now) or trial.has_fallen(weighing.fault)):
             self._aim_afresh(trial, now)
             return
         if weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2:

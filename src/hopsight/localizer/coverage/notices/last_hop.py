@@ -23,6 +23,7 @@ from hopsight.topology.graph import DOWN
 
 MISSING_MARGIN = 4  # chosen: a reply's copies may all be missing so many times as often as their mean says
 EXCESS = 4  # chosen: marked losses in SILENT_S, beyond those of quiet loss, that are more than chance
+MOST_EXCESS = 4 * EXCESS  # derived: so many fade in 4 s, and the notice's gap then ends it within 20 s of the loss
 
 
 class LastHop:
@@ -80,6 +81,8 @@ class LastHop:
         self._leapt_at[(news > EXCESS / 2) & (self._lately < EXCESS / 2)] = now
         for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
             counts *= math.exp(-seconds / SILENT_S)
+        is_lasting = now - self._leapt_at > SILENT_S
+        self._at_hosts[: len(news)] /= np.maximum(is_lasting * self._beyond_quiet() / MOST_EXCESS, 1)[:, None]
         self._lately, if_due = self._beyond_quiet(), self._site.promise.loss * self._at_hosts[: len(news), 1]
         # With few probes the promised loss takes too few in so short a time, and a cumulative sum must tell.
         self._excess = (self._excess + news).clip(0, 2 * EXCESS) * (if_due < 2 * EXCESS) * (if_due > 1 / EXCESS)
