@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+import httpx
 import pytest
 import yaml
 
@@ -103,3 +104,5 @@ def test_a_localizer_that_no_file_lists_takes_its_share_once_the_other_machines_
         assert "localizer/analyzer-0/1" not in cluster.client.status().nodes
         cluster.nodes.start("prober-0")
         until(lambda: cluster.client.status().nodes.get("localizer/analyzer-0/1", {}).get("cells_owned") == 3, 60)
+        metrics = httpx.get(f"http://{cluster.addresses[0]}/metrics", trust_env=False).text
+        assert 'hopsight_localizer_cells_owned{node="analyzer-0/1"} 3' in metrics

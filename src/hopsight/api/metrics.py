@@ -78,10 +78,12 @@ class Scrape:
         if self.status.stale:
             return
         reported = self.status.nodes
+        running = (node.removeprefix("localizer/") for node in reported if node.startswith("localizer/"))
+        localizers = [*self.config.localizers, *running]  # a large fabric has some that the file does not list
         nodes = {
             **{("prober", name): reported.get(name) for name in self.config.probers},
             **{("analyzer", name): reported.get(name) for name in self.config.analyzers},
-            **{("localizer", name): reported.get(f"localizer/{name}") for name in self.config.localizers},
+            **{("localizer", name): reported.get(f"localizer/{name}") for name in localizers},
         }
         up = {node: counters is not None for node, counters in nodes.items()}
         yield _gauges("node_up", "Whether the owner of some cell hears from it.", ("role", "node"), up)
