@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/prober/test_held_letters.py`
+- **Test:** `tests/prober/test_held_messages.py`
 - **Found by:** the test suite
 
 **How it showed.** `tests/lab/linux/test_linux_clos.py` failed once, at 1084356: 60 s after the hosts' load had ended, five of seven switches still had too few probes. The prober stayed a quarter of a second behind

@@ -469,7 +469,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N892](N892.md) | After a restart, a black hole's alert is updated to `loss` | wrong answer | `lab/sim/test_failures.py` |
 | [N900](N900.md) | After a restart, a switch that was switched off long before is paged if its twin is dead | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `console/notify/test_kept_pages.py` |
-| [N919](N919.md) | On real interfaces a prober falls behind while it waits for the kernel to hand over replies | late or missed | `prober/test_held_letters.py` |
+| [N919](N919.md) | On real interfaces a prober falls behind while it waits for the kernel to hand over replies | late or missed | `prober/test_held_messages.py` |
 | [N920](N920.md) | A moment's gap in the copies leaves a switch `partial` for many seconds | late or missed | `localizer/test_healthy.py` |
 | [N921](N921.md) | For up to 4 s after a machine joins, the nodes differ on who is in the cluster, and sound switches read `partial` | late or missed | `test_newcomer.py` |
 | [N922](N922.md) | One look whose copies came late makes many sound switches read `partial` for a view | late or missed | `localizer/test_healthy.py` |

@@ -87,7 +87,7 @@ def throw(*_: object) -> None:
 
 @pytest.fixture
 def no_kernels(monkeypatch) -> None:
-    monkeypatch.setattr(pool.rehearsal, "compile_kernels", lambda: None)
+    monkeypatch.setattr(pool.warm_up, "compile_kernels", lambda: None)
     monkeypatch.setattr(pool.model, "compile_kernels", lambda: None)
     monkeypatch.setattr(results.structlog, "configure", lambda **_: None)
 

@@ -21,7 +21,7 @@ def event(switch: str, seq: int = 1, state: str = "firing", severity: str = "cri
 def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_vain(tools, monkeypatch):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
-    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[])
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
     tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
@@ -61,7 +61,7 @@ def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_
 def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, monkeypatch):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
-    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=["dead"])
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=["dead"], pause=None)
     tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
@@ -91,7 +91,7 @@ def test_it_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_on
     """Until the fault comes back, 25 s after the loss, the api node is given the same in both cases."""
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
-    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[])
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
     tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
     tracker.confirmed_alerts = lambda: AlertState().followed_by([event("mended")])

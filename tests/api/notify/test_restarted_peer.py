@@ -15,12 +15,16 @@ from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import GIVE_UP_S, LedgerUnavailable
 
 
+def picture_of(blindness: list[str]) -> SimpleNamespace:
+    return SimpleNamespace(blindness=blindness, blind=bool(blindness), pause=None)
+
+
 @pytest.fixture
 def pages(monkeypatch):
     """Whether the blind node pages at that second, if the peer holds a heartbeat of that age."""
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(alertmanager, "time", clock)
-    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]), saw_at=0)
+    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), saw_at=0)
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
 
     def at(second: float, beat_age_s: float | None) -> bool:
@@ -63,7 +67,7 @@ def test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw(monk
 
     def notifier(sees_until: float) -> alertmanager.AlertmanagerNotifier:
         def picture() -> SimpleNamespace:
-            return SimpleNamespace(blindness=["no ledger"] * (clock.now > sees_until))
+            return picture_of(["no ledger"] * (clock.now > sees_until))
 
         tracker = SimpleNamespace(picture=picture, saw_at=sees_until)
         return alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
@@ -91,7 +95,7 @@ def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(monkeyp
     def post(_url, _headers, body: bytes) -> None:
         paged_at.extend(clock.now for alert in json.loads(body) if alert["labels"]["alertname"] == alertmanager.BLIND)
 
-    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"], blind=True))
+    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]))
     tracker.confirmed_alerts, tracker.saw_at = confirmed_alerts, saw_at if who_saw == "this node" else 0
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
     beat = notifier._health_alert(HEARTBEAT, "none", "", saw_at - 4 * (who_saw == "this node"), HEARTBEAT_LIFE_S)
@@ -120,7 +124,7 @@ def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, requ
         return {"date": formatdate(clock.now, usegmt=True)}, max(post for post in landed if post[0] <= clock.now)[1]
 
     def notifier(blindness: list[str]) -> alertmanager.AlertmanagerNotifier:
-        picture = SimpleNamespace(blindness=blindness, blind=bool(blindness))
+        picture = picture_of(blindness)
         tracker = SimpleNamespace(picture=lambda: picture, saw_at=0, loss=None, confirmed_alerts=AlertState)
         history = SimpleNamespace(alerts=lambda _, wait_s, limit: wait(wait_s))
         node = alertmanager.AlertmanagerNotifier(
@@ -142,7 +146,7 @@ def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
     """On a slow path such a post would land after the other node's resolution, and page anew."""
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(alertmanager, "time", clock)
-    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]), saw_at=0)
+    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), saw_at=0)
     node = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
     clock.now, old_beat = 100, node._health_alert(HEARTBEAT, "none", "", 80, HEARTBEAT_LIFE_S)
     (page,) = node._own_health([old_beat], 100)
@@ -152,7 +156,7 @@ def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
 def test_the_last_heartbeat_before_the_peer_turned_slow_is_given_longer(monkeypatch):
     """The next one comes after the usual wait and two requests."""
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: 100))
-    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]), saw_at=0)
+    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), saw_at=0)
     node = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
     node._saw_at, node._request_s = 0, 4.5
     beat = node._health_alert(HEARTBEAT, "none", "", 100 - alertmanager.REPEAT_S - 2 * 4.5, HEARTBEAT_LIFE_S)

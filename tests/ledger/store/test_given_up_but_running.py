@@ -243,6 +243,7 @@ def wake_with_a_higher_term(stores, _: Path) -> None:
 
 
 if __name__ == "__main__":
+    sys.path.append(str(Path(__file__).parents[1]))
     from conftest import Stores
 
     namespaces.shell(None, ["ip link set lo up", f"ip address add {HOST}/32 dev lo"])

@@ -33,6 +33,7 @@ def test_the_prober_has_its_ticks_while_the_kernel_takes_its_time(monkeypatch) -
     monkeypatch.setattr(InterfaceWire, "__init__", open_wire)
     monkeypatch.setattr(process.sys, "setswitchinterval", lambda _: None)
     stand_ins = {"Node": node, "Prober": prober, "sending_threads": 0, "check_prober": None, "wake_punctually": None}
+    stand_ins |= {"Ledger": MagicMock(), "topologies": None}
     for name, result in stand_ins.items():
         monkeypatch.setattr(process, name, MagicMock(return_value=result))
     process.run(MagicMock(), "prober-0")
