@@ -18,6 +18,7 @@ from hopsight.cluster.messages import LedgerClient, Peers, aged
 from hopsight.localizer.cell import site_of
 from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.decider import PASS_S, PUBLISH_S, Decider
+from hopsight.localizer.experiments.experimenter import Experimenter
 from hopsight.localizer.fence import CellLedgerClient, Tenure
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
@@ -68,7 +69,8 @@ class LocalizerNode:
         """`alerts_client` keeps alerts from queueing behind coverage. The defaults are a simulation's:
         computing takes no time, and an exception ends the run."""
         self._site, self._peers, self._ledger_clients = site, peers, (ledger_client, alerts_client)
-        self._new_decider, self._stopwatch, self._survives_errors = decider, stopwatch, survives_errors
+        self._new_decider: Callable[..., Decider] = Experimenter if site.probing.experiments else decider
+        self._stopwatch, self._survives_errors = stopwatch, survives_errors
         self._holders = Holders(peers, len(site.cells))
         self._share = Share(peers, self._holders, len(site.cells))
         self._gather_s = PASS_S if len(site.cells) > 1 else 0.0  # for how long a cell's messages wait for company

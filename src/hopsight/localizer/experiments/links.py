@@ -1,0 +1,164 @@
+"""Which links pass no loopback, and which of those are dead.
+
+A loopback is pinned, so it dies alike on a link that is shut, at a switch that ends no IP-in-IP, and on a link that is
+dead. Routed probes are the control: routing goes round the first two, and not round the last.
+"""
+
+import math
+
+import numpy as np
+
+from hopsight.base.jit import hot, inner
+from hopsight.cluster.experiments import AFTER, BEFORE, DIED, DUE, ENTIRE, HOST, LONG, NEXT, PARTIAL, PROBES, TAIL
+from hopsight.localizer.experiments.gear import (
+    LOUD,
+    first_port,
+    is_heard,
+    missed_share,
+    port_to,
+)
+from hopsight.localizer.experiments.tags import ABOVE, BELOW
+from hopsight.topology.graph import LOWER, NONE, UPPER, is_above
+
+BLOCKING_RUNS, BLOCKING_S = 4, 0.12  # chosen: so many die, over three rounds, with none passing; an outage is shorter
+DEAD_RUNS, DEAD_S = 6, 0.5  # chosen: so many routed runs die, for longer than routing takes to go round a shut link
+DEATHS_FADE_S = 1.5  # chosen: strays must not add up
+REACHED_S = 0.3  # chosen: under DEAD_S. Probes for a rack that nothing reaches die anywhere, for want of a route
+CLEAR_SCORE = 4.0  # chosen: a switch with a higher score in the screen may be what is killing routed probes
+CLEAR_MISSED = 0.4  # chosen: so may anything beyond a mirror that misses more
+
+
+@inner
+def _note_passed(gear, port, now):
+    link = gear.links[port]
+    if link["blocked_at"] < np.inf:
+        gear.nodes[gear.graph.owner[port]]["changed_at"] = gear.nodes[gear.graph.peer[port]]["changed_at"] = now
+    link["looped_at"], link["deaths"], link["dying_at"], link["blocked_at"] = now, 0, np.inf, np.inf
+    link["is_dead"] = False
+
+
+@inner
+def _note_pinned(gear, port, counts, now):
+    link = gear.links[port]
+    if counts[DUE] + counts[NEXT]:
+        _note_passed(gear, port, now)
+        if counts[DUE] + counts[NEXT] >= LONG and not counts[TAIL] + counts[PARTIAL]:
+            link["intact_at"] = now
+    elif counts[ENTIRE]:
+        link["deaths"], link["dying_at"] = link["deaths"] + counts[ENTIRE], min(link["dying_at"], now)
+        if link["deaths"] >= BLOCKING_RUNS and now - link["dying_at"] >= BLOCKING_S and link["blocked_at"] == np.inf:
+            link["blocked_at"] = now
+            gear.nodes[gear.graph.owner[port]]["changed_at"] = gear.nodes[gear.graph.peer[port]]["changed_at"] = now
+
+
+@inner
+def _leads_on(gear, port, side, tor):
+    """Whether routing may take a probe for that ToR, or its reply, out by the port."""
+    peer = gear.graph.peer[port]
+    return side == UPPER or is_above(gear.graph, gear.ancestors, peer, tor)
+
+
+@inner
+def _is_stopped(link, now):
+    return link["blocked_at"] < np.inf and now - link["routed_at"] > REACHED_S
+
+
+@inner
+def _is_clear(gear, node, now):
+    state = gear.nodes[node]
+    is_sound = state["loss"] < LOUD and state["suspicion"] < CLEAR_SCORE
+    return is_sound and is_heard(gear, node, now) and missed_share(gear, node, False) < CLEAR_MISSED
+
+
+@inner
+def _note_routed_deaths(gear, node, side, tor, runs, now):
+    """No copy shows which way they were sent. They count for a blocked link if it is the only one that they could have
+    taken, and nothing else there could have killed them; or for all, if all are blocked."""
+    ways = stopped = 0
+    are_others_clear = gear.nodes[node]["loss"] < LOUD
+    for port in range(first_port(gear, node, side), first_port(gear, node, side + 1)):
+        if _leads_on(gear, port, side, tor):
+            is_stopped = _is_stopped(gear.links[port], now)
+            ways, stopped = ways + 1, stopped + is_stopped
+            are_others_clear &= is_stopped or (
+                _is_clear(gear, gear.graph.peer[port], now) and gear.links[port]["loss"] < LOUD
+            )
+    if stopped != ways and not (stopped == 1 and are_others_clear):
+        return
+    for port in range(first_port(gear, node, side), first_port(gear, node, side + 1)):
+        link = gear.links[port]
+        if _leads_on(gear, port, side, tor) and _is_stopped(link, now):
+            link["routed_deaths"] += runs
+            link["routed_dying_at"] = min(link["routed_dying_at"], now)
+            link["is_dead"] |= link["routed_deaths"] >= DEAD_RUNS and now - link["routed_dying_at"] >= DEAD_S
+
+
+@inner
+def _note_routed(gear, row, now):
+    node, tor, after = row["node"], gear.first_tor + row["rack"], row["counts"][AFTER]
+    for gap in (BEFORE, AFTER):
+        port = port_to(gear, node, row["ahead"]) if gap == AFTER else port_to(gear, row["behind"], node)
+        if port != NONE and row["counts"][gap, DUE] + row["counts"][gap, NEXT]:
+            link = gear.links[port]
+            link["routed_at"], link["routed_deaths"], link["routed_dying_at"] = now, 0, np.inf
+            link["is_dead"] = False
+            link["intact_at"] = now
+    if node != NONE and after[PROBES] > after[DIED]:
+        gear.nodes[node]["routed_at"] = now
+    has_route = now - gear.nodes[tor]["routed_at"] < REACHED_S
+    if row["hop"] == 0 and node == NONE and row["counts"][BEFORE, ENTIRE] and has_route:
+        _note_routed_deaths(gear, row["behind"], LOWER, tor, row["counts"][BEFORE, ENTIRE], now)
+    if node != NONE and row["ahead"] != HOST and row["behind"] != NONE and after[ENTIRE]:
+        is_outward = row["hop"] < gear.levels
+        # A switch below the top is sent only what it has a route for.
+        if has_route or not is_outward or row["hop"] > 0:
+            _note_routed_deaths(gear, node, LOWER if is_outward else UPPER, tor, after[ENTIRE], now)
+
+
+@hot
+def note_passages(gear, passages, now):
+    for row in passages:
+        if row["rack"] != NONE:
+            _note_routed(gear, row, now)
+            continue
+        node, after = row["node"], row["counts"][AFTER]
+        _note_pinned(gear, port_to(gear, row["behind"], node), row["counts"][BEFORE], now)
+        _note_pinned(gear, port_to(gear, node, row["ahead"]), after, now)
+        if after[DUE] + after[NEXT]:
+            gear.nodes[node]["looped_at"] = now
+
+
+@hot
+def note_tallies(gear, tallies, now):
+    """An unmarked loopback that came home got over every link of its route."""
+    for row in tallies:
+        behind = prober = np.int64(gear.switches + row["prober"])
+        for hop in range(row["hops"] + 1 if row["rack"] == NONE and row["answered"] else 0):
+            node = np.int64(row["path"][hop]) if hop < row["hops"] else prober
+            port = port_to(gear, behind, node)
+            if port != NONE:
+                _note_passed(gear, port, now)
+            gear.nodes[behind]["looped_at"], behind = now, node
+
+
+@hot
+def fade_deaths(gear, seconds):
+    kept = math.exp(-seconds / DEATHS_FADE_S)
+    for link in gear.links:
+        if link["routed_deaths"]:
+            link["routed_deaths"] *= kept
+            if link["routed_deaths"] < 0.5:
+                link["routed_deaths"], link["routed_dying_at"] = 0, np.inf
+
+
+@hot
+def suspect_blocked(gear, scores, new_s, score, now):
+    """Gives that score to both ends of each link that has just been blocked, or is dead with no fault known."""
+    for port, link in enumerate(gear.links):
+        if link["blocked_at"] == np.inf or not (now - link["blocked_at"] < new_s or link["is_dead"]):
+            continue
+        near, far = gear.graph.owner[port], gear.graph.peer[port]
+        lower, upper = (near, far) if gear.graph.level[near] > gear.graph.level[far] else (far, near)
+        if not (link["loss"] or gear.nodes[lower]["loss"] > LOUD or gear.nodes[upper]["loss"] > LOUD):
+            scores[lower, ABOVE, 0] = max(scores[lower, ABOVE, 0], score)
+            scores[upper, BELOW, 0] = max(scores[upper, BELOW, 0], score * link["is_dead"])

@@ -1,0 +1,222 @@
+"""What each site, trial and fault wishes for, the most urgent first; and from that, the orders for the probers.
+
+Rates are probes a second. All of this only costs time or probes, and no verdict rests on it.
+"""
+
+import numpy as np
+
+from hopsight.cluster.experiments import BEFORE
+from hopsight.localizer.experiments import design, doses, stems
+from hopsight.localizer.experiments.design import MARKED, NO_CONTROL, UNMARKED, WISH
+from hopsight.localizer.experiments.faults import Faults
+from hopsight.localizer.experiments.gear import Gear
+from hopsight.localizer.experiments.parts import PARTS
+from hopsight.localizer.experiments.screen import LOG_ROWS, NOISY, Screen
+from hopsight.localizer.experiments.table import BACK, OUT, POOLED, REFINING, TWIN_LOSSES
+from hopsight.localizer.experiments.tags import ABOVE, BELOW, FOLLOW, OWN, REPLAY, ROUTED, SURVEY, tag_of
+from hopsight.localizer.experiments.trials import PROMISING, Trials
+from hopsight.plan.arms import ANY_PROBER, ARM
+from hopsight.plan.rounds import EVERY_MS, NICS, SWITCHES, join
+from hopsight.plan.site import Site
+from hopsight.topology.graph import NONE
+
+TRIAL_RATE, SLOW_TRIAL_RATE = (
+    24_000,
+    5000,
+)  # measured: for a trial that may show a fault; and one that lingers, or is loud
+LOOK_RATE = 9000  # chosen: with the baseline, through a site that has lost a probe or two
+MARKED_WATCH_RATE, WATCH_RATE = 2500, 1300  # derived: for a noisy rack, as its baseline; to earn `healthy` in 5 s
+LEAD_RATE, LEAD_S, MOST_LEADS = 10_000, 0.25, 16  # derived: the promised loss takes 2.5 of a lost loopback's repeats
+FOLLOW_RATES, FOLLOW_LOSSES = (400, 3000), 2.5  # chosen: the least and most for a fault; the losses a second to aim for
+REPLAY_RATE, REPLAY_S = 60, 8.0
+LOOK_SCORE, PINNED_LOOK_MARGIN = 0.9, 4.5  # derived: one lost probe to a rack. A loopback has suspects at every hop
+LOUD_RUNS = 80  # chosen: a trial that has lately lost so many needs no more probes, only time
+LONG_SHARES = (
+    0.1,
+    0.65,
+    0.95,
+)  # chosen: of a trial's probes, as its losses lean to outages, neither way, and single ones
+TWIN_RATIOS = 2.0, 0.7  # chosen: an unmarked twin costs no copies; for a trial that has lost a probe, and before
+UNMARKED_SHARE = 0.8  # chosen: of what the allowance for follow-up leaves beside the marked probes
+MOST_WISHES, MOST_ARMS = 400, 4096
+# Ranks. A trial's goes up from TRIAL_RANK with its promise, and a look's from LOOK_RANK with its score.
+WATCH_RANK, LOOK_RANK, TRIAL_RANK, FOLLOW_RANK = 0, 5, 20, 60
+
+
+class Dispatcher:
+    def __init__(self, site: Site, gear: Gear, screen: Screen, trials: Trials, faults: Faults) -> None:
+        self._site, self._gear, self._screen, self._trials, self._faults = site, gear, screen, trials, faults
+        self._dice = np.zeros(1, np.int64)
+        self._arms, self._owners = np.zeros(MOST_ARMS, ARM), np.zeros(MOST_ARMS, np.int64)
+        self._scratch = np.zeros((doses.IS_NEEDED + 1, 3 * site.nodes + 2))
+        room = 2 * MOST_ARMS, doses.MOST_LOADS
+        self._loads = np.zeros(room, np.int32), np.zeros(room, np.float32), np.zeros(room[0], np.int64)
+
+    def arms(self, scores: np.ndarray, watched: np.ndarray, now: float) -> np.ndarray:
+        """Both arrays are by site. `watched` has the rate that each needs whatever its score."""
+        gear, site = self._gear, self._site
+        stems.price(gear, self._screen.opens_at, now)
+        tests = self._arms[: design.design_tests(gear, site.classes, self._arms, now, self._dice)].copy()
+        wishes = join([self._of_faults(now), self._of_trials(scores, now), self._of_sites(scores, watched, now)])
+        wishes = wishes[np.argsort(-wishes["rank"], kind="stable")[:MOST_WISHES]]
+        count = design.design(gear, self._screen, wishes, self._arms, self._owners, now, self._dice)
+        urgent, leads = join([self._replays(now), tests]), self._leads(now)
+        looks_from = int(np.searchsorted(self._owners[:count], np.count_nonzero(wishes["rank"] >= TRIAL_RANK)))
+        arms = join([urgent, self._arms[:looks_from], leads, self._arms[looks_from:count]])
+        owners = np.concatenate(
+            [
+                np.full(len(urgent), -1),
+                self._owners[:looks_from],
+                np.full(len(leads), -2),
+                self._owners[looks_from:count],
+            ]
+        )
+        rates = site.rates
+        unmarked = UNMARKED_SHARE * site.scope.share * (rates.follow_up - rates.marked)
+        kept = doses.share_out(
+            gear,
+            arms,
+            owners,
+            float(unmarked),
+            float(rates.marked),
+            site.probing.nic_cap / 2,
+            self._scratch,
+            *self._loads,
+            self._dice,
+        )
+        return arms[:kept]
+
+    def _wishes(self, sites: np.ndarray, role: int) -> np.ndarray:
+        wishes = np.zeros(len(sites), WISH)
+        wishes["node"], wishes["sending"], wishes["traffic"] = sites.reshape(-1, 3).T
+        wishes["role"], wishes["port"], wishes["end"], wishes["chip"], wishes["is_marked"] = (
+            role,
+            NONE,
+            NONE,
+            NONE,
+            True,
+        )
+        return wishes
+
+    def _of_faults(self, now: float) -> np.ndarray:
+        faults = [fault for fault in self._faults if self._gear.nodes["is_tried"][fault.node]]
+        wishes = self._wishes(np.array([fault.site for fault in faults], int), FOLLOW)
+        for wish, fault in zip(wishes, faults, strict=True):
+            is_active, place = fault.is_active(now), fault.finding.place
+            wish["rate"] = np.clip(FOLLOW_LOSSES / fault.finding.rate / (1 if is_active else 3), *FOLLOW_RATES)
+            wish["rank"], wish["port"], wish["end"], wish["chip"] = (
+                FOLLOW_RANK if is_active else LOOK_RANK,
+                fault.port,
+                place.end,
+                place.chip,
+            )
+        wishes["ways"], wishes["is_refining"] = 2, True
+        wishes["long_share"] = self._gear.nodes["is_slow"][wishes["node"]] & (wishes["sending"] == ROUTED)
+        return wishes
+
+    def _of_trials(self, scores: np.ndarray, now: float) -> np.ndarray:
+        gear, trials = self._gear, self._trials.tables.trials
+        trials = trials[slots := np.flatnonzero(trials["stage"]).tolist()]
+        sites = np.array([trials["node"], trials["sending"], trials["traffic"]], int)
+        wishes, score, is_refining = self._wishes(sites.T, OWN), scores[tuple(sites)], trials["stage"] == REFINING
+        is_likely = (trials["promise"] >= PROMISING) | (score > self._screen.opens_at - 1) | is_refining
+        is_loud = trials["whole_runs"] + trials["cut_runs"] > LOUD_RUNS
+        is_paged = [slot in self._trials.refined and self._trials.refined[slot].finding.is_critical for slot in slots]
+        wishes["rate"] = np.where(is_likely & ~is_loud, TRIAL_RATE, SLOW_TRIAL_RATE) / (1 + np.array(is_paged, bool))
+        stuck_s = (now - trials["began_at"] - 3).clip(0)
+        wishes["rank"] = TRIAL_RANK + (trials["promise"] + score / 2 + 10 * is_loud - 2 * stuck_s).clip(0) * ~np.array(
+            is_paged, bool
+        )
+        lean = np.sign((trials["cut_runs"] - 2 * trials["whole_runs"]).round() // 2).astype(int)
+        wishes["long_share"], wishes["ways"], wishes["is_refining"] = np.take(LONG_SHARES, lean + 1), 4, is_refining
+        wishes["long_share"][gear.nodes["is_mute"][trials["node"]] & (trials["sending"] == ROUTED)] = 1
+
+        # A ToR's hosts need controls only once it is known where their probes are lost.
+        controls, lost = np.where(trials["twin_losses"] >= TWIN_LOSSES, MARKED, UNMARKED), trials["has_lost"] > 0
+        at_hosts, is_eaten = (trials["sending"] == ROUTED) & (trials["node"] >= gear.first_tor), lost[:, OUT, BEFORE]
+        has_lost_replies = lost[:, [BACK, POOLED]].any(axis=(1, 2))
+        wishes["twins"] = np.where(at_hosts & ~is_eaten & ~has_lost_replies, NO_CONTROL, controls)
+        wishes["twin_ratio"] = np.where(lost.any(axis=(1, 2)), *TWIN_RATIOS)
+        needs_mirror = is_eaten & (trials["whole_runs"] > 0.5)
+        wishes["uplinks"] = at_hosts * np.where(needs_mirror, MARKED, controls * has_lost_replies)
+        return wishes
+
+    def _of_sites(self, scores: np.ndarray, watched: np.ndarray, now: float) -> np.ndarray:
+        """Looks and watches, which are unmarked wherever that shows anything."""
+        gear, screen, nodes = self._gear, self._screen, self._gear.nodes
+        least = np.array([max(2 * LOOK_SCORE, screen.opens_at - PINNED_LOOK_MARGIN)] * 2 + [LOOK_SCORE])[:, None]
+        is_wanted = ((scores > least) | (watched > 0)) & (self._trials.tables.slot_of == NONE)
+        sites = np.argwhere(is_wanted & (nodes["is_tried"] & (nodes["loss"] == 0))[:, None, None])
+        wishes, (node, sending, traffic) = self._wishes(sites, OWN), sites.T
+        score, is_routed = scores[node, sending, traffic], sending == ROUTED
+        rack = (node - gear.first_tor).clip(0)
+        is_noisy = (
+            (now < nodes["noisy_until"][node]) | nodes["is_slow"][node] | (screen.rack_floors[rack, traffic] > NOISY)
+        )
+        is_noisy |= watched[node, sending, traffic] == MARKED_WATCH_RATE
+        wishes["is_marked"] = np.where(
+            is_routed, is_noisy | (node < gear.first_tor), nodes["cost"][node] >= stems.QUIET
+        )
+        part = np.choose(sending, (0, PARTS - 1, 3))
+        look = (LOOK_RATE - screen.paces[node * PARTS + part, traffic]) * (score > least[sending, 0])
+        wishes["rate"] = np.maximum(look / (1 + wishes["is_marked"]), watched[node, sending, traffic])
+        wishes["rank"] = np.where(
+            look > 0,
+            LOOK_RANK + score.clip(max=TRIAL_RANK - LOOK_RANK - 1),
+            WATCH_RANK + np.random.default_rng(int(self._dice[0])).random(len(sites)),
+        )
+        wishes["long_share"] = is_routed & nodes["is_slow"][node]
+        wishes["ways"], wishes["is_single"] = np.where(is_routed & ~wishes["is_marked"], 1, 2), True
+        return wishes[wishes["rate"] > 0]
+
+    def _leads(self, now: float) -> np.ndarray:
+        """The route of each loopback that has just been lost, many times more. That tests all its switches at once."""
+        gear, logged = self._gear, int(self._screen.logged[0])
+        rows = self._screen.log.take(np.arange(max(logged - 16 * MOST_LEADS, 0), logged) % LOG_ROWS)
+        rows = rows[rows["wants_replay"] & (rows["at"] > now - LEAD_S)][-MOST_LEADS:]
+        routes = np.where(np.arange(rows["path"].shape[1]) < rows["hops"][:, None], rows["path"], 0)
+        is_ours = gear.nodes["is_tried"][routes.max(axis=1, initial=0)] & ~gear.nodes["is_stand_in"][routes].any(axis=1)
+        arms = self._arms_for(rows[is_ours], LEAD_RATE, 1)
+        arms["number"] = tag_of.py_func(arms["route"][:, 0], ABOVE, arms["traffic"].astype(int), SURVEY, 0, 1, 0)
+        arms["large"], arms["prober"] = True, ANY_PROBER
+        return arms
+
+    def _replays(self, now: float) -> np.ndarray:
+        """A black hole takes the same flows again."""
+        found = [np.zeros(0, ARM)]
+        for fault in self._faults:
+            if fault.flows is None or fault.is_black_hole is not None or now - fault.found_at > REPLAY_S:
+                continue
+            (node, sending, traffic), rows, levels = fault.site, fault.flows, self._gear.levels
+            arms, level = self._arms_for(rows, REPLAY_RATE, 2), int(self._site.graph.level[node])
+            arms["number"] = tag_of.py_func(
+                node, sending, traffic, REPLAY, 1, rows["large"].astype(int), np.arange(len(rows))
+            )
+            arms["port"], arms["marked"], arms["foci"] = rows["port"], True, 1 << level + 2 * (sending == BELOW)
+            if sending == ROUTED:
+                is_pinned = (rows["path"][:, :levels] != NONE).all(axis=1) & np.isfinite(
+                    self._gear.nodes["cost"][rows["path"][:, levels - 2]]
+                )
+                arms["kind"], arms["first"], arms["hops"] = (
+                    NICS,
+                    rows["nic"],
+                    (levels - 1) * (is_pinned & (level == levels - 1)),
+                )
+                arms["foci"] |= 1 << 2 * levels - 1 - level
+            found.append(arms)
+        return join(found)
+
+    @staticmethod
+    def _arms_for(rows: np.ndarray, rate: float, run: int) -> np.ndarray:
+        arms = np.zeros(len(rows), ARM)
+        for name in ("hops", "prober", "traffic", "large"):
+            arms[name] = rows[name]
+        arms["route"], arms["kind"], arms["rate"], arms["run"], arms["every"] = (
+            rows["path"],
+            SWITCHES,
+            rate,
+            run,
+            EVERY_MS,
+        )
+        arms["group"] = MOST_ARMS + np.arange(len(rows))
+        return arms

@@ -1,0 +1,33 @@
+"""Which probers lose probes themselves. Their steady loopbacks take the same routes, so each is the others' control."""
+
+import math
+
+import numpy as np
+
+MEMORY_S = 2.0  # chosen: over which each prober's losses are counted
+LOSSY_ODDS, SOUND_ODDS = 9.0, 2.0  # chosen: for a prober losing far more than the others, to begin and to go on
+LEAST_RATIO = 2.0  # chosen: and only loss beyond so many times theirs counts, since routes are not quite the same
+
+
+class Probers:
+    def __init__(self, count: int) -> None:
+        self._sent, self._lost = np.zeros((2, count))
+        self.losses = np.zeros(count)  # the share that each is known to lose
+        self.lossy_since = np.full(count, np.inf)
+
+    def note_sent(self, prober: int, loopbacks: float) -> None:
+        self._sent[prober] += loopbacks
+
+    def note_lost(self, losses: np.ndarray) -> None:
+        steady = losses[(losses["arm"] == 0) & (losses["nic"] < 0)]
+        self._lost += np.bincount(steady["prober"], steady["probes"], len(self._lost))
+
+    def review(self, seconds: float, now: float) -> None:
+        sent, lost = self._sent, self._lost
+        others = (lost.sum() - lost + 1) / (sent.sum() - sent + 1)
+        expected = LEAST_RATIO * others * (sent + sent.max() / 2) / 1.5 + 1e-9
+        odds = np.where(lost > expected, lost * np.log((lost + 1e-9) / expected) - lost + expected, 0)
+        is_lossy = odds > np.where(self.losses > 0, SOUND_ODDS, LOSSY_ODDS)
+        self.losses = np.where(is_lossy, lost / (sent + 1) - others, 0).clip(0, 1)
+        self.lossy_since = np.where(is_lossy, np.minimum(self.lossy_since, now), np.inf)
+        self._sent, self._lost = (each * math.exp(-seconds / MEMORY_S) for each in (sent, lost))

@@ -1,0 +1,217 @@
+"""All that this decider builds up from evidence, and drops when that may have gone stale."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from hopsight.cluster import messages
+from hopsight.cluster.experiments import LOST_PROBE, PASSAGE, TALLY, ArmOrders, Census, Readings, Unmarked
+from hopsight.localizer.decider import Received
+from hopsight.localizer.experiments import links, policers, screen, table
+from hopsight.localizer.experiments.design import NEW_BLOCK_S
+from hopsight.localizer.experiments.faults import Faults
+from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, SILENT_S, Gear
+from hopsight.localizer.experiments.health import HEALTHY_ODDS, odds_of_health
+from hopsight.localizer.experiments.orders import MARKED_WATCH_RATE, WATCH_RATE, Dispatcher
+from hopsight.localizer.experiments.parts import HOSTS, PARTS, sum_up_known_loss
+from hopsight.localizer.experiments.probers import Probers
+from hopsight.localizer.experiments.screen import NOISY, PERIOD_S, PERIODS, Screen
+from hopsight.localizer.experiments.tags import ABOVE, BELOW, ROUTED
+from hopsight.localizer.experiments.trials import Trials
+from hopsight.plan.rounds import Avoided, join
+from hopsight.plan.site import Site
+from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
+from hopsight.topology.graph import LOWER, NONE, UPPER
+
+TAKEN_BACK_S = 4.0  # chosen: what is newly known to lose probes may have done so for this long
+SLOW_SHARE, PROMPT_SHARE, MUTE_SHARE = 0.15, 0.85, 0.5  # chosen: of a rack's probes, see `gear.NODE`
+WATCH_MARGINS = 1.3, 1.7  # chosen: times HEALTHY_ODDS, at which a watch begins and ends
+SPARING_MARGIN = (
+    1.5  # chosen: the baseline goes round a switch whose policer leaves it less than so many times its need
+)
+
+
+class Watch:
+    def __init__(self, site: Site, now: float) -> None:
+        self.site, self.began_at, self.gear = site, now, Gear.of(site, now)
+        self.screen, self.faults = Screen.of(site), Faults(site, self.gear)
+        self.trials = Trials(site, self.gear, self.screen, self.faults)
+        self.probers = Probers(len(site.fabric.prober_names))
+        self._dispatcher = Dispatcher(site, self.gear, self.screen, self.trials, self.faults)
+        self.reports: dict[str, tuple[messages.Baseline, float]] = {}  # each prober's last, and when
+        self.moved: dict[str, list[tuple[int, int]]] = {}  # by analyzer; see `MirrorHealth`
+        self.undelivered = np.zeros((site.nodes, 2))  # fading; see `experiments.MIRROR`, and its `delivered`
+        self.foreign: dict[tuple[int, int], float] = {}  # what other cells' faults lose, by node and port or NONE
+        self.health = odds_of_health(self.gear, self.screen, site.promise.loss, now)
+        self.scores = self.screen.sites.copy()  # the screen's, each moved to a site that can be tested
+        self.is_unpinnable = np.zeros((site.nodes, BELOW + 1), bool)  # by node and sending
+        self.avoided = Avoided()
+        self._watched, self._pods = np.zeros_like(self.scores), np.zeros((len(self.screen.racks), 4))
+        self._spared = np.zeros(site.nodes, bool)  # for their policers
+        self._known: dict[tuple[int, int], float] = {}
+        self._numbers: dict[str, int] = {}  # of each prober's last Unmarked
+        self._has_gap: set[str] = set()
+        self._at, self._period, self._changed_at = now, int(now / PERIOD_S), -np.inf
+        fabric = site.fabric
+        copies = (2 + self.gear.nodes["has_egress"][: len(fabric)]) * site.rates.census * len(fabric.nic_address)
+        self.gear.policers["steady"][COPIES, : len(fabric)] = copies / np.bincount(fabric.level)[fabric.level]
+
+    # Evidence
+
+    def read(self, received: Received, now: float) -> None:
+        """The rows of all the messages are read together."""
+        gear, rows = self.gear, defaultdict[str, list[np.ndarray]](list)
+        if self._period != int(now / PERIOD_S):
+            self._begin_period(now)
+        for sender, message in received:
+            match message:
+                case Readings():
+                    rows["passages"].append(message.passages)
+                    rows["marked"].append(message.losses)
+                case Unmarked():
+                    rows["tallies"].append(message.tallies)
+                    rows["unmarked"].append(message.losses)
+                    if message.number > self._numbers.get(sender, message.number) + 1:
+                        self._has_gap.add(sender)
+                    self._numbers[sender] = message.number
+                case Census():
+                    policers.note_census(gear, message.mirrors, now)
+                    rows["marked"].append(message.damaged)
+                    self.undelivered[message.mirrors["node"], 0] += message.mirrors["undelivered"]
+                    self.undelivered[message.mirrors["node"], 1] += message.mirrors["delivered"]
+                case messages.Baseline() if sender in self.site.fabric.prober_names:
+                    self._read_baseline(sender, message, now)
+                case messages.MirrorHealth() if len(message.copies) == gear.switches:
+                    gear.nodes["copied_at"][np.flatnonzero(message.copies)], self.moved[sender] = now, message.moved
+        if rows["tallies"] and len(tallies := join([np.zeros(0, TALLY), *rows["tallies"]])):
+            links.note_tallies(gear, tallies, now)
+            screen.add_tallies(gear, self.screen, tallies, now)
+            table.add_tallies(gear, self.trials.tables, tallies)
+        if rows["passages"] and len(passages := join([np.zeros(0, PASSAGE), *rows["passages"]])):
+            links.note_passages(gear, passages, now)
+            policers.note_passages(gear, passages, now)
+            screen.add_passages(gear, self.screen, passages, now)
+            table.add_passages(gear, self.trials.tables, passages, now)
+            self.faults.read(passages, now)
+        for kind in ("marked", "unmarked"):
+            if rows[kind] and len(losses := join([np.zeros(0, LOST_PROBE), *rows[kind]])):
+                screen.add_losses(gear, self.screen, losses, kind == "marked", self.trials.tables.slot_of, now)
+                self.trials.note_losses(losses, now) if kind == "marked" else self.probers.note_lost(losses)
+
+    def _read_baseline(self, prober: str, report: messages.Baseline, now: float) -> None:
+        self.reports[prober] = report, now
+        if prober in self._has_gap:  # some of its losses were not told
+            self._has_gap.remove(prober)
+        else:
+            screen.add_baseline(self.gear, self.screen, report.loopbacks, report.first_rack, report.racks, now)
+            self.probers.note_sent(self.site.fabric.prober_names.index(prober), report.loopbacks["probes"].sum() / 12)
+        tors = self.gear.nodes[self.gear.first_tor + report.first_rack :][: len(report.hosts)]
+        sent, prompt, slow = report.hosts[:, [SENT, ANSWERED, ANSWERED_SLOWLY]].T
+        tors["is_mute"] = is_mute = prompt < MUTE_SHARE * sent
+        tors["is_slow"] = ((slow > SLOW_SHARE * sent) & (prompt < PROMPT_SHARE * sent)) | (is_mute & (slow > 10))
+
+    # Each pass
+
+    def advance(self, now: float) -> None:
+        gear, seconds, self._at = self.gear, now - self._at, now
+        is_overrun = policers.review(gear, seconds, now)
+        self.faults.review(now)
+        changed_at = gear.nodes["changed_at"].max()
+        if self._note_known(now) | is_overrun | (changed_at > self._changed_at):
+            self._changed_at = changed_at
+            screen.take_back(gear, self.screen, now - TAKEN_BACK_S)
+            self._avoid()
+        screen.advance(gear, self.screen, self._pods, seconds)
+        self.scores = scores = self.screen.sites.copy()
+        links.suspect_blocked(gear, scores, NEW_BLOCK_S, self.screen.opens_at + 1, now)
+        if self.is_unpinnable.any():
+            moved = scores[:, : BELOW + 1] * self.is_unpinnable[..., None]
+            scores[:, ROUTED] = np.maximum(scores[:, ROUTED], moved.max(axis=1))
+            scores[:, : BELOW + 1] -= moved
+        self.trials.advance(scores, self.health[0] < 0, seconds, now)
+
+    def _note_known(self, now: float) -> bool:
+        """Whether what is known to lose probes has changed."""
+        gear, graph = self.gear, self.site.graph
+        known = self.foreign | {(it.node, it.port): it.finding.rate for it in self.faults if it.is_active(now)}
+        known |= {
+            (gear.switches + at, NONE): self.probers.losses[at] for at in np.flatnonzero(self.probers.losses).tolist()
+        }
+        if known == self._known:
+            return False
+        for (node, port), rate in (dict.fromkeys(self._known, 0.0) | known).items():
+            if port == NONE:
+                gear.nodes["loss"][node] = rate
+            else:
+                gear.links["loss"][[port, port if graph.far_port[port] == NONE else graph.far_port[port]]] = rate
+        sum_up_known_loss(gear)
+        is_news, self._known = known.keys() != self._known.keys(), known
+        return is_news
+
+    def _avoid(self) -> None:
+        """What the baseline's loopbacks go round. Quiet loss is left in where that is a switch's last way."""
+        gear, graph = self.gear, self.site.graph
+        ports = np.flatnonzero(np.isfinite(gear.links["blocked_at"]) | (gear.links["loss"] > 0))
+        ends = np.array([graph.owner[ports], graph.peer[ports]])
+        to_probers = ports[(ends.max(axis=0) >= gear.switches) & (ends.max(axis=0) < self.site.nodes)]
+        closed = {*np.minimum(graph.owner[to_probers], graph.peer[to_probers]).tolist()}
+        spared = {*np.flatnonzero(self._spared).tolist()}
+        for node in sorted(
+            np.flatnonzero(gear.nodes["loss"][: gear.switches]).tolist(), key=lambda it: -gear.nodes["loss"][it]
+        ):
+            lower = gear.neighbours(node, LOWER) if node < gear.first_tor else ()
+            is_needed = any({*gear.neighbours(low, UPPER).tolist()} <= {node, *closed, *spared} for low in lower)
+            spared |= {node} if gear.nodes["loss"][node] > LOUD or not is_needed else set()
+        between = ports[ends.max(axis=0) < gear.switches].tolist()
+        self.avoided = Avoided(tuple(between), tuple(sorted(closed)), tuple(sorted(spared - closed)))
+
+    # Each period
+
+    def _begin_period(self, now: float) -> None:
+        gear, site, nodes = self.gear, self.site, self.gear.nodes
+        for period in range(self._period + 1, int(now / PERIOD_S) + 1):
+            screen.begin_period(gear, self.screen, (period + 0.5) * PERIOD_S)
+        self._period, self.undelivered = int(now / PERIOD_S), 0.8 * self.undelivered
+        links.fade_deaths(gear, PERIOD_S)
+        self.probers.review(PERIOD_S, now)
+        self.health = odds_of_health(gear, self.screen, site.promise.loss, now)
+        tors, decap = slice(gear.first_tor, gear.switches), gear.policers[DECAP]
+        paces = self.screen.paces[HOSTS : gear.switches * PARTS : PARTS][tors].sum(axis=1)
+        gear.policers["steady"][REPLIES, tors] = 1.5 * paces / np.diff(site.fabric.rack_start)
+        self._spared = np.isfinite(decap["limit"]) & (
+            self._spared | (decap["limit"] < SPARING_MARGIN * decap["steady"])
+        )
+        self._spared &= decap["limit"] < 4 * site.classes * site.rates.needed * 2.0 ** (
+            gear.levels - 1 - site.graph.level
+        )
+        self._avoid()
+
+        is_settled = now - nodes["changed_at"] > NEW_BLOCK_S
+        self.is_unpinnable[:, ABOVE] = np.isinf(nodes["cost"]) & is_settled & (now - nodes["routed_at"] < SILENT_S)
+        if np.isinf(nodes["cost"][: gear.switches]).any() or self.is_unpinnable.any():
+            for node in range(gear.first_tor):
+                is_cut_off = np.isinf(nodes["cost"][gear.neighbours(node, LOWER)]).all()
+                self.is_unpinnable[node, BELOW] = is_cut_off and now - nodes["routed_at"][node] < SILENT_S
+        self._choose_watched(now)
+
+    def _choose_watched(self, now: float) -> None:
+        gear, nodes, (odds, _, outlook) = self.gear, self.gear.nodes, self.health
+        ripe, watched = min((now - self.began_at - 1.5) / (PERIODS * PERIOD_S), 1), self._watched[: gear.switches]
+        is_short = (odds < np.where(watched > 0, *WATCH_MARGINS[::-1]) * HEALTHY_ODDS * ripe) | (outlook < HEALTHY_ODDS)
+        watched[:] = WATCH_RATE * (is_short & (ripe > 0)) * (1 + 2 * (odds < 0))
+        watched[:, : BELOW + 1] *= ~self.is_unpinnable[: gear.switches, :, None]
+        # Where unmarked probes show nothing, or loopbacks cannot go, marked probes to hosts must find the faults.
+        tors = slice(gear.first_tor, gear.switches)
+        is_noisy = (self.screen.rack_floors > NOISY) | ((now < nodes["noisy_until"]) | nodes["is_slow"])[tors, None]
+        if len(unpinnable := np.flatnonzero(self.is_unpinnable[: gear.first_tor].any(axis=1))):
+            is_below = np.unpackbits(np.bitwise_or.reduce(gear.ancestors[unpinnable]).view(np.uint8), bitorder="little")
+            is_noisy |= is_below[tors, None] > 0
+        watched[tors, ROUTED] = np.where(is_noisy, MARKED_WATCH_RATE, watched[tors, ROUTED])
+
+    def orders(self, now: float) -> ArmOrders:
+        limits = self.gear.policers["limit"][REPLIES, self.gear.first_tor : self.gear.switches]
+        limited = tuple(
+            (rack, float(limits[rack].round(-1)))
+            for rack in np.flatnonzero(limits < self.site.probing.nic_cap).tolist()
+        )
+        return ArmOrders(self._dispatcher.arms(self.scores, self._watched, now), self.avoided, limited)
