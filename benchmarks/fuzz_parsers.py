@@ -110,7 +110,7 @@ def feed(parse: Callable[[Packets], object], true: list[bytes], chance: Random) 
     with showing(lambda: packet.hex()):
         for number in range(ROUND):
             packet, count = spoil(true, chance), 1 if number % 16 else 3
-            trains[0] = 0, len(packet), count, 0.0
+            trains[0] = 0, len(packet), count, 0.0, 0, 0
             parse(Packets(np.frombuffer(bytearray(packet * count), np.uint8), trains))
 
 

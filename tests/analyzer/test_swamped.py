@@ -19,9 +19,9 @@ import os, sys, time
 
 if sys.orig_argv[3:5] == ["analyzer", "analyzer-1"]:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    from hopsight.wire.trains import TrainReceiver
+    from hopsight.wire.lab_link import LabReceiver
 
-    def receive_slowly(receiver, receive=TrainReceiver.receive):
+    def receive_slowly(receiver, receive=LabReceiver.receive):
         if not os.path.exists(os.environ["SWAMPED_WHILE"]):
             return receive(receiver)
         give_up_at = time.monotonic() + 0.1
@@ -31,7 +31,7 @@ if sys.orig_argv[3:5] == ["analyzer", "analyzer-1"]:
             time.sleep(max(0, packets.trains["arrived_at"][-1] + 0.8 - time.monotonic()))
         return packets
 
-    TrainReceiver.receive = receive_slowly
+    LabReceiver.receive = receive_slowly
 """
 
 

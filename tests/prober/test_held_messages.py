@@ -28,7 +28,7 @@ def test_the_prober_has_its_ticks_while_the_kernel_takes_its_time(monkeypatch) -
     answers, (node, prober) = iter([False, False, True]), (MagicMock(), MagicMock())
 
     def open_wire(wire: InterfaceWire, *_: object) -> None:
-        wire.begin_flush = lambda: lambda: next(answers)
+        wire.sockets, wire.begin_flush = [], lambda: lambda: next(answers)
 
     monkeypatch.setattr(InterfaceWire, "__init__", open_wire)
     monkeypatch.setattr(process.sys, "setswitchinterval", lambda _: None)

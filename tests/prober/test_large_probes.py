@@ -1,8 +1,6 @@
-"""Large probes from blanks, from several threads, and on lent pages: the packets are the same as ever."""
+"""Large probes in frames, and from several threads: the packets are the same as ever."""
 
 import math
-import socket
-import time
 from collections import Counter
 from dataclasses import replace
 from threading import Event
@@ -10,19 +8,20 @@ from threading import Event
 import numpy as np
 import pytest
 
-from hopsight.cluster.messages import PROMPT
-from hopsight.plan.rounds import BASELINE, RACKS, SWITCHES, THRIFTY, Plan, segment
-from hopsight.prober.blanks import BLANKS_AT, LENT_FROM, SAFE_SLICES, Blanks
+from hopsight.cluster.messages import PROMPT, UNSENT
+from hopsight.plan.rounds import BASELINE, RACKS, SWITCHES, THRIFTY, Avoided, Plan, segment
 from hopsight.prober.flight import Flights
-from hopsight.prober.outlet import Outlet
+from hopsight.prober.outlet import Outlet, Slice
 from hopsight.prober.rows import Round
 from hopsight.prober.sender import Sender
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Share, Writer
-from hopsight.wire.lending import LendingSender, can_lend
+from hopsight.topology.routes import most_visits
+from hopsight.wire.lab_link import LabSender
 from hopsight.wire.octets import word_sum
-from hopsight.wire.trains import Packets, TrainReceiver, pack, unpack
-from hopsight_lab.cluster.ports import Ports
+from hopsight.wire.probe import digest, has_bad_checksum, inspect_syn, write_head, write_pattern
+from hopsight.wire.shared_rings import Bank, InPlaceSender, Receiver, Shape
+from hopsight.wire.trains import Packets, pack, unpack
 
 STEADY = {"purpose": BASELINE, "marked": False, "every": THRIFTY}
 ROWS = [
@@ -32,7 +31,6 @@ ROWS = [
     segment(RACKS, 2, 999, span=3, large=True, key=9, **STEADY),
     segment(SWITCHES, 10, 101, span=6, large=True, visits=5, run=4, **STEADY),
 ]
-needs_lending = pytest.mark.skipif(not can_lend(), reason="this kernel is too old")
 
 
 def round_of(site, rows: list[tuple], slices: int) -> tuple[Flights, Round]:
@@ -43,14 +41,14 @@ def round_of(site, rows: list[tuple], slices: int) -> tuple[Flights, Round]:
 
 
 def written(writer: Writer, flights: Flights, sent: Round) -> list[bytes]:
-    lots = (lot for at in range(sent.slices) for lot, _ in writer.slice([sent], at, flights.ring.rows, 0.0, at - 1))
+    lots = (lot for at in range(sent.slices) for lot, _ in writer.slice([sent], at, flights.ring.rows, 0.0))
     return [packet for lot in lots for packet in unpack(lot)]
 
 
 @pytest.mark.parametrize("others", [0, 1, 3])
 def test_writers_together_send_each_probe_once_as_it_would_be_written_alone(site, others):
     flights, sent = round_of(site, ROWS, 2)
-    writers = [Writer(site, 0, Share(at, others), lent_lots=2) for at in range(1 + others)]
+    writers = [Writer(site, 0, Share(at, others)) for at in range(1 + others)]
     shares = [written(writer, flights, sent) for writer in writers]
     alone = Writer(site, 0)
     whole = [alone.packet_as_sent(sent.plan, sent.first + at) for at in range(0, sent.plan.count, 7)]
@@ -59,39 +57,39 @@ def test_writers_together_send_each_probe_once_as_it_would_be_written_alone(site
     assert not others or (len(shares[0]) == 50 and np.ptp([*map(len, shares[1:])]) < 100)
 
 
-def test_a_lot_is_not_written_again_until_later_probes_have_been_answered():
-    blanks = Blanks(lent_lots=2)
-    first, second = blanks.take(10, 8), blanks.take(11, 9)
-    assert LENT_FROM == first < second
-    assert blanks.take(20, 10 + SAFE_SLICES - 1) == BLANKS_AT and blanks.take(21, 10 + SAFE_SLICES) == first
+def whole(packets: Packets, tails: np.ndarray) -> list[bytes]:
+    lengths = np.repeat(packets.trains["tail"], packets.trains["count"])
+    return [head + packets.data[at:][:size].tobytes() for head, at, size in zip(unpack(packets), tails, lengths)]  # noqa: B905
 
 
-def received(receiver: TrainReceiver) -> list[bytes]:
-    time.sleep(0.05)
-    return [packet for lot in iter(receiver.receive, None) for packet in unpack(lot)]
-
-
-@needs_lending
-@pytest.mark.parametrize("was_down", [False, True])
-def test_lent_packets_arrive_whole_and_in_order_however_late_they_are_read(site, was_down):
-    flights, sent = round_of(site, ROWS[2:], 8)
-    ports = Ports()
-    receiver = TrainReceiver(address := str(ports.take()))
-    sender, writer, expected = LendingSender(address, LENT_FROM), Writer(site, 0, lent_lots=3), []
-    if was_down:
-        receiver.close()
-        for lot, _ in Writer(site, 0, lent_lots=1).slice([sent], 0, flights.ring.rows, 0.0):
-            sender.send(lot)
-        receiver = TrainReceiver(address)
-    for number in range(
-        1 if receiver.socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < 64 << 20 else 8
-    ):  # as far as its buffer allows
+@pytest.mark.parametrize("earlier", [0, 3], ids=["first process", "its successor"])
+def test_frames_arrive_as_whole_packets_would_and_in_order_however_late_they_are_read(site, earlier):
+    flights, sent = round_of(site, [*ROWS, segment(SWITCHES, 0, 9, visits=1, large=True, run=3)], 8)
+    expected, (bank, _) = written(Writer(site, 0), flights, sent), Bank.create(Shape(1, 1 << 16, 16 << 20))
+    for number in range(sent.slices):
+        if number in (0, earlier):
+            sender = InPlaceSender(bank, 0, -1)
+            if number:  # it has to wait for the frames that are still in the ring
+                assert sender.room() is None
+                break
+            writer = Writer(site, 0, next_room=sender.room)
         for lot, _ in writer.slice([sent], number, flights.ring.rows, 0.0):
-            expected += unpack(lot)
-            sender.send(lot)
-    assert received(receiver) == expected
-    sender.close()
-    receiver.close()
+            assert sender.send(lot)
+    receiver = Receiver(bank, 1000)
+    arrived = [packet for lot in iter(receiver.receive, None) for packet in whole(lot, receiver.tails)]
+    assert arrived == expected[: len(arrived)] and len(arrived) == pytest.approx(
+        len(expected) * (earlier or 8) / 8, abs=9
+    )
+    assert sender.room() is not None and receiver.overflows() == 0
+
+
+def test_probes_that_find_no_lab_are_not_counted_as_sent_or_lost(site, tmp_path):
+    flights, sent = round_of(site, ROWS, 1)
+    sender = LabSender(tmp_path, "127.0.0.1:1", 0)
+    outlet = Outlet(Writer(site, 0, next_room=sender.room), flights.ring.rows, sender.send, lambda: 0.0)
+    result = outlet.send(Slice([sent], 0, 0.0))
+    assert result.failures and not result.blind_failures
+    assert set(sent.rows["state"].tolist()) == {UNSENT} and not outlet.writer.loopbacks.any()
 
 
 class HeldWire:
@@ -136,3 +134,30 @@ def test_the_checksums_sum_is_the_plain_one(length):
     for data in (np.random.default_rng(length).integers(256, size=length + 3), np.full(length + 3, 255)):
         plain = int.from_bytes(bytes(data[3:].tolist()) + bytes(length % 2))
         assert word_sum(data.astype(np.uint8), 3, length) % 0xFFFF == plain % 0xFFFF
+
+
+@pytest.mark.parametrize("avoided", [Avoided(), Avoided((3, 9), (2,))], ids=["all open", "some avoided"])
+def test_routes_that_are_walked_together_are_those_that_each_probe_has_alone(site, avoided):
+    levels = [np.flatnonzero(site.fabric.level == level).tolist() for level in range(site.fabric.levels)]
+    rows = [
+        segment(SWITCHES, switches[0], 40, span=len(switches), visits=visits, key=visits << 30, **STEADY)
+        for level, switches in enumerate(levels)
+        for visits in range(1, 1 + (most_visits(level) if level else 1))
+    ]
+    flights, sent = round_of(site, rows, 1)
+    sent.plan = replace(sent.plan, avoided=avoided)
+    alone = sent.plan.probes(site.routing, np.arange(sent.plan.count))
+    for packet in written(Writer(site, 0), flights, sent):
+        probe = alone[int.from_bytes(packet[-8:]) - sent.first]
+        waypoints = [int.from_bytes(packet[at + 16 : at + 20]) for at in range(0, len(packet) - 48, 20)]
+        assert waypoints == site.fabric.address[probe["route"][: probe["hops"]]].tolist()
+
+
+@pytest.mark.parametrize("payload", [8, 9, 12, 1158, 1160, 1460])
+def test_the_quick_look_at_a_syn_gives_the_plain_digest_and_checksum_whatever_bit_is_flipped(payload):
+    chance, data = np.random.default_rng(payload), np.zeros(1600, np.uint8)
+    for probe_id in chance.integers(1 << 62, size=200).tolist():
+        write_head(data, 0, probe_id, 7, payload, 0, 1, 2, 3, 4)
+        write_pattern(data, 0, probe_id, payload)
+        data[chance.integers(12, chance.choice([48, 40 + payload]))] ^= chance.choice([0, 1, 128]).astype(np.uint8)
+        assert inspect_syn(data, 0, payload) == (digest(data, 40, payload), has_bad_checksum(data, 0, 40 + payload))

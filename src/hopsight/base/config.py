@@ -286,6 +286,9 @@ class Config(Strict):
     # no lab. `hopsight demo` and `up` set it, and nobody else needs to. No journal entry weighs it; the console's is
     # journal/console.md
     lab: Path | None = Field(None, description="a running lab's folder; the console can then inject faults into it")
+    # Gains probes at a third of their cost over UDP (journal/packet-rings.md). Off because it needs a lab on the same
+    # machine. Every drill sets it, as `demo` and `up` do.
+    rings: Path | None = Field(None, description="that lab's folder; its packets then pass in shared memory, not UDP")
 
     @model_validator(mode="after")
     def _one_ledger(self) -> Self:
@@ -382,4 +385,5 @@ def load_config(path: Path) -> Config:
     config.security.anchor(_current_folder(path))
     config.notify.anchor(folder)
     config.lab = config.lab and folder / config.lab
+    config.rings = config.rings and folder / config.rings
     return config

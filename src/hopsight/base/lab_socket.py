@@ -1,4 +1,4 @@
-"""The lab's control socket: a line of JSON each way. It is all that the console knows of the lab."""
+"""The lab's Unix sockets. That for control takes a line of JSON each way, and is all that the console knows of it."""
 
 import contextlib
 import json
@@ -10,24 +10,26 @@ from typing import Any
 
 from hopsight.base.inputs import BadInput
 
+CONTROL_SOCKET, RINGS_SOCKET = "lab.sock", "rings.sock"
+
 
 class LabError(Exception):
     """The lab is not running, or could not do what was asked."""
 
 
 @contextlib.contextmanager
-def control_address(folder: Path) -> Iterator[str]:
-    """The lab's Unix socket, by a name that is short enough however deep the folder is."""
+def address_in(folder: Path, name: str) -> Iterator[str]:
+    """One of them, by a name that is short enough however deep the folder is."""
     descriptor = os.open(folder, os.O_PATH)
     try:
-        yield f"/proc/self/fd/{descriptor}/lab.sock"
+        yield f"/proc/self/fd/{descriptor}/{name}"
     finally:
         os.close(descriptor)
 
 
 def ask_lab(folder: Path, verb: str, **arguments: object) -> Any:
     try:
-        with socket.socket(socket.AF_UNIX) as line, control_address(folder) as address:
+        with socket.socket(socket.AF_UNIX) as line, address_in(folder, CONTROL_SOCKET) as address:
             line.connect(address)
             line.sendall(json.dumps({"verb": verb, "arguments": arguments}).encode() + b"\n")
             with line.makefile() as replies:

@@ -39,3 +39,25 @@ def take_numbers(_, counters, index, count):
         return builder.atomic_rmw("add", _element(context, builder, signature, args), args[2], "monotonic")
 
     return types.int64(counters, types.int64, types.int64), build
+
+
+@intrinsic
+def acquire(_, words, index):
+    """Reads a 32-bit word, before anything that follows."""
+
+    def build(context, builder, signature, args):
+        word = builder.load_atomic(_element(context, builder, signature, args), "acquire", 4)
+        return builder.zext(word, ir.IntType(64))
+
+    return types.int64(words, types.int64), build
+
+
+@intrinsic
+def release(_, words, index, value):
+    """Writes a 32-bit word, after everything that came before."""
+
+    def build(context, builder, signature, args):
+        builder.store_atomic(builder.trunc(args[2], INT32), _element(context, builder, signature, args), "release", 4)
+        return context.get_dummy_value()
+
+    return types.void(words, types.int64, types.int64), build

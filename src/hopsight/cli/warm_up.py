@@ -44,7 +44,7 @@ from hopsight.prober.writer import Writer
 from hopsight.topology.folding import Folding
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Switch, TopologyFile
-from hopsight.wire import lending, tap, trains, uplinks
+from hopsight.wire import shared_rings, tap, trains, uplinks
 
 PROBES, TOR = 4, 1
 PLAN = Plan(0, Plan.of(0, [segment(NICS, 0, PROBES)]).segments, SLICE_STEPS)
@@ -91,7 +91,7 @@ def warm_up_prober() -> None:
     warm_up_arms.prober(site)
     tap.warm_up()
     uplinks.warm_up()
-    lending.warm_up()
+    shared_rings.warm_up()
     trains.warm_up()
 
 
@@ -115,6 +115,7 @@ def warm_up_analyzer() -> None:
     warm_up_arms.analyzer(site)
     trains.warm_up()
     tap.warm_up()
+    shared_rings.warm_up()
 
 
 def warm_up_localizer() -> None:

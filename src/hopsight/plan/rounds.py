@@ -12,7 +12,7 @@ from hopsight.base.jit import hot, signed, step
 from hopsight.plan.arms import ARM, LONGEST_RUN, NO_ARMS
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
-from hopsight.topology.routes import MAX_HOPS, most_visits, open_ports, walk
+from hopsight.topology.routes import MAX_HOPS, bits_of, most_visits, open_ports, walk, walk_zigzags
 from hopsight.wire.octets import mix
 from hopsight.wire.probe import ID_BYTES, IP_BYTES, MAX_PAYLOAD
 
@@ -401,6 +401,36 @@ def aim(graph, is_open, is_usable, arms, row, key, route):
     if row["kind"] != SWITCHES:
         return item, 0
     return NONE, walk(graph, is_open, _openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
+
+
+@step
+def _aim_at_racks(rack_start, first, span, key, nics):
+    """Most probes go to one rack after another, and need `rack_turn` only once a lap."""
+    (lap, item), left = rack_turn(key, span), span - key % span
+    for run in range(len(nics)):
+        nics[run] = nic_of(rack_start, first + item, lap + item)
+        item, left = item + 1 if item + 1 < span else 0, left - 1
+        if not left:
+            (lap, item), left = rack_turn(key + run + 1, span), span
+
+
+@step
+def aim_runs(graph, is_open, is_usable, arms, row, key, nics, routes, bits):
+    """As `aim`, for one run after another: their `nics` and `routes`. Returns the length of each route."""
+    if row["kind"] == RACKS and row["stride"] == 1 and row["purpose"] != OF_ARM:
+        _aim_at_racks(graph.rack_start, signed(row["first"]), signed(row["span"]), key, nics[: len(routes)])
+        return 0
+    are_zigzags = row["kind"] == SWITCHES and row["visits"] > 0 and row["via"] == NONE and row["purpose"] != OF_ARM
+    level, hops = signed(graph.level[row["first"] * are_zigzags]), 0
+    for run in range(len(routes)):
+        if are_zigzags:
+            nics[run], routes[run, level], bits[run] = NONE, item_of(graph, is_usable, row, key), bits_of(key)
+        else:
+            nics[run], hops = aim(graph, is_open, is_usable, arms, row, key, routes[run])
+        key += signed(row["stride"])
+    if are_zigzags:
+        return walk_zigzags(graph, is_open, _openness(row), level, signed(row["visits"]), routes, bits)
+    return hops
 
 
 @hot

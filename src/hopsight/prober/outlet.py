@@ -8,6 +8,7 @@ import numpy as np
 
 from hopsight.prober.rows import Round
 from hopsight.prober.writer import Writer
+from hopsight.wire.rings import Room
 from hopsight.wire.trains import Packets, Refused
 
 
@@ -15,7 +16,6 @@ class Slice(NamedTuple):
     rounds: list[Round]
     number: int
     due_at: float
-    answered: int  # the newest slice that has had a reply
 
 
 class Sent(NamedTuple):
@@ -28,7 +28,7 @@ class Sent(NamedTuple):
 
 class Socket(NamedTuple):
     send: Callable[[Packets], bool | Refused]
-    lent_lots: int = 0  # see blanks.py
+    next_room: Callable[[], Room] | None = None  # if it sends from memory of its own
 
 
 class Outlet:
@@ -42,7 +42,7 @@ class Outlet:
 
     def send(self, work: Slice) -> Sent:
         deadline, sent, failures, blind = min(each.deadline for each in work.rounds), 0, 0, 0
-        for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at, work.answered):
+        for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at):
             if self._now() > deadline:  # it was paused
                 return Sent(sent, failures, False, self._now(), blind)
             taken = self._send(packets)

@@ -112,7 +112,7 @@ class Sender:
 
     def _send(self, rounds: list[Round], now: float) -> None:
         """Other threads may still be at this slice until the next is due. Meanwhile none of its replies is late."""
-        work = Slice(rounds, self.next_slice, self.due_at, self._flights.newest_step // SLICE_STEPS)
+        work = Slice(rounds, self.next_slice, self.due_at)
         self._flights.sent_at[work.number % SLICES_KEPT] = math.inf
         steady = work._replace(rounds=[sent for sent in rounds if sent.is_baseline])
         others = [outlet.send_in_background(steady) for outlet in self._outlets[1:] if steady.rounds]

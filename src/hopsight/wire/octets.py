@@ -70,6 +70,19 @@ def copy_bytes(_, target, target_offset, source, source_offset, length):
     return types.void(target, types.int64, source, types.int64, types.int64), build
 
 
+@intrinsic
+def are_equal(_, first, first_offset, second, second_offset, length):
+    def build(context, builder, signature, args):
+        one, other = (_pointer(context, builder, signature.args[n], args[n], args[n + 1], args[4]) for n in (0, 2))
+        shape = ir.FunctionType(ir.IntType(32), [one.type, other.type, INT64])
+        difference = builder.call(
+            cgutils.get_or_insert_function(builder.module, shape, "memcmp"), [one, other, args[4]]
+        )
+        return builder.icmp_signed("==", difference, difference.type(0))
+
+    return types.boolean(first, types.int64, second, types.int64, types.int64), build
+
+
 @step
 def fold(total):
     """A sum of words as a 16-bit ones' complement sum."""

@@ -12,6 +12,7 @@ MESSAGE_BYTES = 64  # an mmsghdr
 
 _sleep = types.ExternalFunction("clock_nanosleep", types.int32(types.int32, types.int32, types.intp, types.intp))
 _clock = types.ExternalFunction("clock_gettime", types.int32(types.int32, types.intp))
+_write = types.ExternalFunction("write", types.intp(types.int32, types.intp, types.intp))
 _send = types.ExternalFunction("sendmmsg", types.int32(types.int32, types.intp, types.uint32, types.int32))
 
 
@@ -21,7 +22,7 @@ def wake_punctually() -> None:
 
 
 @step
-def _now(timespec):
+def read_clock(timespec):
     _clock(CLOCK_MONOTONIC, timespec.ctypes.data)
     return timespec[0] + timespec[1] * 1e-9
 
@@ -29,12 +30,17 @@ def _now(timespec):
 @step
 def wait_until(moment, timespec):
     """Returns the time: no earlier than that."""
-    now = _now(timespec)
+    now = read_clock(timespec)
     if moment <= now:
         return now
     timespec[0], timespec[1] = int(moment), int((moment - int(moment)) * 1e9)
     _sleep(CLOCK_MONOTONIC, TIMER_ABSTIME, timespec.ctypes.data, 0)
     return moment
+
+
+@step
+def write_word(file, word):
+    _write(file, word.ctypes.data, word.itemsize)
 
 
 @hot

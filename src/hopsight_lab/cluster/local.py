@@ -133,7 +133,8 @@ class Cluster:
         (self.folder / TOPOLOGY).write_text(topology_as_told(self.scenario).model_dump_json())
         (self.folder / SECRET).touch(mode=0o600)
         (self.folder / SECRET).write_text(secrets.token_hex(32))
-        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET, **self.scenario.settings}
+        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET, "rings": str(self.folder)}
+        config |= self.scenario.settings
         if controls:
             config["lab"] = "."
         config["probing"] = self.scenario.system_probing.model_dump(exclude_defaults=True)

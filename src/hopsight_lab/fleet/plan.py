@@ -69,7 +69,7 @@ class FleetPlan(Strict):
 
     def write_config(self, folder: Path, address: str) -> Config:
         """The configuration as that machine knows it. It names a topology in the same folder."""
-        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET, **self.scenario.settings}
+        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET, "rings": ".", **self.scenario.settings}
         config["security"] = {"tokens_file": TOKENS, "trusted_network": True}
         config["probing"] = self.scenario.system_probing.model_dump(exclude_defaults=True)
         ports = {machine: count(self.first_port) for machine in self.addresses().values()}

@@ -44,9 +44,9 @@ class Counters:
     copies_sent: int
     malformed: int  # packets from a prober that were no probe, or too long for a link
     undeliverable: int  # no route, TTL run out or a bad header checksum
-    overflows: int  # trains that a full gateway socket dropped; they never entered the fabric
+    overflows: int  # trains that a full gateway dropped, or descriptors that it refused; they never entered the fabric
     out_of_memory: int  # copies and replies that there was no room to hold
-    slow_probes: int  # waited over 20 ms in a gateway socket
+    slow_probes: int  # waited over 20 ms in a gateway
     worst_wait_ms: float
 
 

@@ -18,15 +18,13 @@ from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.lab_socket import LabError
 from hopsight.topology.load import build_fabric
-from hopsight.wire.spool import with_room
-from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 from hopsight_lab.network.anycast import CHECK_EVERY_S, HealthCheck
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.control import EventReport, Recording
 from hopsight_lab.network.dataplane.tables import TRUTH
-from hopsight_lab.network.gateway import with_shared_room
 from hopsight_lab.network.model import Network
-from hopsight_lab.network.worker import TRAINS_AT_ONCE, Gateway, Turns, fork_worker
+from hopsight_lab.network.ports import RingPorts, UdpPorts
+from hopsight_lab.network.worker import Turns, fork_worker
 from hopsight_lab.scenario.schema import Event, ProcessFailure, Scenario, parse_event
 
 NICS_PER_WORKER = 20_000  # each counts once, and again for each class; these keep one core about half busy
@@ -34,7 +32,7 @@ SPARE_WORKERS = (
     4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
 )
 BUSY_WORKERS = 6  # likewise for a busy prober: replies leave in turn, so workers spend much time waiting for each other
-GATEWAY_BYTES = 512 << 20  # more than the large probes that a busy prober may have unanswered
+COPY_GAP_S = 0.008  # adds to every copy's delay, and makes trains several times as long
 ROWS_AT_ONCE = 1 << 20
 
 
@@ -54,18 +52,16 @@ class Director:
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
             self._network.set_cut(elsewhere, True)
         self._network.steer(config.analyzers)
+        self._network.copy_gap_s = COPY_GAP_S * max(1, len(config.analyzers) / 3)  # each one's trains are shorter
         is_busy = nics_each > NICS_PER_WORKER / 2
-        gateway_bytes = GATEWAY_BYTES // (1 if is_busy else 4)
-        open_gateway = with_room if each == 1 else TrainReceiver if is_busy else with_shared_room
-        addresses = [str(config.probers[name].gateway) for name in probers]
-        self._gateways = [open_gateway(address, gateway_bytes, TRAINS_AT_ONCE) for address in addresses]
-        _load_socket_kernels(self._gateways[0], addresses[0])
+        self._ports = RingPorts(config, config.rings, each) if config.rings else UdpPorts(config, each, is_busy)
         turns = [Turns(each) for _ in probers]
         self.workers = [
-            fork_worker(self._network, config, at * each + place, prober, self._gateways[at], turns[at])
+            fork_worker(self._network, self._ports, at * each + place, prober, turns[at])
             for at, prober in enumerate(probers)
             for place in range(each)
         ]
+        self._ports.open()
         self._health = HealthCheck(self._network, config, time.monotonic())
         self._lock, self._unix_offset = threading.RLock(), time.time() - time.monotonic()
         self._started_at: dict[int, float] = {}
@@ -124,7 +120,7 @@ class Director:
         self._network.set_cut(node, cut)
 
     def counters(self) -> dict[str, Any]:
-        overflows = sum(gateway.overflows() for gateway in self._gateways)
+        overflows = sum(gateway.overflows() for gateway in self._ports.gateways.values())
         return dataclasses.asdict(self._network.counters(overflows))
 
     def start_recording(self) -> float:
@@ -141,7 +137,7 @@ class Director:
         if len(self._window) != 2:
             raise LabError("there is no finished recording")
         recorder = self._network.recorder
-        time.sleep(2 * CHECK_EVERY_S)  # for the last probes to leave the gateways' sockets
+        time.sleep(2 * CHECK_EVERY_S)  # for the last probes to leave the gateways
         while recorder.unsettled():
             time.sleep(CHECK_EVERY_S)
         self._spool_truth()
@@ -178,12 +174,3 @@ class Director:
         size = ROWS_AT_ONCE * TRUTH.itemsize
         for offset in range(0, self._spool.tell(), size):
             yield np.frombuffer(os.pread(self._spool.fileno(), size, offset), TRUTH)
-
-
-def _load_socket_kernels(gateway: Gateway, address: str) -> None:
-    """Before the fork, so that every worker starts with them."""
-    sender = TrainSender(address)
-    sender.send(pack([b"warm-up"]))
-    sender.close()
-    while gateway.receive() is not None:
-        pass

@@ -17,7 +17,7 @@ class GarbageMaker:
 
     def overhear(self, receiver: str, packets: Packets) -> None:
         """Keeps one of the real packets, to spoil or replay at any later time."""
-        offset, size, count, _ = packets.trains[self._chance.randrange(len(packets.trains))].tolist()
+        offset, size, count, *_ = packets.trains[self._chance.randrange(len(packets.trains))].tolist()
         start, seen = offset + size * self._chance.randrange(count), self._seen[receiver]
         packet = packets.data[start : start + size].tobytes()
         if len(seen) < REMEMBERED:

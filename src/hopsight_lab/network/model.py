@@ -22,6 +22,8 @@ from hopsight_lab.network.wiring import build_tables, zeros
 from hopsight_lab.scenario.conditions import HostJitter, Policer
 from hopsight_lab.scenario.schema import Scenario, Shape
 
+NO_TAILS = np.zeros(0, np.int64)
+
 
 class Network:
     """`fabric` is built from `topology_of(scenario)`. Time is in seconds, starts at `origin` and never goes back.
@@ -46,7 +48,7 @@ class Network:
         self._is_cut = zeros(len(self._number), bool, shared=True)
         self._liking = np.random.default_rng([scenario.seed, 0, 1]).random((len(fabric), len(self.analyzers)))
         self.become(0)
-        self._carry = _compiled(loops.carry, self._tables, np.zeros(1, SENDER), *pack([b"example"]), 0.0)
+        self._carry = _compiled(loops.carry, self._tables, np.zeros(1, SENDER), *pack([b"example"]), NO_TAILS, 0.0)
         self._release_replies = _compiled(loops.release_replies, self._tables, 0.0)
         self._release_copies = _compiled(loops.release_copies, self._tables, 0.0)
         self.steer(self.analyzers)
@@ -55,17 +57,18 @@ class Network:
         self._tables = self._workers[worker]
         self._garbage = GarbageMaker(int(self._tables.current["dice"][0]), list(self._number))
 
-    def carry(self, prober: str, packets: Packets, now: float) -> None:
-        """Takes a prober's packets into the fabric. They were sent at their `arrived_at`, or now if that is 0."""
+    def carry(self, prober: str, packets: Packets, now: float, tails: np.ndarray = NO_TAILS) -> None:
+        """Takes a prober's packets into the fabric. They were sent at their `arrived_at`, or now if that is 0.
+        If any train has tails, `tails` has a place for each packet, and says where in the data those are."""
         if not self.is_cut(prober):
             senders = np.zeros(len(packets.trains), SENDER)
             senders["prober"] = self._number[prober]
-            self.carry_mixed(senders, packets, now)
+            self.carry_mixed(senders, packets, now, tails)
 
-    def carry_mixed(self, senders: np.ndarray, packets: Packets, now: float) -> None:
+    def carry_mixed(self, senders: np.ndarray, packets: Packets, now: float, tails: np.ndarray = NO_TAILS) -> None:
         """The same for the trains of several probers, each with its SENDER."""
         data, trains = np.ascontiguousarray(packets.data, np.uint8), np.ascontiguousarray(packets.trains, TRAIN)
-        self._carry(self._tables, senders, data, trains, now)
+        self._carry(self._tables, senders, data, trains, tails, now)
 
     def due(self, now: float, with_copies: bool = True) -> Iterator[tuple[str, Packets]]:
         """All that reaches a prober or an analyzer by now, replies first. Each lot is valid until the next is taken."""

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
-from hopsight.base.lab_socket import LabError, control_address
+from hopsight.base.lab_socket import CONTROL_SOCKET, LabError, address_in
 from hopsight_lab.network.anycast import CHECK_EVERY_S
 from hopsight_lab.network.director import Director
 from hopsight_lab.scenario.schema import Scenario
@@ -33,7 +33,7 @@ def _listen(director: Director, folder: Path) -> None:
             self.wfile.write(json.dumps(reply).encode() + b"\n")
 
     verbs = {verb: getattr(director, verb) for verb in VERBS}
-    with control_address(folder) as address:
+    with address_in(folder, CONTROL_SOCKET) as address:
         Path(address).unlink(missing_ok=True)
         server = socketserver.ThreadingUnixStreamServer(address, Handler, bind_and_activate=False)
         server.daemon_threads, server.request_queue_size = True, 128

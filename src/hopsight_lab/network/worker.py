@@ -1,4 +1,4 @@
-"""A process that carries packets between the system's sockets and the network."""
+"""A process that carries packets between the system's nodes and the network."""
 
 import ctypes
 import gc
@@ -8,20 +8,15 @@ import signal
 import time
 import traceback
 
-from hopsight.base.config import Config
-from hopsight.wire.spool import Spool
-from hopsight.wire.trains import TrainReceiver, TrainSender
 from hopsight_lab.network.model import Network
+from hopsight_lab.network.ports import Gateway, RingPorts, Send, UdpPorts
 from hopsight_lab.network.wiring import zeros
 
 PR_SET_PDEATHSIG = 1
-COPY_GAP_S = 0.008  # adds to every copy's delay, and makes trains several times as long
 # While probes flow, a gateway is read this often. Waking a worker for each train would cost it, and the prober, more
-# than carrying the train does. Each keeps the kernel's time of arrival.
-POLL_S, TRAINS_AT_ONCE = 0.001, 48
+# than carrying the train does. Each keeps its time of arrival.
+POLL_S = 0.001
 LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
-
-Gateway = TrainReceiver | Spool
 
 
 class Turns:
@@ -35,7 +30,7 @@ class Turns:
         self.last_signal, self.read_at = zeros(1, int, shared=True), zeros(1, float, shared=True)
 
 
-def fork_worker(network: Network, config: Config, number: int, prober: str, gateway: Gateway, turns: Turns) -> int:
+def fork_worker(network: Network, ports: RingPorts | UdpPorts, number: int, prober: str, turns: Turns) -> int:
     """Starts a worker that lives no longer than this process, and returns its process ID."""
     parent = os.getpid()
     if pid := os.fork():
@@ -47,17 +42,16 @@ def fork_worker(network: Network, config: Config, number: int, prober: str, gate
             os.setsid()
             gc.freeze()  # a full collection would walk the whole topology, and hold up packets meanwhile
             network.become(number)
-            _forward(network, config, number, prober, gateway, turns)
+            _forward(network, ports.senders(number), number, prober, ports.gateways[prober], turns)
     except BaseException:
         traceback.print_exc()
     finally:
         os._exit(1)
 
 
-def _forward(network: Network, config: Config, number: int, prober: str, gateway: Gateway, turns: Turns) -> None:
-    senders = {name: TrainSender(str(each.replies)) for name, each in config.probers.items()}
-    senders |= {name: TrainSender(str(each.capture)) for name, each in config.analyzers.items()}
-    network.copy_gap_s = max(COPY_GAP_S, COPY_GAP_S * len(config.analyzers) / 3)  # each one's trains are shorter
+def _forward(
+    network: Network, senders: dict[str, Send], number: int, prober: str, gateway: Gateway, turns: Turns
+) -> None:
     own, free = 2 * number % len(turns.replied), select.epoll()
     free.register(turns.reading, select.EPOLLIN | select.EPOLLEXCLUSIVE)
     while True:
@@ -70,20 +64,21 @@ def _forward(network: Network, config: Config, number: int, prober: str, gateway
             if packets is not None:
                 own ^= 1
                 before, turns.last_signal[0] = turns.last_signal[0], own
-                turns.read_at[0] = time.monotonic() + POLL_S * (len(packets.trains) < TRAINS_AT_ONCE)
+                turns.read_at[0] = time.monotonic() + POLL_S * (not gateway.is_behind)
             os.eventfd_write(turns.reading, 1)
         elif free.poll(_until_due(network)) and time.monotonic() < network.next_due_at:
             continue
         now = time.monotonic()
         if packets is not None:
-            network.carry(prober, packets, now)
+            network.carry(prober, packets, now, gateway.tails)
             os.eventfd_read(turns.replied[before])
+            gateway.give_back()
             for receiver, arrivals in network.due(now, with_copies=False):
-                senders[receiver].send(arrivals)
+                senders[receiver](arrivals)
             os.eventfd_write(turns.replied[own], 1)
         if packets is None or network.next_due_at <= now:
             for receiver, arrivals in network.due(now):
-                senders[receiver].send(arrivals)
+                senders[receiver](arrivals)
 
 
 def _take(lock: int) -> bool:

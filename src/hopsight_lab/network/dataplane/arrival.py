@@ -4,7 +4,7 @@ import math
 
 from hopsight.base.jit import inner
 from hopsight.wire.octets import copy_bytes
-from hopsight_lab.network.dataplane.outbox import has_room, peers
+from hopsight_lab.network.dataplane.outbox import add_trains, has_room
 from hopsight_lab.network.dataplane.tables import ANSWERED, LATE, MAX_PACKET_BYTES
 
 LATE_AFTER_S = 1.0
@@ -15,7 +15,7 @@ def _deliver(net, prober, data, start, size, at):
     outbox = net.to_probers
     if has_room(outbox, size):
         copy_bytes(outbox.data, outbox.used[0], data, start, size)
-        peers(outbox, prober, size, 1, at)
+        add_trains(outbox, prober, size, 1, at)
     else:
         net.tally[0].out_of_memory += 1
 

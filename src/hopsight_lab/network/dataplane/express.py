@@ -10,7 +10,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, signed
 from hopsight.base.memory import expect
-from hopsight.wire.octets import copy_bytes, fold, get64, put64, word_sum
+from hopsight.wire.octets import fold, get64, put64, raw32, word_sum
 from hopsight_lab.network.dataplane.conditions import is_full, is_mark, queue_of, wire_seconds
 from hopsight_lab.network.dataplane.headers import (
     DONT_FRAGMENT,
@@ -29,7 +29,8 @@ from hopsight_lab.network.dataplane.headers import (
     ttl,
 )
 from hopsight_lab.network.dataplane.hosts import ACK, RESET_BYTES, RST, SYN, calm_ticks
-from hopsight_lab.network.dataplane.outbox import has_room, peers
+from hopsight_lab.network.dataplane.lot import copy_packet, start_of
+from hopsight_lab.network.dataplane.outbox import add_trains, has_room
 from hopsight_lab.network.dataplane.routing import addressee, choose, is_only_way, link_to
 from hopsight_lab.network.dataplane.tables import (
     EVENTS_PER_NODE,
@@ -45,7 +46,8 @@ from hopsight_lab.network.dataplane.tables import (
 from hopsight_lab.network.dataplane.truth import is_recorded, is_sampled, keep, start_probe
 
 LOW = 0xFFFFFFFF
-READ_AHEAD_BYTES = 1024
+READ_AHEAD, LINE_BYTES = 24, 64  # packets
+TAILS_APART = 16  # packets so far apart mostly share their tail
 
 
 @inner
@@ -54,17 +56,19 @@ def _halves(word):
 
 
 @inner
-def _read_words(lane, data, start, size, count):
-    for packet in range(count):
-        at = start + packet * size
-        expect(data, at + READ_AHEAD_BYTES)
+def _read_words(lane, lot):
+    for packet in range(lot.packets):
+        expect(lot.data, start_of(lot, packet + READ_AHEAD))
         for word in range(SMALLEST_PROBE_BYTES // 8):
-            lane.words[word, packet] = get64(data, at + 8 * word)
-    for packet in range(count):
+            lane.words[word, packet] = get64(lot.data, start_of(lot, packet) + 8 * word)
+    for packet in range(lot.packets):
         lane.payload_sums[packet] = 0
-    for packet in range(count if size > SMALLEST_PROBE_BYTES else 0):
-        at = start + packet * size + SMALLEST_PROBE_BYTES
-        lane.payload_sums[packet] = word_sum(data, at, size - SMALLEST_PROBE_BYTES)
+    for packet in range(lot.packets if lot.size > SMALLEST_PROBE_BYTES else 0):
+        at = lot.tails[packet] if lot.tail else start_of(lot, packet) + SMALLEST_PROBE_BYTES
+        if lot.tail and packet >= TAILS_APART and at == lot.tails[packet - TAILS_APART]:
+            lane.payload_sums[packet] = lane.payload_sums[packet - TAILS_APART]
+        else:
+            lane.payload_sums[packet] = word_sum(lot.data, at, lot.size - SMALLEST_PROBE_BYTES)
 
 
 @inner
@@ -150,11 +154,14 @@ def _follow_paths(lane, nodes, shape, count, prober):
 
 
 @inner
-def _expect_others(net, data, start, size, count):
-    """Starts fetching the rows that the general way will need for the packets that are left to it."""
-    for packet in range(count):
-        if not net.lane[0].clear[packet]:
-            nic = addressee(net, data, start + packet * size)
+def _expect_others(net, lot):
+    """Starts fetching the watched ports, and the rows that the general way will need for the packets left to it."""
+    lane = net.lane[0]
+    for packet in range(lot.packets):
+        for number in range(lane.watched_counts[packet]):
+            expect(net.links, lane.watched[packet, number] & LOW)
+        if not lane.clear[packet]:
+            nic = addressee(net, lot.data, start_of(lot, packet))
             expect(net.nodes, nic)
             expect(net.hosts, nic - net.settings[0].first_nic)
 
@@ -217,32 +224,57 @@ def _pass_layers(net, sender, data, start, size, layers, wire_at):
 
 
 @inner
-def look_over(net, sender, data, start, size, count, now):
-    """Says how many layers the first packet has. If none, notes in the lane each packet's way, and its reset."""
+def _expect_routes(net, lot, layers):
+    """Starts fetching the ports on each route. Notes in `lane.clear` each packet whose headers are those of the one
+    before, as far as switches read them."""
+    data, lane = lot.data, net.lane[0]
+    for packet in range(lot.packets):
+        at, difference, here = start_of(lot, packet), int(packet == 0), NONE
+        for line in range(0, layers * IP_BYTES + SMALLEST_PROBE_BYTES, LINE_BYTES):
+            expect(data, start_of(lot, packet + READ_AHEAD // 3) + line)
+        if packet:
+            for word in range(IP_BYTES // 4 * (layers + 1)):
+                difference |= raw32(data, at + 4 * word) ^ raw32(data, at - lot.stride + 4 * word)
+            innermost = at + layers * IP_BYTES
+            difference |= payload_start(data, innermost) - lot.stride - payload_start(data, innermost - lot.stride)
+        lane.clear[packet] = difference == 0
+        for layer in range(layers if difference else 0):
+            goal = addressee(net, data, at + layer * IP_BYTES)
+            if min(here, goal) >= 0 and not net.settings[0].is_listed and net.nodes[here].traits & PORT_EVENTS:
+                expect(net.links, link_to(net, here, goal))
+            here = goal
+
+
+@inner
+def look_over(net, sender, lot, now):
+    """Says how many layers the first packet has. If none, notes in the lane each packet's way, and its reset.
+    NONE if the packets are not for the express way."""
     lane, shape, prober, layers = net.lane[0], net.settings[0], net.nodes[sender], 0
-    while (layers + 1) * IP_BYTES + SMALLEST_PROBE_BYTES <= size:
-        if protocol(data, start + layers * IP_BYTES) != IP_IN_IP:
+    while (layers + 1) * IP_BYTES + SMALLEST_PROBE_BYTES <= lot.size - lot.tail:
+        if protocol(lot.data, lot.start + layers * IP_BYTES) != IP_IN_IP:
             break
         layers += 1
-    if not layers and shape.is_listed:  # the stages know only a generated Clos
-        for packet in range(count):
-            lane.clear[packet] = 0
-    elif not layers:
-        _read_words(lane, data, start, size, count)
-        _check_headers(lane, size, count, signed(prober.address), shape.marks, len(net.calm_hosts))
-        _make_resets(lane, size, count, signed(prober.address))
-        _find_hosts(lane, net.calm_hosts, count, now)
-        _follow_paths(lane, net.nodes, shape, count, prober)
-        _expect_others(net, data, start, size, count)
+    if layers:
+        _expect_routes(net, lot, layers)
+    elif shape.is_listed or (lot.tail and lot.size - lot.tail != SMALLEST_PROBE_BYTES):
+        return NONE  # the stages know only a generated Clos, and a pattern that is in one piece
+    else:
+        _read_words(lane, lot)
+        _check_headers(lane, lot.size, lot.packets, signed(prober.address), shape.marks, len(net.calm_hosts))
+        _make_resets(lane, lot.size, lot.packets, signed(prober.address))
+        _find_hosts(lane, net.calm_hosts, lot.packets, now)
+        _follow_paths(lane, net.nodes, shape, lot.packets, prober)
+        _expect_others(net, lot)
     return layers
 
 
 @inner
-def _record(net, data, at, size, count, is_loopback, sent_at):
+def _record(net, data, at, stride, count, is_loopback, sent_at):
     """Adds answered probes to the ground truth. `at` is the first one's innermost header."""
     probe = net.probe[0]
     start_probe(net, sent_at, False)
-    for header in range(at, at + count * size, size):
+    for packet in range(count):
+        header = at + packet * stride
         probe_id = get64(data, header + IP_BYTES + TCP_BYTES)
         if is_sampled(net, probe_id):
             probe.probe_id = probe_id
@@ -252,26 +284,26 @@ def _record(net, data, at, size, count, is_loopback, sent_at):
 
 
 @inner
-def bring_home(net, prober, data, start, size, layers, first, count, sent_at, now):
+def bring_home(net, prober, lot, layers, first, sent_at, now):
     """Delivers packets from `first` on. Returns the first that is not clear, or that background loss will hit."""
-    lane, current, outbox = net.lane[0], net.current[0], net.to_probers
+    lane, current, outbox, size = net.lane[0], net.current[0], net.to_probers, lot.size
     hops, home_size = (layers, size - layers * IP_BYTES) if layers else (2 * TIERS, RESET_BYTES)
-    sender, innermost, gap_s = net.settings[0].first_prober + prober, start + layers * IP_BYTES, wire_seconds(size)
-    most = min(count - first, (current.hops_until_loss - 1) // hops)
-    done, to, wire_at = 0, outbox.used[0], net.wire_free_at[prober]
+    sender, gap_s = net.settings[0].first_prober + prober, wire_seconds(size)
+    most = min(lot.packets - first, (current.hops_until_loss - 1) // hops)
+    done, to, wire_at, met = 0, outbox.used[0], net.wire_free_at[prober], NONE
     if not has_room(outbox, most * home_size):
         return first
     for packet in range(first, first + most):
-        if layers:
-            met = _pass_layers(net, sender, data, start + packet * size, size, layers, wire_at)
-        else:
+        if not layers:
             met = _pass_watched(net, np.uint32(packet), wire_at)
+        elif met or not lane.clear[packet]:  # or the one before took the same ports, and none of them is congested
+            met = _pass_layers(net, sender, lot.data, start_of(lot, packet), size, layers, wire_at)
         if met == NONE:
             break
         for number in range(met):
             net.matched[np.uint32(lane.met[number])] += 1
         if layers:
-            copy_bytes(outbox.data, to, data, innermost + packet * size, home_size)
+            copy_packet(outbox.data, to, lot, packet, layers * IP_BYTES)
             lower_ttl(outbox.data, to, 1)
         else:
             for word in range(RESET_BYTES // 8):
@@ -280,8 +312,8 @@ def bring_home(net, prober, data, start, size, layers, first, count, sent_at, no
     if not done:
         return first
     net.wire_free_at[prober] = wire_at
-    peers(outbox, prober, home_size, done, now)
+    add_trains(outbox, prober, home_size, done, now)
     current.hops_until_loss -= hops * done
     if is_recorded(net, sent_at):
-        _record(net, data, innermost + first * size, size, done, layers > 0, sent_at)
+        _record(net, lot.data, start_of(lot, first) + layers * IP_BYTES, lot.stride, done, layers > 0, sent_at)
     return first + done

@@ -1,7 +1,9 @@
 """The loops that the rest of the lab calls."""
 
 from hopsight.base.jit import hot, inner, signed
+from hopsight.base.memory import expect
 from hopsight.wire.octets import copy_bytes
+from hopsight.wire.trains import stride_of
 from hopsight_lab.network.dataplane.arrival import LATE_AFTER_S, release_queued
 from hopsight_lab.network.dataplane.conditions import is_mark, wire_seconds
 from hopsight_lab.network.dataplane.delivery import send_copies
@@ -10,8 +12,9 @@ from hopsight_lab.network.dataplane.express import bring_home, look_over
 from hopsight_lab.network.dataplane.forwarding import admit, travel
 from hopsight_lab.network.dataplane.headers import IP_BYTES, SMALLEST_PROBE_BYTES, dscp
 from hopsight_lab.network.dataplane.hosts import RESET_BYTES, become_reply
+from hopsight_lab.network.dataplane.lot import Lot, copy_packet, start_of
 from hopsight_lab.network.dataplane.mirror import dispatch_copies
-from hopsight_lab.network.dataplane.tables import ANSWERED, LANE_PACKETS, LATE, MAX_PACKET_BYTES
+from hopsight_lab.network.dataplane.tables import ANSWERED, LANE_PACKETS, LATE, MAX_PACKET_BYTES, NONE
 from hopsight_lab.network.dataplane.truth import is_recorded
 from hopsight_lab.network.dataplane.waiting import TICK_S, next_time, take_due
 
@@ -19,31 +22,32 @@ SLOW_WAIT_S = 0.02
 
 
 @inner
-def _carry_some(net, prober, data, start, size, count, sent_at, now):
+def _carry_some(net, prober, lot, sent_at, now):
     """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
-    sender, packet, admitted = net.settings[0].first_prober + prober, 0, count
-    express = count > 1 and size >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
-    express = express and not is_mark(net.settings[0].marks, dscp(data, start)) and not net.nodes[sender].events
-    layers = look_over(net, sender, data, start, size, count, now) if express else 0
-    while packet < count:
-        if express:
-            packet = bring_home(net, prober, data, start, size, layers, packet, count, sent_at, now)
-        if packet < count:
-            copy_bytes(net.frame, 0, data, start + packet * size, size)
-            if admit(net, size, sent_at):
+    sender, packet, admitted = net.settings[0].first_prober + prober, 0, lot.packets
+    express = lot.packets > 1 and lot.size - lot.tail >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
+    express = express and not is_mark(net.settings[0].marks, dscp(lot.data, lot.start))
+    layers = look_over(net, sender, lot, now) if express and not net.nodes[sender].events else NONE
+    while packet < lot.packets:
+        if layers != NONE:
+            packet = bring_home(net, prober, lot, layers, packet, sent_at, now)
+        if packet < lot.packets:
+            expect(lot.data, start_of(lot, packet + 2))
+            copy_packet(net.frame, 0, lot, packet, 0)
+            if admit(net, lot.size, sent_at):
                 travel(net, sender, net.wire_free_at[prober], now)
             else:
                 admitted -= 1
-            net.wire_free_at[prober] += wire_seconds(size)
+            net.wire_free_at[prober] += wire_seconds(lot.size)
             packet += 1
     return admitted
 
 
 @hot
-def carry(net, senders, data, trains, now):
+def carry(net, senders, data, trains, tails, now):
     """Takes trains, each with its SENDER, through the fabric. What comes back is added to the probers' outbox.
     In the simulator a train may be handed over a few milliseconds before it is to leave."""
-    tally = net.tally[0]
+    tally, before = net.tally[0], 0
     if net.current[0].hops_until_loss == 0:
         net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
     for number, train in enumerate(trains):
@@ -51,10 +55,12 @@ def carry(net, senders, data, trains, now):
         size, sent_at, admitted = signed(train["size"]), train.arrived_at if train.arrived_at else now, 0
         net.wire_free_at[prober] = max(net.wire_free_at[prober], sent_at)
         for first in range(0, train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0, LANE_PACKETS):
-            count = min(LANE_PACKETS, train["count"] - first)
-            admitted += _carry_some(
-                net, prober, data, train.offset + first * size, size, count, sent_at, max(now, sent_at)
+            count, stride = min(LANE_PACKETS, train["count"] - first), stride_of(train)
+            lot = Lot(
+                data, train.offset + first * stride, count, size, stride, signed(train["tail"]), tails[before + first :]
             )
+            admitted += _carry_some(net, prober, lot, sent_at, max(now, sent_at))
+        before += train["count"]
         tally.probes_sent += admitted
         tally.malformed += train["count"] - admitted
         tally.recorded_probes += admitted * is_recorded(net, sent_at)

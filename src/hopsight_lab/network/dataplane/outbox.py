@@ -9,7 +9,7 @@ def has_room(outbox, size):
 
 
 @inner
-def peers(outbox, prober, size, count, now):
+def add_trains(outbox, prober, size, count, now):
     """Adds to the outbox's trains the packets that were just written at its end."""
     filled, trains = outbox.used
     last = outbox.trains[max(trains - 1, 0)]

@@ -1,0 +1,32 @@
+"""A few packets of one train, where their sender left them."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.base.jit import inner
+from hopsight.wire.octets import copy_bytes
+
+
+class Lot(NamedTuple):
+    data: np.ndarray
+    start: int
+    packets: int
+    size: int
+    stride: int
+    tail: int  # so many bytes at each one's end lie elsewhere
+    tails: np.ndarray  # and where
+
+
+@inner
+def start_of(lot, packet):
+    return lot.start + packet * lot.stride
+
+
+@inner
+def copy_packet(target, to, lot, packet, skipped):
+    """All but its first `skipped` bytes, which are no part of its tail."""
+    head = lot.size - lot.tail - skipped
+    copy_bytes(target, to, lot.data, start_of(lot, packet) + skipped, head)
+    if lot.tail:
+        copy_bytes(target, to + head, lot.data, lot.tails[packet], lot.tail)

@@ -1,0 +1,85 @@
+"""Rings in shared memory: order, room, and descriptors that cannot be trusted."""
+
+import os
+import time
+from random import Random
+
+import numpy as np
+import pytest
+
+from hopsight.wire.rings import DESCRIPTOR
+from hopsight.wire.shared_rings import CONSUMER, PRODUCER, TAKEN, Bank, CopyingSender, Receiver, Shape
+from hopsight.wire.trains import offsets_of, pack, unpack
+
+
+def bank_of(rings: int, slots: int, pool_bytes: int) -> Bank:
+    bank, file = Bank.create(Shape(rings, slots, pool_bytes))
+    os.close(file)
+    return bank
+
+
+def all_heard(receiver: Receiver) -> list[bytes]:
+    return [packet for lot in iter(receiver.receive, None) for packet in unpack(lot)]
+
+
+def test_the_packets_of_several_senders_come_in_the_order_in_which_they_were_sent():
+    bank, chance = bank_of(3, 1024, 1 << 20), Random(0)
+    senders, sent = [CopyingSender(bank, ring) for ring in range(3)], []
+    for _ in range(100):
+        sent += (lot := [chance.randbytes(chance.choice([40, 40, 40, 1200])) for _ in range(chance.randrange(9))])
+        chance.choice(senders).send(pack(lot or [b"alone"]))
+        sent += [] if lot else [b"alone"]
+    assert all_heard(Receiver(bank, 7)) == sent
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_each_packet_arrives_whole_or_is_counted_whatever_the_readers_pauses(seed):
+    """The indexes wrap on the way, and the pool and the ring both fill."""
+    bank, chance = bank_of(1, 64, 16 << 10), Random(seed)
+    bank.words[0, [PRODUCER, TAKEN, CONSUMER]] = 2**32 - 100
+    sender, receiver, sent, heard, lent = CopyingSender(bank, 0), Receiver(bank, 10), [], [], None
+    for _ in range(2000):
+        if chance.random() < 0.55:
+            sent += (
+                lot := [chance.randbytes(chance.choice([40] * 9 + [1500])) for _ in range(1 + chance.randrange(15))]
+            )
+            sender.send(pack(lot))
+        else:
+            heard += unpack(lent) if lent else []  # what it holds must not have been written over meanwhile
+            lent = receiver.receive()
+    heard += (unpack(lent) if lent else []) + all_heard(receiver)
+    in_order = iter(sent)
+    assert all(packet in in_order for packet in heard)
+    assert 0 < receiver.overflows() == len(sent) - len(heard) < len(sent) / 2
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_spoilt_descriptors_and_indexes_reach_nothing_outside_their_pool_and_wedge_nothing(seed):
+    bank, chance = bank_of(2, 64, 16 << 10), np.random.default_rng(seed)
+    sender, receiver, pool = CopyingSender(bank, 1), Receiver(bank, 100), bank.pool(1)
+    odd = [0, 1, 13, -1, pool.start - 1, pool.start, pool.stop - 20, pool.stop, 2**31, 2**62, -(2**63)]
+    for _ in range(1000):
+        sender.send(pack([bytes(100)] * 9))
+        for field in chance.choice(DESCRIPTOR.names, 20):
+            bank.slots[field][1, chance.integers(64)] = np.array(chance.choice(odd)).astype(DESCRIPTOR[field])
+        if chance.random() < 0.05:
+            bank.words[1, PRODUCER] = chance.integers(2**32)
+        for lot in iter(receiver.receive, None):
+            sizes, tails = (np.repeat(lot.trains[field], lot.trains["count"]) for field in ("size", "tail"))
+            for at, size, tail, tail_at in zip(offsets_of(lot.trains), sizes, tails, receiver.tails, strict=False):
+                assert pool.start <= at <= at + size - tail <= pool.stop
+                assert not tail or pool.start <= tail_at <= pool.stop - tail
+    sender.send(pack([b"sound"]))
+    assert receiver.overflows() > 0 and all_heard(receiver) == [b"sound"] and not bank.data[: pool.start].any()
+
+
+def test_packets_whose_sender_was_paused_as_it_handed_them_over_have_not_arrived_in_the_past():
+    bank = bank_of(1, 64, 16 << 10)
+    receiver = Receiver(bank, 10)
+    CopyingSender(bank, 0).send(pack([b"held back"]))
+    bank.words[0, PRODUCER] = 0
+    time.sleep(0.2)
+    looked_at = time.monotonic()
+    assert not receiver.has_any()
+    bank.words[0, PRODUCER] = 1
+    assert receiver.receive().trains["arrived_at"][0] > looked_at - 0.05
