@@ -2,7 +2,9 @@
 
 from collections import ChainMap
 
+import msgpack
 import numpy as np
+import zstandard
 
 from hopsight.base.records import Coverage, LostWrites, Owner, Publication, Reason
 from hopsight.ledger import codec, keys
@@ -74,14 +76,18 @@ def test_a_cell_that_starts_late_after_a_renumbering_finds_its_switches(stores):
 
 
 def test_one_that_is_damaged_or_of_a_later_version_is_passed_over():
-    assert Memory.decode(record_of(0, 1)[:-1]) is Memory.decode(codec.pack(2, "other fields")) is None
+    assert Memory.decode(record_of(0, 1)[:-1]) is Memory.decode(codec.pack(version=2, other="fields")) is None
+
+
+def listed(*items: object) -> bytes:
+    return zstandard.compress(msgpack.packb(items))
 
 
 def test_the_last_release_kept_it_in_its_view(stores):
     reasons = bytes([Reason.out_of_service, Reason.maintenance, Reason.watched, Reason.mirror_silent])
     mirrored, floors = bytes([1, 0, 1, 0]), bytes(16)
-    view = codec.pack(reasons, floors, [], {}, {}, (0, 0), 7, 0, 0.0, {}, [], [], mirrored, [], [], {}, ["in work"])
-    names = codec.pack(7, ["off 1", "in work 2", "sound 3", "unheard 4"])
+    view = listed(reasons, floors, [], {}, {}, (0, 0), 7, 0, 0.0, {}, [], [], mirrored, [], [], {}, ["in work"])
+    names = listed(7, ["off 1", "in work 2", "sound 3", "unheard 4"])
     stores.ledger.etcd.txn((), [put(b"hopsight/coverage", view), put(b"hopsight/coverage-names", names)])
     wanted = {"off": Fact.off | Fact.mirrored, "in work": Fact.off, "sound": Fact.reached | Fact.mirrored, "unheard": 0}
     assert facts_in(stores.ledger) == [wanted]

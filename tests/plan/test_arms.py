@@ -42,10 +42,10 @@ def test_a_layers_mark_decides_an_ingress_copy_and_the_egress_copy_before_it(sit
     assert [point for point in range(14) if not points >> point & 1] == [3, 4, 5, 6, 7, 8]
 
 
-def test_a_plan_without_arms_is_stored_as_it_always_was():
-    encoded = Plan.of(0, [segment(NICS, 0, 5)]).encode()
-    assert len(fields := msgpack.unpackb(encoded)) == 7 and len(fields[1]) == 40
-    assert Plan.decode(encoded).arms is NO_ARMS
+def test_a_plan_from_before_there_were_arms_has_none():
+    rows = Plan.of(0, [segment(NICS, 0, 5)]).segments
+    plan = Plan.decode(msgpack.packb([0, rows.tobytes(), 1, [[], [], []], 0, 0, []]))
+    assert plan.arms is NO_ARMS and plan.segments.tolist() == rows.tolist() and len(rows.tobytes()) == 40
 
 
 def test_rounds_side_by_side_keep_their_own_arms(site):

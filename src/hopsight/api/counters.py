@@ -8,6 +8,8 @@ _EVERY_NODE = {
     "letters_dropped": "Messages to another node that were dropped because its queue was full.",
     "letters_stale": "Messages that came too late, twice or out of order, and were not believed.",
     "letters_from_another_topology": "Messages from a node with a different topology file.",
+    "letters_of_another_version": "Messages from a node whose release is too far from this one's to work with it.",
+    "letters_of_unknown_kind": "Messages of a kind that only their sender's release has, which were skipped.",
     "letters_malformed": "Messages from a node of the cluster that could not be read.",
 }
 

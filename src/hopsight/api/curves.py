@@ -70,13 +70,15 @@ class Curve:
 
 
 def _encode(curve: Curve) -> bytes:
-    return codec.pack(curve.seq, curve.width_s, [(p.start, p.end, p.own, p.peers) for p in curve.points])
+    return codec.pack(
+        seq=curve.seq, width_s=curve.width_s, points=[(p.start, p.end, p.own, p.peers) for p in curve.points]
+    )
 
 
 def _decode(stored: bytes) -> Curve:
-    seq, width_s, rows = codec.unpack(stored)
-    points = [Point(start, end, Tally(*own), Tally(*peers)) for start, end, own, peers in rows]
-    return Curve(seq, width_s=width_s, points=points)
+    fields = codec.unpack(stored, "seq width_s points")
+    points = [Point(start, end, Tally(*own), Tally(*peers)) for start, end, own, peers, *_ in fields["points"]]
+    return Curve(fields["seq"], width_s=fields["width_s"], points=points)
 
 
 class Curves:

@@ -54,6 +54,7 @@ from hopsight.api.trace import trace
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.records import AlertEvent, Maintenance
+from hopsight.base.versions import NewerRecord
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import Hole
@@ -64,7 +65,7 @@ from hopsight.ledger.outcomes import Selection
 from hopsight.security.tokens import Roster
 from hopsight.topology.fabric import Fabric
 
-_STATUS_CODES = {LedgerUnavailable: 503, NotOpen: 409, Overtaken: 409, BadCursor: 410, Hole: 410}
+_STATUS_CODES = {LedgerUnavailable: 503, NewerRecord: 503, NotOpen: 409, Overtaken: 409, BadCursor: 410, Hole: 410}
 _MEANINGS = {
     400: "The sample or the partition makes no sense.",
     401: "The token is missing, unknown or revoked.",

@@ -283,6 +283,7 @@ class Reason(IntEnum):
     paused = 16
     excluded = 17
     resuming = 18
+    newer_reason = 19
 
     @property
     def coverage(self) -> str:
@@ -313,6 +314,7 @@ _REASONS = {
     Reason.paused: ("unobserved", "an operator has paused all probing"),
     Reason.excluded: ("unobserved", "an operator has excluded its hosts from probing"),
     Reason.resuming: ("unobserved", "probing has only just resumed"),
+    Reason.newer_reason: ("unobserved", "a newer release gives a reason that this api node has no word for"),
 }
 
 

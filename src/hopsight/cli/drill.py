@@ -36,6 +36,9 @@ def drill(
     out: Annotated[Path, typer.Option(help="The folder for the record.")],
     seed: Annotated[int | None, typer.Option(min=0, help="In place of the scenario's.")] = None,
     secure: Secure = False,
+    upgrade_from: Annotated[
+        Path | None, typer.Option(help="A compiled checkout. Each node runs that until the scenario restarts it.")
+    ] = None,
 ) -> None:
     """Run a scenario on a whole cluster against the lab, record it, and check every promise."""
     from rich import progress
@@ -47,6 +50,8 @@ def drill(
     from hopsight_lab.scenario.schema import load_scenario
 
     scenario = load_scenario(scenario_file)
+    if upgrade_from and not (upgrade_from / "src" / "hopsight").is_dir():
+        raise BadInput(f"{upgrade_from}: is not a checkout of hopsight")
     scenario.seed = scenario.seed if seed is None else seed
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     columns: list[str | progress.ProgressColumn] = [
@@ -66,6 +71,7 @@ def drill(
                 out,
                 lambda doing, at: bar.update(task, description=doing, completed=at),
                 secure,
+                upgrade_from and upgrade_from.absolute(),
             )
     except BadInput:
         raise

@@ -1,45 +1,47 @@
 """Messages as bytes. A tuple or an array travels as a map with one key, so a whole message takes one pass."""
 
+from functools import partial
 from typing import Any, NoReturn
 
 import msgpack
 import numpy as np
 
-from hopsight.cluster import experiments
-from hopsight.cluster.holders import ByCell, Holding
-from hopsight.cluster.messages import DTYPES, MESSAGES, RECORDS
-from hopsight.cluster.shared import Referral, Shared, SharedFault
+from hopsight.cluster import experiments, holders, messages, shared
+from hopsight.cluster.dialect import Dialect, Readers
+from hopsight.plan import arms
 
 MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
-_TUPLES = (tuple, *RECORDS, *MESSAGES, ByCell, Holding, Shared, SharedFault, Referral, *experiments.MESSAGES)
-_DTYPES = (*DTYPES, *experiments.DTYPES)
+# Any NamedTuple or dtype in these modules can travel. Give a new field a default, so that an older node is understood.
+DIALECT = Dialect([messages, holders, shared, experiments, arms])
 _TUPLE, _ARRAY = "(", "["  # no counter has such a name
 
 
-def encode(message: tuple) -> bytes:
-    return msgpack.packb(message, default=_flatten, strict_types=True)
+def encode(message: tuple, dialect: Dialect = DIALECT) -> bytes:
+    return msgpack.packb(message, default=partial(_flatten, dialect), strict_types=True)
 
 
-def _flatten(value: Any) -> object:
+def _flatten(dialect: Dialect, value: Any) -> object:
     if isinstance(value, np.ndarray):
-        return {_ARRAY: [_DTYPES.index(value.dtype), list(value.shape), value.tobytes()]}
+        return {_ARRAY: [dialect.dtype_numbers[value.dtype], list(value.shape), value.tobytes()]}
     if isinstance(value, np.generic):
         return value.item()
-    return {_TUPLE: [_TUPLES.index(type(value)), *value]}
+    return {_TUPLE: [dialect.tuple_numbers[type(value)], *value]}
 
 
-def decode(encoded: bytes | memoryview) -> Any:
-    return msgpack.unpackb(encoded, object_hook=_restore, ext_hook=_refuse)
+def decode(encoded: bytes | memoryview, readers: Readers = DIALECT.readers) -> Any:
+    """`readers` are those for its sender's dialect."""
+    return msgpack.unpackb(encoded, object_hook=partial(_restore, readers), ext_hook=_refuse)
 
 
-def _restore(mapping: dict[str, Any]) -> object:
+def _restore(readers: Readers, mapping: dict[str, Any]) -> object:
     if _TUPLE in mapping:
         kind, *fields = mapping[_TUPLE]
-        return _TUPLES[kind](*fields) if kind else tuple(fields)
+        return readers.tuples[kind](*fields)
     if _ARRAY in mapping:
         dtype, shape, items = mapping[_ARRAY]
-        return np.frombuffer(bytearray(memoryview(items)), _DTYPES[dtype]).reshape(shape)
+        array = readers.arrays[dtype](items)
+        return array.reshape(shape) if isinstance(array, np.ndarray) else array
     return mapping
 
 

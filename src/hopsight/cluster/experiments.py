@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.plan.arms import ARM
 from hopsight.plan.rounds import Avoided
 from hopsight.topology.routes import MAX_HOPS
 
@@ -158,7 +157,3 @@ class Unwrapping(NamedTuple):
 
     keep: np.ndarray  # switches that leave it as it is
     overwrite: np.ndarray  # and those that seem to copy the outer one over it
-
-
-DTYPES = (ARM, PASSAGE, LOST_PROBE, MIRROR, TALLY)
-MESSAGES = (ArmOrders, Readings, Census, Unmarked, Unwrapping)

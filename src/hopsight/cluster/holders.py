@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from hopsight.cluster.dialect import Unknown
 from hopsight.cluster.messages import LOCALIZER, Peers, aged
 
 HOLDERS_OF_ONLY_CELL = 3  # chosen: a fabric of one cell is small, so a second standby costs little
@@ -87,5 +88,6 @@ class Holders:
                 self.said[sender], self._live = message, None
             return []
         if isinstance(message, ByCell):
-            return [(cell, aged(part, message.age_s)) for cell, part in message.parts if 0 <= cell < self.cells]
+            known = (each for each in message.parts if not isinstance(each[1], Unknown))
+            return [(cell, aged(part, message.age_s)) for cell, part in known if 0 <= cell < self.cells]
         return [(0, message)]

@@ -90,7 +90,6 @@ ROUTED, REPLIED = 16, 17  # marked runs to its hosts; those to which they replie
 LOOPED = 18  # marked loopbacks that got through
 UNCOPIED = 19  # routed runs that left no copy at it, and had no other way between the switches that did copy them
 TALLIES = 20
-DTYPES = (COPY, LOSS, COUNT, CROSSING, SEGMENT, *map(np.dtype, ("u1", "u4", "i4", "f4")))
 
 
 LARGE, PINNED, SORTS = 1, 2, 4  # of the probes in one class
@@ -241,25 +240,6 @@ class TakingOver(NamedTuple):
 
     first_rack: int
     end_rack: int
-
-
-RECORDS = (Avoided, RoundReport)
-MESSAGES = (
-    Copies,
-    Expect,
-    Sent,
-    Traced,
-    Heard,
-    Report,
-    Evidence,
-    MirrorHealth,
-    Baseline,
-    Boosted,
-    Orders,
-    Watching,
-    Resting,
-    TakingOver,
-)
 
 
 def aged(message: Any, seconds: float) -> Any:

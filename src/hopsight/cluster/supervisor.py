@@ -110,6 +110,7 @@ class Supervisor:
             self._commands[name] += ["localizer", *(f"localizer-{n}" for n in range(1, len(analyzer.localizers)))]
         self._listed = {name for name, analyzer in config.analyzers.items() if analyzer.more_localizers is not None}
         self._config_path, self._log_dir, self._environment = config_path.absolute(), log_dir, environment
+        self.checkout: Path | None = None  # nodes that start from now on run its code, and not this process's
         self._groups: dict[tuple[str, str], ProcessGroup] = {}  # by node and command
         self._cpu_of_dead_s: dict[tuple[str, str], float] = defaultdict(float)
         self._peak_rss_mb: dict[tuple[str, str], float] = defaultdict(float)
@@ -203,7 +204,11 @@ class Supervisor:
         arguments = [sys.executable, "-m", "hopsight", role, name, "--config", str(self._config_path)]
         arguments += ["--process", process or "0"] if role == "localizer" and name in self._listed else []
         log = name if command == self.roles[name] else f"{name}-{command}"
-        self._groups[name, command] = ProcessGroup(arguments, self._log_dir / f"{log}.log", self._environment)
+        environment = {
+            **(self._environment or {}),
+            **({"PYTHONPATH": str(self.checkout / "src")} if self.checkout else {}),
+        }
+        self._groups[name, command] = ProcessGroup(arguments, self._log_dir / f"{log}.log", environment)
 
     def _keys(self, names: Collection[str]) -> list[tuple[str, str]]:
         return [key for key in self._groups if not names or key[0] in names]

@@ -14,11 +14,14 @@ import zmq
 
 from hopsight.base.config import Config, Service
 from hopsight.base.inputs import BadInput
-from hopsight.cluster.encoding import MALFORMED, decode, encode
+from hopsight.cluster.dialect import Interpreter, Unknown
+from hopsight.cluster.encoding import DIALECT, MALFORMED, decode, encode
 from hopsight.cluster.liveness import LIVE_S, Header, Liveness
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER, aged
 from hopsight.security.curve import Curve
 
+# Nodes of two versions ignore each other. New fields and kinds need none (dialect.py), nor more at a header's end.
+WIRE_VERSION = 1
 QUEUE_MESSAGES, HANDSHAKE_MS = 1000, 2000
 # ZeroMQ takes in a whole frame before it knows who is calling, so a long message goes in many short ones.
 PART_BYTES = 64 << 10
@@ -76,7 +79,7 @@ class Transport:
         self.name, self.label, self._topology, self._dated = name, f"{role}/{name}", topology, dated
         self.filed = 0  # the fingerprint of the topology in this node's file, which may be newer
         self.counters: Counter[str] = Counter()
-        self._liveness = Liveness(self.label)
+        self._liveness, self._interpreter = Liveness(self.label), Interpreter(DIALECT)
         self.ledger = self._liveness.ledger
         self._context = zmq.Context()
         self._context.setsockopt(zmq.LINGER, 0)
@@ -166,13 +169,14 @@ class Transport:
         if label == self.label:
             self._own.append((name, message))
         elif label in self._peers:
-            self._write(label, encode(message))
+            self._write(label, encode(message, self._interpreter.own))
 
     def _write(self, label: str, body: bytes = b"") -> None:
         fields = self._liveness.header_for(label, time.monotonic())
-        header = msgpack.packb([self._topology, self._dated, self.filed, *fields])
+        dialects, description = self._interpreter.about(label)
+        header = msgpack.packb([WIRE_VERSION, *dialects, self._topology, self._dated, self.filed, fields])
         try:
-            _send_in_parts(self._peers[label].socket, b"".join((bytes([len(header)]), header, body)))
+            _send_in_parts(self._peers[label].socket, b"".join((bytes([len(header)]), header, description, body)))
             self._liveness.note_sent(label, accepted=True)
         except zmq.Again:
             self.counters["letters_dropped"] += bool(body)
@@ -194,8 +198,13 @@ class Transport:
 
     def _open(self, letter: bytes) -> tuple[str, tuple] | None:
         end = 1 + int.from_bytes(letter[:1])
-        topology, dated, filed, *fields = msgpack.unpackb(letter[1:end])
-        header, body, now = Header(*fields), memoryview(letter)[end:], time.monotonic()
+        version, *listed = msgpack.unpackb(letter[1:end])
+        if version != WIRE_VERSION:
+            self.counters["letters_of_another_version"] += 1
+            return None
+        dialect, learnt, described, topology, dated, filed, fields, *_ = listed
+        header, rest, now = Header(*fields[: len(Header._fields)]), memoryview(letter)[end:], time.monotonic()
+        readers, body = self._interpreter.hear(header.label, dialect, learnt, rest[:described]), rest[described:]
         if header.label not in self._peers and header.label not in self._strangers:
             self._strangers, self.stranger_at = self._strangers | {header.label}, now
         if header.label in self._peers and not header.stranded:
@@ -204,10 +213,12 @@ class Transport:
             self.counters["letters_from_another_topology"] += 1
             self._foreign_at = now
             self._liveness.note_gone(header.label)
-        elif not self._liveness.believes(header, now):
+        elif not (readers and self._liveness.believes(header, now)):
             self.counters["letters_stale"] += bool(body)
         elif body:
-            return header.label.partition("/")[2], aged(decode(body), self._liveness.delay_s(header, now))
+            if not isinstance(message := decode(body, readers), Unknown):
+                return header.label.partition("/")[2], aged(message, self._liveness.delay_s(header, now))
+            self.counters["letters_of_unknown_kind"] += 1
         return None
 
     def close(self) -> None:

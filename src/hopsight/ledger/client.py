@@ -242,7 +242,7 @@ class Ledger:
 
     def start_maintenance(self, work: Maintenance, as_of: int | None = None) -> Maintenance:
         """Returns what is in force: after a repeat, the first. Raises Overtaken; see `_change_maintenance`."""
-        key, value = keys.named(keys.MAINTENANCE, work.switch), work.model_dump_json().encode()
+        key, value = keys.named(keys.MAINTENANCE, work.switch), codec.to_json(work)
         for stored in self._change_maintenance(work.switch, put(key, value), as_of):
             if stored.model_copy(update={"at": work.at}) == work:
                 return stored
@@ -344,7 +344,7 @@ def _events_after(position: int, limit: int) -> Message:
 
 
 def _in_force(stored: Sequence[Message]) -> list[Maintenance]:
-    works = (Maintenance.model_validate_json(work.value) for work in stored)
+    works = (codec.from_json(Maintenance, work.value) for work in stored)
     return [work for work in works if time.time() < work.until]
 
 

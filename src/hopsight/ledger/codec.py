@@ -1,19 +1,34 @@
-"""Records as the bytes that etcd holds: MessagePack or JSON, compressed. Equal records give equal bytes."""
+"""Records as the bytes that etcd holds: MessagePack or JSON, compressed. Equal records give equal bytes.
 
+Each has named fields and a version (`base/versions.py`). A record from before that is a list, and its reader names the
+items in order.
+"""
+
+import json
+from collections.abc import Iterator
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgpack
 import numpy as np
 import zstandard
-from pydantic import BaseModel
+from pydantic import BaseModel, ValidationError
 
-from hopsight.base.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Suspect, Tally
+from hopsight.base.records import AlertEvent, Coverage, Intent, Notice, Outcome, Reason, Seal, Suspect, Tally
+from hopsight.base.versions import VERSION, NewerRecord, fields_of
 from hopsight.ledger.etcd.calls import LedgerUnavailable
 
 Model = TypeVar("Model", bound=BaseModel)
 
 _ZSTD_LEVEL = 1
-_OFF_AT = 16  # a field of a view that is now left empty
+_JSON_HEAD = b'{"version":%d,' % VERSION
+_LISTED_VIEW = (
+    "reasons floors notices nodes rechecks peers topology after_revision after_s clean_s suspects untested "
+    "mirrored unused standing gaps off cell_size port_floors"
+)
+_PLAIN_IN_VIEW = "nodes", "topology", "after_revision", "after_s", "clean_s", "untested"
+# An alert must reach a person even if a newer node has a new word for it. These are true of any alert, or page.
+_IN_PLACE_OF_NEW_WORD = {"kind": "loss", "direction": "any", "severity": "critical", "state": "updated", "grew": "kind"}
 
 
 def _compress(data: bytes) -> bytes:
@@ -36,44 +51,67 @@ def is_intact(record: bytes) -> bool:
     return True
 
 
-def pack(*fields: object) -> bytes:
+def pack(**fields: object) -> bytes:
     # NumPy's scalars are the only values here that MessagePack does not know.
-    return _compress(msgpack.packb(fields, default=lambda scalar: scalar.item()))
+    return _compress(msgpack.packb({"version": VERSION, **fields}, default=lambda scalar: scalar.item()))
 
 
-def unpack(data: bytes) -> list[Any]:
-    return msgpack.unpackb(_decompress(data))
+def unpack(data: bytes, in_order: str = "") -> dict[str, Any]:
+    """`in_order` names the items of the list that such a record once was. Without it, that list is the one `items`."""
+    record = msgpack.unpackb(_decompress(data))
+    return _fields_of(record, in_order) if in_order or isinstance(record, dict) else {"items": record}
+
+
+def _fields_of(record: Any, in_order: str = "") -> dict[str, Any]:
+    try:
+        return fields_of(record, in_order.split())
+    except NewerRecord as error:
+        raise LedgerUnavailable(str(error)) from error
+
+
+def to_json(record: BaseModel) -> bytes:
+    return _JSON_HEAD + record.model_dump_json().encode()[1:]
+
+
+def from_json(kind: type[Model], text: bytes) -> Model:
+    if text.startswith(b'{"version":') and not text.startswith(_JSON_HEAD):
+        _fields_of(json.loads(text))
+    return kind.model_validate_json(text)
+
+
+def encode_model(record: BaseModel) -> bytes:
+    return _compress(to_json(record))
+
+
+def decode_model(kind: type[Model], data: bytes) -> Model:
+    return from_json(kind, _decompress(data))
 
 
 def encode_intent(intent: Intent) -> bytes:
-    return pack(intent.batch, intent.count, intent.plan)
+    return pack(batch=intent.batch, count=intent.count, plan=intent.plan)
 
 
 def decode_intent(data: bytes) -> Intent:
-    return Intent(*unpack(data))
+    return _intent_in(unpack(data, "batch count plan"))
+
+
+def _intent_in(fields: dict[str, Any]) -> Intent:
+    return Intent(fields["batch"], fields["count"], fields["plan"])
 
 
 def encode_seal(seal: Seal) -> bytes:
     # Gaps between exceptions are small, so with each byte of them in a plane of its own three planes are near empty.
     gaps = np.diff(seal.exceptions.astype("<u4"), prepend=np.uint32(0))
     planes = gaps.view(np.uint8).reshape(-1, 4).T.tobytes()
-    intent, outcomes = seal.intent, seal.outcomes.astype(np.uint8).tobytes()
-    return pack(intent.batch, intent.count, intent.plan, int(seal.usual), planes, outcomes, seal.paths)
+    intent, outcomes = vars(seal.intent), seal.outcomes.astype(np.uint8).tobytes()
+    return pack(**intent, usual=int(seal.usual), planes=planes, outcomes=outcomes, paths=seal.paths)
 
 
 def decode_seal(data: bytes) -> Seal:
-    batch, count, plan, usual, planes, outcomes, paths = unpack(data)
-    gaps = np.frombuffer(planes, np.uint8).reshape(4, -1).T.copy().view("<u4")
-    exceptions = np.cumsum(gaps, dtype=np.uint32)
-    return Seal(Intent(batch, count, plan), Outcome(usual), exceptions, np.frombuffer(outcomes, np.uint8), paths)
-
-
-def encode_model(record: BaseModel) -> bytes:
-    return _compress(record.model_dump_json().encode())
-
-
-def decode_model(kind: type[Model], data: bytes) -> Model:
-    return kind.model_validate_json(_decompress(data))
+    fields = unpack(data, "batch count plan usual planes outcomes paths")
+    gaps = np.frombuffer(fields["planes"], np.uint8).reshape(4, -1).T.copy().view("<u4")
+    exceptions, outcomes = np.cumsum(gaps, dtype=np.uint32), np.frombuffer(fields["outcomes"], np.uint8)
+    return Seal(_intent_in(fields), Outcome(fields["usual"]), exceptions, outcomes, fields["paths"])
 
 
 def encode_alert(event: AlertEvent) -> bytes:
@@ -81,45 +119,58 @@ def encode_alert(event: AlertEvent) -> bytes:
 
 
 def decode_alert(data: bytes) -> AlertEvent:
-    return decode_model(AlertEvent, data)
+    try:
+        return decode_model(AlertEvent, data)
+    except ValidationError as error:
+        fields = json.loads(_decompress(data))
+        for *path, name in (mistake["loc"] for mistake in error.errors() if mistake["type"] == "literal_error"):
+            within = fields
+            for step in path:
+                within = within[step]
+            within[name] = "fault" if "causes" in path else _IN_PLACE_OF_NEW_WORD.get(str(name))
+        return AlertEvent.model_validate(fields)
 
 
-def encode_coverage(coverage: Coverage) -> bytes:
-    reasons, floors = coverage.reasons.astype(np.uint8).tobytes(), coverage.floors.astype("<f4").tobytes()
-    notices = [notice.model_dump() for notice in coverage.notices]
-    tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
-    doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
-    rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes(), ()
-    newest = coverage.standing, coverage.gaps, (), coverage.cell_size, coverage.port_floors.astype("<f2").tobytes()
-    return pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, *newest)
+def encode_coverage(view: Coverage) -> bytes:
+    return pack(
+        reasons=view.reasons.astype(np.uint8).tobytes(),
+        floors=view.floors.astype("<f4").tobytes(),
+        port_floors=view.port_floors.astype("<f2").tobytes(),
+        mirrored=view.mirrored.tobytes(),
+        notices=[notice.model_dump() for notice in view.notices],
+        suspects=[suspect.model_dump() for suspect in view.suspects],
+        **{
+            name: getattr(view, name)
+            for name in (*_PLAIN_IN_VIEW, "rechecks", "peers", "standing", "gaps", "cell_size")
+        },
+    )
 
 
 def off_in_old_view(data: bytes) -> list[str]:
     """The switches that were off in maintenance, by a view from before `remembered.py`."""
-    return next(iter(unpack(data)[_OFF_AT:]), [])
+    return unpack(data, _LISTED_VIEW).get("off", [])
 
 
 def decode_coverage(data: bytes) -> Coverage:
-    reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = unpack(data)
-    clean_s, suspects, untested, *newer = rest  # an older version's view lacks the last
-    lacking = [b"", [], list(clean_s), {}, [], 0, b""][len(newer) :]
-    mirrored, _, standing, gaps, _, cell_size, port_floors = newer + lacking
+    fields = unpack(data, _LISTED_VIEW)
+    reasons = np.frombuffer(fields["reasons"], np.uint8)
     return Coverage(
-        np.frombuffer(reasons, np.uint8),
-        np.frombuffer(floors, "<f4"),
-        [Notice(**notice) for notice in notices],
-        nodes,
-        {switch: Tally(*counts) for switch, counts in rechecks.items()},
-        Tally(*peers),
-        topology,
-        revision,
-        after_s,
-        clean_s,
-        [Suspect(**suspect) for suspect in suspects],
-        untested,
-        np.frombuffer(mirrored, bool),
-        standing,
-        {switch: tuple(seconds) for switch, seconds in gaps.items()},
-        cell_size=cell_size,
-        port_floors=np.frombuffer(port_floors, "<f2").astype(np.float32),
+        reasons=np.where(reasons < len(Reason), reasons, np.uint8(Reason.newer_reason)),
+        floors=np.frombuffer(fields["floors"], "<f4"),
+        port_floors=np.frombuffer(fields.get("port_floors", b""), "<f2").astype(np.float32),
+        mirrored=np.frombuffer(fields.get("mirrored", b""), bool),
+        notices=list(_known_notices(fields["notices"])),
+        suspects=[Suspect(**suspect) for suspect in fields["suspects"]],
+        rechecks={switch: Tally(*counts[:2]) for switch, counts in fields["rechecks"].items()},
+        peers=Tally(*fields["peers"][:2]),
+        standing=fields.get("standing", list(fields["clean_s"])),
+        gaps={switch: tuple(seconds[:2]) for switch, seconds in fields.get("gaps", {}).items()},
+        cell_size=fields.get("cell_size", 0),
+        **{name: fields[name] for name in _PLAIN_IN_VIEW},
     )
+
+
+def _known_notices(stored: list[dict[str, Any]]) -> Iterator[Notice]:
+    for fields in stored:
+        with suppress(ValidationError):  # of a kind that only a newer node has
+            yield Notice(**fields)

@@ -18,9 +18,18 @@ import numpy as np
 
 from hopsight.base.records import Coverage, Reason
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd.calls import Etcd, Message, delete, get, get_under, put, unchanged_since, written
+from hopsight.ledger.etcd.calls import (
+    Etcd,
+    LedgerUnavailable,
+    Message,
+    delete,
+    get,
+    get_under,
+    put,
+    unchanged_since,
+    written,
+)
 
-VERSION = 1
 DELETED_AT_ONCE = 32  # chosen: etcd takes at most 128 operations in a transaction
 REWRITE_S = 5.0  # chosen: an unchanged record is written again so often, since the ledger may have gone back
 
@@ -44,16 +53,19 @@ class Memory:
     is_outdated: bool = False  # the ledger has lost writes since, so a switch may have changed unseen
 
     def encode(self) -> bytes:
-        arrays = self.facts.astype(np.uint8), self.addresses.astype("<u4"), self.racks.astype("<u4")
-        return codec.pack(VERSION, self.names, *(array.tobytes() for array in arrays))
+        addresses, racks = (array.astype("<u4").tobytes() for array in (self.addresses, self.racks))
+        return codec.pack(
+            names=self.names, facts=self.facts.astype(np.uint8).tobytes(), addresses=addresses, racks=racks
+        )
 
     @classmethod
     def decode(cls, data: bytes, is_outdated: bool = False) -> "Memory | None":
         """None if it is damaged or of a later version. A localizer then starts as on a new ledger."""
-        fields = codec.unpack(data) if codec.is_intact(data) else []
-        if fields[:1] != [VERSION]:
+        try:
+            fields = codec.unpack(data, "version names facts addresses racks")
+        except LedgerUnavailable:
             return None
-        _, names, facts, addresses, racks = fields
+        names, facts, addresses, racks = (fields[name] for name in ("names", "facts", "addresses", "racks"))
         ranges = np.frombuffer(racks, "<u4").reshape(-1, 2)
         return cls(names, np.frombuffer(facts, np.uint8), np.frombuffer(addresses, "<u4"), ranges, is_outdated)
 
@@ -112,7 +124,7 @@ def _from_old_view(view: Sequence[Message], listing: Sequence[Message]) -> list[
     listed each switch as "name address"."""
     if not (view and listing and codec.is_intact(view[0].value) and codec.is_intact(listing[0].value)):
         return []
-    coverage, (topology, listed) = codec.decode_coverage(view[0].value), codec.unpack(listing[0].value)
+    coverage, (topology, listed) = codec.decode_coverage(view[0].value), codec.unpack(listing[0].value)["items"]
     if topology != coverage.topology or len(listed) != len(coverage.mirrored):
         return []
     names, addresses = zip(*(entry.rsplit(" ", 1) for entry in listed), strict=True)

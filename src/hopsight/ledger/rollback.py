@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import structlog
 
 from hopsight.base.records import LostWrites
-from hopsight.ledger import epochs, keys
+from hopsight.ledger import codec, epochs, keys
 from hopsight.ledger.etcd.calls import (
     Etcd,
     LedgerUnavailable,
@@ -66,7 +66,7 @@ def _try_to_note(
         delete_under(keys.FENCE),
         delete(keys.COVERAGE),
         delete_under(keys.CELL_COVERAGE),
-        put(keys.LOST, loss.model_copy(update={"at": time.time()}).model_dump_json().encode()),
+        put(keys.LOST, codec.to_json(loss.model_copy(update={"at": time.time()}))),
     ]
     return last if _begin(etcd, current, known, changes, lost=True, after=after) else None
 
@@ -83,7 +83,7 @@ def _begin(
     alerts, seals = map(times_written, etcd.read(get(keys.ALERT_COUNTER), get(keys.SEAL_COUNTER)))
     last, now_ms = max(keys.number_held(current), after), time.time_ns() // 1_000_000
     new_id = now_ms if now_ms > last else last + random.SystemRandom().randint(1, ID_SPREAD)
-    record = with_checksum(Generation(id=new_id, alerts=alerts, seals=seals, lost=lost).model_dump_json().encode())
+    record = with_checksum(codec.to_json(Generation(id=new_id, alerts=alerts, seals=seals, lost=lost)))
     unchanged = [
         holds(keys.GENERATION, current[0].value) if current else written(keys.GENERATION, 0),
         written(keys.ALERT_COUNTER, alerts),
@@ -135,10 +135,10 @@ class Rollbacks:
 def _decode(records: Sequence[Message], noted: Sequence[Message]) -> tuple[Lineage, LostWrites | None]:
     try:
         later = [
-            Generation.model_validate_json(without_checksum(r.value)).model_copy(update={"revision": r.mod_revision})
+            codec.from_json(Generation, without_checksum(r.value)).model_copy(update={"revision": r.mod_revision})
             for r in records
         ]
-        return Lineage((Generation(), *later)), LostWrites.model_validate_json(noted[0].value) if noted else None
+        return Lineage((Generation(), *later)), codec.from_json(LostWrites, noted[0].value) if noted else None
     except ValueError as error:
         raise LedgerUnavailable("a store gave a damaged generation") from error
 

@@ -28,13 +28,14 @@ NOT_STORED = "planned under an earlier topology that hopsight has no copy of, as
 def encode(fabric: Fabric) -> bytes:
     values = {field.name: getattr(fabric, field.name) for field in fields(fabric)}
     arrays = {name: (own.dtype.str, own.tobytes()) for name, own in values.items() if isinstance(own, np.ndarray)}
-    return codec.pack(arrays, {name: own for name, own in values.items() if name not in arrays})
+    return codec.pack(arrays=arrays, lists={name: own for name, own in values.items() if name not in arrays})
 
 
 def decode(stored: bytes) -> Fabric:
-    packed, lists = codec.unpack(stored)
-    arrays: dict[str, Any] = {name: np.frombuffer(bytearray(items), dtype) for name, (dtype, items) in packed.items()}
-    return Fabric(**arrays, **lists)
+    record = codec.unpack(stored, "arrays lists")
+    arrays = {name: np.frombuffer(bytearray(items), dtype) for name, (dtype, items) in record["arrays"].items()}
+    values: dict[str, Any] = arrays | record["lists"]
+    return Fabric(**{field.name: values[field.name] for field in fields(Fabric) if field.name in values})
 
 
 def store(etcd: Etcd, fingerprint: int, encoded: bytes) -> None:
@@ -47,7 +48,7 @@ def store(etcd: Etcd, fingerprint: int, encoded: bytes) -> None:
     for part, value in parts.items():
         etcd.txn([written(part, 0)], [put(part, value)])
     present = [rpc.Compare(key=part, target=rpc.Compare.VERSION, result=rpc.Compare.GREATER) for part in parts]
-    etcd.txn([written(key, 0), *present], [put(key, codec.pack(*parts))])
+    etcd.txn([written(key, 0), *present], [put(key, codec.pack(items=list(parts)))])
 
 
 def keep_stored(etcd: Etcd, fingerprint: int, encoded: bytes) -> NoReturn:
@@ -76,7 +77,7 @@ def _parts_of(fingerprint: int) -> bytes:
 
 def _read(etcd: Etcd, fingerprint: int) -> bytes | None:
     (listed,) = etcd.read(get(keys.numbered(keys.TOPOLOGY, fingerprint)))
-    parts = [keys.value_held(*etcd.read(get(part))) for entry in listed for part in codec.unpack(entry.value)]
+    parts = [keys.value_held(*etcd.read(get(part))) for entry in listed for part in codec.unpack(entry.value)["items"]]
     return b"".join(parts) if parts and all(parts) else None
 
 

@@ -9,6 +9,7 @@ import msgpack
 import numpy as np
 
 from hopsight.base.jit import hot, signed, step
+from hopsight.base.versions import VERSION, fields_of, read_rows
 from hopsight.plan.arms import ARM, LONGEST_RUN, NO_ARMS
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
@@ -68,6 +69,9 @@ PROBE = np.dtype(
     ],
     align=True,
 )
+_ROW_BYTES = SEGMENT.itemsize, ARM.itemsize
+# A stored plan from before there were versions is a list of these, and has no arms.
+_LISTED, _LISTED_ROW_BYTES = ("prober", "segments", "steps", "avoided", "round", "topology", "rounds"), (40, 0)
 
 
 def segment(
@@ -198,18 +202,23 @@ class Plan:
         return out
 
     def encode(self) -> bytes:
-        rounds = [plan.encode() for plan in self.rounds]
-        fields = self.prober, self.segments.tobytes(), self.steps, self.avoided, self.round, self.topology, rounds
-        return msgpack.packb((*fields, self.arms.tobytes()) if len(self.arms) else fields)
+        """SEGMENT and ARM can gain columns only at their ends, since stored rows are read by their length."""
+        fields = {"version": VERSION, "prober": self.prober, "steps": self.steps, "round": self.round}
+        tables = {"segments": self.segments.tobytes(), "arms": self.arms.tobytes(), "row_bytes": _ROW_BYTES}
+        rest = {"topology": self.topology, "avoided": self.avoided, "rounds": [plan.encode() for plan in self.rounds]}
+        return msgpack.packb({**fields, **tables, **rest})
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Plan":
-        prober, segments, steps, avoided, number, topology, rounds, *more = msgpack.unpackb(encoded, use_list=False)
-        rows = np.frombuffer(bytearray(segments), SEGMENT)
-        if is_old := len(avoided) < len(Avoided._fields):
+        """Raises NewerRecord."""
+        fields = fields_of(msgpack.unpackb(encoded, use_list=False), _LISTED)
+        segment_bytes, arm_bytes, *_ = fields.get("row_bytes", _LISTED_ROW_BYTES)
+        rows, avoided = read_rows(fields["segments"], segment_bytes, SEGMENT), fields["avoided"][: len(Avoided._fields)]
+        if is_old := "version" not in fields and len(avoided) == 2:  # as the first release listed them
             avoided, rows["via"] = (), NONE  # its ports had other numbers
-        rounds, arms = tuple(map(cls.decode, rounds)), np.frombuffer(bytearray(more[0]), ARM) if more else NO_ARMS
-        return cls(prober, rows, steps, Avoided(*avoided), number, topology, rounds, is_old, arms)
+        arms = read_rows(fields["arms"], arm_bytes, ARM) if fields.get("arms") else NO_ARMS
+        rounds, numbers = tuple(map(cls.decode, fields["rounds"])), (fields["round"], fields["topology"])
+        return cls(fields["prober"], rows, fields["steps"], Avoided(*avoided), *numbers, rounds, is_old, arms)
 
     def fits(self, fabric: Fabric, graph: Graph) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""

@@ -41,8 +41,15 @@ def length_s(scenario: Scenario) -> float:
     return max(scenario.duration + TAIL_S, recovered_at + OUTCOME_S)
 
 
-def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Progress, secure: bool = False) -> None:
-    """`scenario` is that of the file, but maybe with another seed."""
+def run_drill(
+    scenario_file: Path,
+    scenario: Scenario,
+    out: Path,
+    progress: Progress,
+    secure: bool = False,
+    old: Path | None = None,
+) -> None:
+    """`scenario` is that of the file, but maybe with another seed. Nodes run the checkout `old` until they restart."""
     for index, event in enumerate(scenario.events):
         if isinstance(event, ProcessFailure) and event.needs_simulator:
             raise BadInput(f"events.{index}: only `hopsight simulate` has flaky, one-way and partial cuts")
@@ -63,7 +70,9 @@ def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Prog
         stale.unlink(missing_ok=True)
     (out / files.SCENARIO).write_text(given)
     with TemporaryDirectory(prefix="cluster-", dir=out) as folder:
-        _Drill(Cluster(scenario, Path(folder), out / files.LOGS, secure), out, progress).run()
+        cluster = Cluster(scenario, Path(folder), out / files.LOGS, secure)
+        cluster.nodes.checkout = old
+        _Drill(cluster, out, progress).run()
 
 
 def _spare_others_files(out: Path, given: str, writes_topology: bool) -> None:
@@ -90,6 +99,7 @@ class _Drill:
                 with Watchers(cluster.new_client, self._out, sample):
                     cluster.wait_until_ready(lambda missing: self._progress(f"waiting for {missing}", 0))
                     ready_after_s = time.time() - launched_at
+                    cluster.nodes.checkout = None
                     self._failures.save_old_disks()
                     cpu_s = self._play(pool)
                     lab_counters = cluster.lab.counters()

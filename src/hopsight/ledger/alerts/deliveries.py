@@ -1,11 +1,11 @@
 """How far into the alert feed each webhook has got, and whether an api node is sending it the next event."""
 
 import secrets
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
-from pydantic import BaseModel, Field
+from pydantic import BaseModel, BeforeValidator, Field
 
-from hopsight.ledger import keys
+from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd.calls import Etcd, Message, found, get, get_under, put, times_written, written
 from hopsight.ledger.rollback import in_generation
 
@@ -21,6 +21,9 @@ class Rejected(NamedTuple):
     is_history: bool = False  # the receiver has heard that its alert is over
 
 
+StoredRejected = Annotated[Rejected, BeforeValidator(lambda items: items[: len(Rejected._fields)])]  # a newer has more
+
+
 class Behind(NamedTuple):
     """How many events a webhook has yet to accept."""
 
@@ -30,7 +33,7 @@ class Behind(NamedTuple):
 
 class Progress(BaseModel, frozen=True):
     position: int  # of the last event that the receiver accepted or rejected, or that is held
-    rejected: tuple[Rejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
+    rejected: tuple[StoredRejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
     held: tuple[tuple[int, str], ...] = ()  # the position and switch of those that wait, untried, behind one of these
     put_off: tuple[int, ...] = ()  # of the rejected, those that got 401, 429 or 503 while a later event was accepted
     accepted: int = 0  # of the event that it accepted last, if that may be repeated
@@ -52,13 +55,11 @@ class Deliveries:
         if not stored:
             return None
         as_read = {"writes": times_written(stored), "generation": keys.number_held(current)}
-        return Progress.model_validate_json(stored[0].value).model_copy(update=as_read)
+        return codec.from_json(Progress, stored[0].value).model_copy(update=as_read)
 
     def backlogs(self) -> dict[str, Behind]:
         stored, counter = self._etcd.read(get_under(keys.DELIVERY), get(keys.ALERT_COUNTER))
-        progress = {
-            keys.name_in(keys.DELIVERY, entry.key): Progress.model_validate_json(entry.value) for entry in stored
-        }
+        progress = {keys.name_in(keys.DELIVERY, entry.key): codec.from_json(Progress, entry.value) for entry in stored}
         end = times_written(counter)
         return {
             webhook: Behind(end - done.position + len(done.held), len(done.rejected))
@@ -90,7 +91,7 @@ class Deliveries:
             now = self.read(webhook)
 
     def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
-        key, value = keys.named(keys.DELIVERY, webhook), progress.model_dump_json().encode()
+        key, value = keys.named(keys.DELIVERY, webhook), codec.to_json(progress)
         unchanged = [written(key, progress.writes - 1), in_generation(progress.generation)]
         reply = self._etcd.txn(unchanged, [put(key, value), *also], [get(key)])
         return reply.succeeded or any(stored.value == value for stored in found(reply)[0])

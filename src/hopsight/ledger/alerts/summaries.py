@@ -95,13 +95,13 @@ class AlertSummaries:
         if not end:
             return {}
         if stored := self._read(get(keys.numbered(keys.ALERTS_OPEN, end)))[0]:
-            return codec.unpack(stored[0].value)[0]
+            return decode_open(stored[0].value)
         with self._summarizing:
             (earlier,) = self._read(_between(keys.ALERTS_OPEN, 0, end, keys_only=True))
             reached, still_open = 0, Positions()
             if earlier:
                 reached = keys.number_in(earlier[-1].key)
-                (still_open,) = codec.unpack(keys.value_held(*self._read(get(earlier[-1].key))))
+                still_open = decode_open(keys.value_held(*self._read(get(earlier[-1].key))))
             for start in range(reached, end, PAGE):
                 self._summarize_page(start, still_open)
             return still_open
@@ -115,7 +115,7 @@ class AlertSummaries:
             if event.state == "resolved":
                 del still_open[event.switch]
         unchanged = [in_generation(self.lineage.current.id), holds(keys.numbered(keys.ALERT, end), stored[-1])]
-        summary = {keys.ALERTS_OPEN: codec.pack(still_open), keys.ALERTS_INDEX: _encode_index(start, events)}
+        summary = {keys.ALERTS_OPEN: codec.pack(open=still_open), keys.ALERTS_INDEX: _encode_index(start, events)}
         with suppress(LedgerUnavailable):
             self._etcd.txn(unchanged, [put(keys.numbered(prefix, end), value) for prefix, value in summary.items()])
 
@@ -134,8 +134,12 @@ class AlertSummaries:
             if end not in stored:  # its write failed
                 events = map(codec.decode_alert, self._stored_between(end - PAGE, end))
                 stored[end] = _encode_index(end - PAGE, list(events))
-            switches, probes = codec.unpack(stored[end])
-            self._indexes.append(_Index(switches, np.array(probes, np.uint64).reshape(-1, 3)))
+            fields = codec.unpack(stored[end], "switches probes")
+            self._indexes.append(_Index(fields["switches"], np.array(fields["probes"], np.uint64).reshape(-1, 3)))
+
+
+def decode_open(stored: bytes) -> Positions:
+    return codec.unpack(stored, "open")["open"]
 
 
 def _between(prefix: bytes, after: int, last: int, **options: object) -> Message:
@@ -148,4 +152,4 @@ def _encode_index(start: int, events: list[AlertEvent]) -> bytes:
         switches.setdefault(event.switch, []).append(at)
         if listed := [int(probe.probe_id) for part in event.all_parts for probe in part.evidence]:
             probes.append((at, min(listed), max(listed)))
-    return codec.pack(switches, probes)
+    return codec.pack(switches=switches, probes=probes)

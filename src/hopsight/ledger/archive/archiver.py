@@ -16,7 +16,7 @@ from collections.abc import Sequence
 import structlog
 
 from hopsight.base.config import Config
-from hopsight.ledger import keys
+from hopsight.ledger import codec, keys
 from hopsight.ledger.archive import clock
 from hopsight.ledger.archive.files import ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive.index import ArchiveIndex, Expired, as_read
@@ -140,7 +140,7 @@ class Archiver:
         unchanged = [as_read(keys.LAST_SEGMENT, newest), as_read(keys.ARCHIVE, [adopted])]
         if recovered:  # the ledger may go back, and `order` be untrue. Its revisions are then used again
             unchanged.append(holds(keys.RECOVERED, recovered[0].value))
-        segment = Segment.model_validate_json(newest[0].value) if newest else None
+        segment = codec.from_json(Segment, newest[0].value) if newest else None
         if segment is None or segment.last <= order.trimmed:
             if not order.entries:
                 return False
@@ -183,7 +183,7 @@ class Archiver:
         """Drops the oldest files, if they were past their retention at `now`, by the archive's clock."""
         oldest, trimmed = self._etcd.read(get_under(keys.SEGMENT, limit=SEGMENTS_PER_EXPIRY), get(keys.TRIMMED))
         for number, entry in enumerate(oldest):
-            segment = Segment.model_validate_json(entry.value)
+            segment = codec.from_json(Segment, entry.value)
             if not segment.is_older_than(self._settings.retention_days, now) or segment.last > keys.number_held(
                 trimmed
             ):
@@ -200,10 +200,10 @@ class Archiver:
     def _drop_unlisted(self, now: float) -> None:
         """A ledger that was restored from a backup does not list the files that were written after that."""
         (oldest,) = self._etcd.read(get_under(keys.SEGMENT, limit=1))
-        listed_since = Segment.model_validate_json(oldest[0].value).archived_at if oldest else now
+        listed_since = codec.from_json(Segment, oldest[0].value).archived_at if oldest else now
         present, (newest,) = self._index.archive.segments(), self._etcd.read(get(keys.LAST_SEGMENT))
         # By name, since a listed file whose writer's clock was behind looks just as old.
-        in_hand = (Segment.model_validate_json(entry.value) for entry in newest)
+        in_hand = (codec.from_json(Segment, entry.value) for entry in newest)
         listed = {segment.file for segment in (*in_hand, *self._index.segments())}
         for segment in present:
             is_unlisted = segment.archived_at < int(listed_since) and segment.file not in listed
@@ -248,7 +248,7 @@ class Archiver:
 
 
 def _listing(segment: Segment) -> list[Message]:
-    value = segment.model_dump_json().encode()
+    value = codec.to_json(segment)
     return [put(keys.LAST_SEGMENT, value), put(keys.numbered(keys.SEGMENT, segment.last), value)]
 
 

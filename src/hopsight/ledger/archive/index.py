@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator, Sequence
 
 from hopsight.base.config import Config
-from hopsight.ledger import keys
+from hopsight.ledger import codec, keys
 from hopsight.ledger.archive import clock
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, delete, get, get_under, put, rpc, written
@@ -78,7 +78,7 @@ class ArchiveIndex:
         while True:
             page = get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, start), limit=per_read)
             stored, floor = self._etcd.read(page, get(keys.TRIMMED))
-            segments = (Segment.model_validate_json(entry.value) for entry in stored)
+            segments = (codec.from_json(Segment, entry.value) for entry in stored)
             yield from (segment for segment in segments if segment.first <= keys.number_held(floor))
             if len(stored) < per_read:
                 return
