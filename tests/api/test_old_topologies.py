@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 from dataclasses import replace
 
 import httpx
@@ -66,6 +67,23 @@ def test_it_is_read_with_its_own_topology_from_the_ledger_and_then_from_the_arch
         assert (answer.returncode, json.loads(answer.stdout)) == (0, {"host": fabric.nic_host[0]}), answer.stderr
         assert client.probe(probe_id).target == fabric.nic_host[0]
         assert capture(desk, f"tor-0-{n}").status_code == 200
+
+
+def test_it_leaves_the_archive_only_after_the_outcomes_of_its_time(desk, monkeypatch):
+    monkeypatch.setattr(topologies, "LATE_SEALS", 0)
+    config, etcd, old = load_config(desk.config_file), desk.ledger.etcd, former(desk, "oldest")
+    index, archiver = ArchiveIndex(config, etcd), Archiver(config, desk.ledger)
+    store(desk, old)
+    lose_a_probe(desk, old, "tor-0-4")
+    for number in range(topologies.KEPT_IN_LEDGER):
+        store(desk, newest := former(desk, f"later{number}"))
+    (mover := topologies.TopologyArchiver(etcd, index)).step()
+    mover.expire()
+    assert topologies.from_archive(index.archive, old.fingerprint)
+    archiver.expire(time.time() + 8 * 86_400)
+    lose_a_probe(desk, newest, "tor-0-5")
+    mover.expire()
+    assert [bool(topologies.from_archive(index.archive, each.fingerprint)) for each in (old, newest)] == [False, True]
 
 
 def test_if_that_was_never_stored_every_reader_is_told(desk, client):

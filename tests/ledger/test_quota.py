@@ -1,13 +1,17 @@
 """An etcd that reaches its quota refuses every write for good, also those that would make room."""
 
 import secrets
+from dataclasses import replace
 from functools import partial
 
+import numpy as np
 import pytest
 from pydantic import ValidationError
 
 from hopsight.base.config import Archive
+from hopsight.base.records import Outcome, Seal
 from hopsight.ledger import keys
+from hopsight.ledger import room as ledger_room
 from hopsight.ledger.etcd.calls import put
 from hopsight.ledger.store.node import FLAGS
 
@@ -35,3 +39,22 @@ def test_alerts_do_not_stop_probing_but_a_backlog_beside_them_does(start_stores)
     for number in range(2 + (room.used_bytes >> 20)):
         stores.ledger.etcd.write(put(keys.numbered(keys.SEAL, number), secrets.token_bytes(1 << 20)))
     assert "not yet archived" in stores.eventually(lambda: stores.ledger.room().refusal)
+
+
+@pytest.mark.cluster
+def test_before_probing_stops_seals_keep_only_the_networks_losses(start_stores, monkeypatch):
+    monkeypatch.setattr(ledger_room, "BRIEF_BYTES", 2 << 20)
+    stores = start_stores(how_many=1, backlog_mb=4)
+    lost, outcomes = np.array([3, 5], np.uint32), np.array([Outcome.host_timeout, Outcome.network_timeout], np.uint8)
+    intents = [replace(seal.intent, plan=b"with its rounds") for seal in stores.open_batches(2)]
+    whole, later = (Seal(intent, Outcome.answered, lost, outcomes, b"paths") for intent in intents)
+    assert stores.ledger.seal(whole)
+    for number in range(5):
+        stores.ledger.etcd.write(put(keys.numbered(keys.SEAL, number), secrets.token_bytes(1 << 19)))
+    assert "insufficient_evidence" in stores.eventually(lambda: stores.ledger.room().shortage)
+    assert stores.connect().seal(later) and not stores.ledger.room().refusal
+    read = [stores.history().find_seal(intent.batch) for intent in intents]
+    assert [(seal.usual.name, seal.exceptions.tolist(), seal.intent.plan) for seal in read] == [
+        ("answered", [3, 5], b"with its rounds"),
+        ("insufficient_evidence", [5], b"plan"),
+    ]

@@ -62,7 +62,7 @@ class Denied(Refused):
 
 
 class Lost(Refused):
-    """The archive has a hole: it has lost outcomes that were asked for. `cursor` resumes the feed after them."""
+    """The archive has a hole: it has lost records that were asked for. `cursor` resumes the feed after them."""
 
     def __init__(self, detail: str, hole: HoleReport) -> None:
         super().__init__(detail)

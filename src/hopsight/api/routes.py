@@ -235,6 +235,7 @@ async def one_switch(node: Node, request: Request, switch: str) -> SwitchReport:
     return SwitchReport(
         **(picture.left_out(switch) if is_left_out else picture.switch(number_of(switch, picture.fabric))).model_dump(),
         alerts=list(alert.events) if alert else [],
+        lacking=alerts.lacking,
         notices=picture.notices_on(switch),
         suspect=picture.suspect(switch),
         untested=picture.untested,
@@ -313,6 +314,7 @@ async def alert_feed(node: Node, request: Request, cursor: Cursor = "", wait_s: 
     """Alert events in the order of their commits, each once. A waiting request returns at the next commit.
 
     If the ledger has gone back since the cursor was given, the answer is 410, and `went_back` says where to go on.
+    So too if the archive has lost old events, with the cursor that goes past the `hole`.
     """
     feed = node.alert_feed
     await feed.await_events(cursor, wait_s)

@@ -18,6 +18,7 @@ Stale = Annotated[
 Paused = Annotated[
     str | None, Field(description="why nothing is probed, if an operator asked for that; it is then blind")
 ]
+Lacking = Annotated[str | None, Field(description="why its alerts that are only in the archive are left out")]
 Untested = Annotated[list[str], Field(description="what `healthy` says nothing about")]
 
 
@@ -102,6 +103,7 @@ class SwitchCoverage(BaseModel):
 
 class SwitchReport(SwitchCoverage):
     alerts: list[AlertEvent] = Field(description="the events of its last alert, open or not")
+    lacking: Lacking = None
     notices: list[Notice]
     suspect: Suspect | None = Field(description="why it has no alert yet, if probes are being lost near it")
     untested: Untested
@@ -150,8 +152,8 @@ class ProbeReport(BaseModel):
 class HoleReport(BaseModel):
     """Outcomes that were confirmed, and that the archive has lost."""
 
-    batches: int
-    cursor: str = Field(description="resumes the outcome feed after the hole")
+    batches: int = Field(description="or in the alert feed, events")
+    cursor: str = Field(description="resumes the feed after the hole")
 
 
 class WentBackReport(BaseModel):

@@ -20,6 +20,8 @@ from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import LostWrites
 from hopsight.ledger.alerts.state import Alert, AlertState
+from hopsight.ledger.archive.archiver import SWEEP_S
+from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.history import History
 from hopsight.ledger.store.advice import ask_for_advice
@@ -144,7 +146,7 @@ class Tracker:
         lost = self._lost_between(self.alerts, alerts)
         if lost or alerts.cursor < self.alerts.cursor or alerts.lineage.last_loss != self.alerts.lineage.last_loss:
             self._lost, self.curves = self._lost | lost, Curves()  # a chart goes by its alert's `seq`
-        self.alerts = alerts
+        self.alerts = self._history.alert_reader.thinned(alerts, time.monotonic())
 
     def _run(self) -> None:
         while not self._stopped.is_set():
@@ -166,11 +168,15 @@ class Tracker:
 
     def _save(self) -> None:
         """Leaves in the ledger what the next api node to start will need."""
+        sweep_at = time.monotonic() + SWEEP_S
         while not self._stopped.wait(SAVE_S):
             with suppress(LedgerUnavailable):
                 alerts = self.alerts  # first, since its generation must be no newer than the curves
                 self._history.alert_reader.summarize(alerts)
                 self.curves.save(self._ledger.etcd, alerts.lineage.current.id)
+                if time.monotonic() > sweep_at:
+                    sweep_at, kept_s = time.monotonic() + SWEEP_S, self._config.archive.retention_days * SECONDS_PER_DAY
+                    self.curves.expire(self._ledger.etcd, self.confirmed_alerts().open, time.time() - kept_s)
 
     def _next_fabric(self, reading: Reading, now: float) -> Fabric | None:
         """That of a fresh view; or this node's own file, once the ledger has shown for a while that there is none."""
@@ -212,4 +218,5 @@ class Tracker:
                 fired = {switch: self.alerts.last[switch].fired.seq for switch in self.alerts.open}
                 self.curves.add(view, fired, time.time())
         if now - self._room_checked_at > ROOM_POLL_S:
-            self.trouble, self._room_checked_at = self._ledger.room().refusal, now
+            room = self._ledger.room()
+            self.trouble, self._room_checked_at = room.refusal or room.shortage, now

@@ -192,6 +192,8 @@ def show_switch(report: SwitchReport) -> None:
         say(f"  not tested: {sentence}")
     for notice in report.notices:
         show_notice(notice)
+    if report.lacking:
+        say(f"  {report.lacking}")
     alert = Alert(tuple(report.alerts))
     for event in alert.events:
         show_event(event)

@@ -201,17 +201,25 @@ def query(
 ) -> None:
     """Run SQL over the history. The views: alerts, alert_events, evidence, batches, outcomes, unanswered.
 
-    If outcomes that it needs are lost from the archive, it answers from the rest, says which are lost, and exits 3.
+    If records that it needs are lost from the archive, it answers from the rest, says which are lost, and exits 3.
     """
+    from hopsight.api.client import Lost
     from hopsight.api.sql import Query
     from hopsight.cli import tables
     from hopsight.ledger.topologies import NOT_STORED
+
+    lost_alerts: list[Lost] = []
 
     def alert_feed() -> Iterator["AlertEvent"]:
         with connect(apis, config_file) as client:
             cursor, caught_up = "", False
             while not caught_up:
-                page = client.alert_page(cursor)
+                try:
+                    page = client.alert_page(cursor)
+                except Lost as hole:
+                    cursor = hole.cursor
+                    lost_alerts.append(hole)
+                    continue
                 cursor, caught_up = page.cursor, page.caught_up
                 yield from page.events
 
@@ -220,14 +228,14 @@ def query(
         (tables.show_json_rows if as_json else tables.show_table)(rows)
     if asked.caveat:
         print(f"warning: {asked.caveat}", file=sys.stderr)
-    for hole in asked.holes:
+    for hole in (*lost_alerts, *asked.holes):
         print(f"incomplete: {hole}", file=sys.stderr)
     for folder in asked.damaged_folders:
         print(f"incomplete: the archive's folder {folder} cannot be read from its disk", file=sys.stderr)
     if asked.without_targets:
         lacking = f"{asked.without_targets:,} of the outcomes that were read have no prober, host, tor or marked"
         print(f"incomplete: {lacking}: they were {NOT_STORED}", file=sys.stderr)
-    raise typer.Exit(3 if asked.holes or asked.damaged_folders or asked.without_targets else 0)
+    raise typer.Exit(3 if lost_alerts or asked.holes or asked.damaged_folders or asked.without_targets else 0)
 
 
 @app.command(rich_help_panel=PANEL)

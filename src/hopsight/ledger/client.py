@@ -49,7 +49,7 @@ from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.ledger.owners import write_as
 from hopsight.ledger.remembered import Memory, MemoryWrites, memory_name, read_memories
 from hopsight.ledger.rollback import Rollbacks, in_generation
-from hopsight.ledger.room import Room, measure_room
+from hopsight.ledger.room import Room, in_brief, measure_room
 
 __all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
 
@@ -84,7 +84,7 @@ class Ledger:
         self.controls = controls.ControlStore(self.etcd)
         self._archive = config.archive
         self._least_epoch, self._last_epoch = least_epoch, 0  # the last that was given to this client
-        self._was_full = False
+        self._room = Room(0, 0, 0, None)
         self._room_checked_at = -math.inf
         self._latest = _Latest()  # replaced whole, so any thread's is good
         self._last_alert_position = 0  # only a guess: a wrong one costs a retry
@@ -120,7 +120,7 @@ class Ledger:
     def commit_intent(self, intent: Intent, stamp: str = "") -> bool | Controls:
         """True if the batch may be sent. False if its epoch is fenced, a later batch came first, or there is no room.
         The present controls, if they are not those with that `stamp`, by which it was planned."""
-        if self._is_full():
+        if self._recent_room().refusal:
             return False
         fence, batch = keys.numbered(keys.FENCE, epoch_of(intent.batch)), keys.digits(intent.batch)
         key, value = keys.numbered(keys.OPEN, intent.batch), codec.encode_intent(intent)
@@ -156,6 +156,8 @@ class Ledger:
 
     def seal(self, seal: Seal) -> bool:
         """Whether this seal is the batch's. Sealing uses up the intent, so the first writer wins for ever."""
+        if self._recent_room().shortage and (intent := self.read_intent(seal.intent.batch)):
+            seal = in_brief(seal, intent.plan)
         batch, value = seal.intent.batch, codec.encode_seal(seal)
         intent_key, key = keys.numbered(keys.OPEN, batch), keys.numbered(keys.SEAL, batch)
         while True:
@@ -210,19 +212,19 @@ class Ledger:
             as_read = [unchanged_since(key, revision) for key, revision in zip(watched, revisions, strict=True)]
 
     def alerts_after(self, position: int, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
-        """The events at the next positions, in the order of their commits. The first ever is at 1."""
-        (events,) = self.etcd.read(_events_after(position, limit))
-        return [codec.decode_alert(event.value) for event in events]
+        """The events at the next positions, in the order of their commits. The first ever is at 1. They end before
+        any that was moved to the archive: see `History.alerts`."""
+        return _in_a_row(position, *self.etcd.read(_events_after(position, limit)))
 
-    def alert_news(self, position: int) -> tuple[list[AlertEvent], int, Lineage]:
+    def alert_news(self, position: int, limit: int = ALERTS_PER_READ) -> tuple[list[AlertEvent], int, Lineage]:
         """As `alerts_after`, with the feed's end and the lineage at the same moment."""
         while True:
             events, counter, current = self.etcd.read(
-                _events_after(position, ALERTS_PER_READ), get(keys.ALERT_COUNTER), get(keys.GENERATION)
+                _events_after(position, limit), get(keys.ALERT_COUNTER), get(keys.GENERATION)
             )
             lineage = self.rollbacks.lineage_of(current)
             if lineage.current.id == keys.number_held(current):
-                return [codec.decode_alert(event.value) for event in events], times_written(counter), lineage
+                return _in_a_row(position, events), times_written(counter), lineage
 
     def latest_alerts(self) -> dict[str, AlertEvent]:
         """The last event of each switch. Only what is new is read, unless the ledger may have gone back."""
@@ -320,13 +322,13 @@ class Ledger:
         """How full the ledger is, and if intents are being refused, why."""
         return measure_room(self.etcd, self._archive)
 
-    def _is_full(self) -> bool:
+    def _recent_room(self) -> Room:
         if time.monotonic() - self._room_checked_at > ROOM_CHECK_S:
-            refusal = self.room().refusal
-            if bool(refusal) != self._was_full:
-                log.warning(refusal or "the ledger has room again, so probing resumes")
-            self._was_full, self._room_checked_at = bool(refusal), time.monotonic()
-        return self._was_full
+            room = self.room()
+            if bool(room.refusal) != bool(self._room.refusal):
+                log.warning(room.refusal or "the ledger has room again, so probing resumes")
+            self._room, self._room_checked_at = room, time.monotonic()
+        return self._room
 
 
 def moment(generation: int, revision: int) -> int:
@@ -341,6 +343,12 @@ def _revision_at(as_of: int, generation: Generation) -> int:
 
 def _events_after(position: int, limit: int) -> Message:
     return get(keys.numbered(keys.ALERT, position + 1), range_end=keys.numbered(keys.ALERT, position + 1 + limit))
+
+
+def _in_a_row(position: int, stored: Sequence[Message]) -> list[AlertEvent]:
+    return [
+        codec.decode_alert(own.value) for at, own in enumerate(stored, position + 1) if keys.number_in(own.key) == at
+    ]
 
 
 def _in_force(stored: Sequence[Message]) -> list[Maintenance]:

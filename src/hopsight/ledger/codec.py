@@ -119,10 +119,18 @@ def encode_alert(event: AlertEvent) -> bytes:
 
 
 def decode_alert(data: bytes) -> AlertEvent:
+    return alert_from_json(json_of(data))
+
+
+def json_of(record: bytes) -> bytes:
+    return _decompress(record)
+
+
+def alert_from_json(text: bytes) -> AlertEvent:
     try:
-        return decode_model(AlertEvent, data)
+        return from_json(AlertEvent, text)
     except ValidationError as error:
-        fields = json.loads(_decompress(data))
+        fields = json.loads(text)
         for *path, name in (mistake["loc"] for mistake in error.errors() if mistake["type"] == "literal_error"):
             within = fields
             for step in path:

@@ -19,6 +19,7 @@ from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts.reader import AlertReader
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive import parquet
+from hopsight.ledger.archive.alert_files import AlertFiles
 from hopsight.ledger.archive.files import Hole
 from hopsight.ledger.archive.index import ArchiveIndex, Expired
 from hopsight.ledger.archive.timed_reads import TimedReads
@@ -63,7 +64,7 @@ class History:
         self._ledger, self._etcd = ledger, ledger.etcd
         self._index = ArchiveIndex(config, ledger.etcd)
         self._file = TimedReads(self._index.read, CACHED_FILES)
-        self.alert_reader = AlertReader(ledger)
+        self.alert_reader = AlertReader(ledger, AlertFiles(self._index))
         self._backlog = Backlog(ledger.etcd)
         self._watch = KeyWatch(ledger.etcd, keys.ALERT)
 
@@ -82,17 +83,17 @@ class History:
             except (BadCursor, Hole) as refusal:
                 if lineage.current == (lineage := self.lineage()).current:
                     if isinstance(refusal, Hole):
-                        refusal.cursor = lineage.cursor("seals", refusal.last)
+                        refusal.cursor = lineage.cursor(refusal.feed, refusal.last)
                     raise
             else:
                 if lineage.current == (lineage := self.lineage()).current:
                     return answer
 
     def alerts(self, cursor: int = 0, wait_s: float = 0, limit: int = ALERTS_PER_READ) -> AlertPage:
-        """The events after the cursor. If there is none yet, waits up to `wait_s` for one."""
+        """The events after the cursor. If there is none yet, waits up to `wait_s` for one. Raises Hole."""
         give_up_at = time.monotonic() + wait_s
         while True:
-            events = self._ledger.alerts_after(cursor, limit)
+            events = self.stored_alerts(cursor, limit)[0]
             left_s = give_up_at - time.monotonic()
             if events or left_s <= 0 or self._watch.closed:
                 return AlertPage(events, cursor + len(events))
@@ -106,8 +107,15 @@ class History:
         return events if events or not heard else self._ledger.alerts_after(cursor, limit)
 
     def alert_news(self, cursor: int) -> tuple[list[AlertEvent], int, Lineage]:
-        """Events after the cursor, the feed's end and the lineage, all at one moment."""
+        """Events after the cursor, the feed's end and the lineage, all at one moment. It never reads the archive."""
         return self._ledger.alert_news(cursor)
+
+    def stored_alerts(self, cursor: int, limit: int = ALERTS_PER_READ) -> tuple[list[AlertEvent], int, Lineage]:
+        """As `alert_news`, but with the events that were moved to the archive. Raises Hole."""
+        events, end, lineage = self._ledger.alert_news(cursor, limit)
+        if len(events) < min(limit, end - cursor):
+            events = self.alert_reader.rest_of_page(lineage, cursor, limit)
+        return events, end, lineage
 
     def alert_state(self, known: AlertState = NO_ALERTS) -> AlertState:
         """Has every event confirmed before the call, but not every past alert: see `alert_reader`."""

@@ -27,14 +27,17 @@ ARCHIVE_OFFER = b"hopsight/archive-offer/"  # api node -> the ID that it left in
 HOLE = b"hopsight/hole/"  # last position -> a sentence, while that Segment's file is missing or damaged
 
 ALERT_COUNTER = b"hopsight/alerts"
-ALERT = b"hopsight/alert/"  # position -> AlertEvent, kept for ever
+ALERT = b"hopsight/alert/"  # position -> AlertEvent, until it is moved to the archive: see alerts/mover.py
 LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once for each `seq`
 DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
 ALERTS_OPEN = b"hopsight/alerts-open/"  # a page's last position -> the alerts open then: see alert_summaries.py
 ALERTS_INDEX = b"hopsight/alerts-index/"  # the same -> its events, by switch and by probe
+ALERTS_FILE = b"hopsight/alerts-file/"  # the same -> the name of its file in the archive
+ALERTS_MOVED = CHECKED + b"alerts-moved"  # the position up to which only the alerts that were then open are in etcd
 CURVE = b"hopsight/curve/"  # switch -> its last alert's loss over time
 
 TOPOLOGY = b"hopsight/topology/"  # fingerprint -> the keys of its parts: see topologies.py
+TOPOLOGY_RETIRED = CHECKED + b"topology-retired/"  # fingerprint -> the last seal's position, as it left the ledger
 TOPOLOGY_PART = b"hopsight/topology-part/"  # fingerprint/checksum/offset -> bytes
 
 MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON; it stays after its expiry

@@ -1,16 +1,25 @@
-"""Back-pressure. Intents are refused long before etcd is full, so seals and alerts always have room."""
+"""Back-pressure. While the archive is away, seals are first cut down, so that probing and alerts go on for hours.
+Then intents are refused, long before etcd is full, so that seals and alerts always have room. See journal/age.md.
+"""
 
 import contextlib
 import random
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+import numpy as np
 
 from hopsight.base.config import Archive
+from hopsight.base.records import Outcome, Seal
 from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import Etcd, get, rpc, times_written
 from hopsight.ledger.etcd.channels import CallFailed
 
 MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
+# Derived: the last so much of `backlog_mb` is for brief seals, which at 12,000 switches takes over four hours to fill.
+# But as much is first given to whole ones.
+BRIEF_BYTES = 2**30
+BRIEF_LOSSES = 128  # chosen: as many as a whole seal keeps paths for in a round
 ALERTS_SAMPLED = 32
 ENTRY_BYTES = 100  # that etcd adds to a value: its key, revisions and place in a page
 HISTORY_S, COMPACT_S = 10.0, 1.0  # our own stores keep old revisions for as long
@@ -20,9 +29,10 @@ COMPACT_FROM_BYTES = 256 * 2**20  # chosen: an eighth of etcd's default quota
 @dataclass(frozen=True)
 class Room:
     used_bytes: int
-    backlog_bytes: int  # those that archiving would free: alerts are kept for ever
+    backlog_bytes: int  # those that archiving the outcomes would free
     unarchived_seals: int
     refusal: str | None  # why probing is stopped, as a sentence for the operator
+    shortage: str | None = None  # why seals are brief, likewise
 
     def fullness(self, limits: Archive) -> float:
         """Probing stops at 1."""
@@ -31,13 +41,15 @@ class Room:
 
 
 def measure_room(etcd: Etcd, limits: Archive) -> Room:
-    counter, trimmed, disk_full, alerts = etcd.read(
-        get(keys.SEAL_COUNTER), get(keys.TRIMMED), get(keys.DISK_FULL), get(keys.ALERT_COUNTER)
+    counter, trimmed, disk_full, alerts, moved = etcd.read(
+        *map(get, (keys.SEAL_COUNTER, keys.TRIMMED, keys.DISK_FULL, keys.ALERT_COUNTER, keys.ALERTS_MOVED))
     )
     unarchived = times_written(counter) - keys.number_held(trimmed)
     backlog_bytes = used_bytes = etcd.call("Maintenance/Status", rpc.StatusRequest()).dbSizeInUse
     if used_bytes > (limits.backlog_mb << 20) / 10:  # below that it is not worth a read
-        backlog_bytes = max(0, used_bytes - _bytes_of_alerts(etcd, times_written(alerts)))
+        backlog_bytes = max(
+            0, used_bytes - _bytes_of_alerts(etcd, range(keys.number_held(moved), times_written(alerts)))
+        )
     refusal = None
     if disk_full:
         refusal = f"probing is stopped: {disk_full[0].value.decode()}"
@@ -48,7 +60,21 @@ def measure_room(etcd: Etcd, limits: Archive) -> Room:
         )
     elif used_bytes >= MOST_BYTES:
         refusal = f"probing is stopped: with its alerts the ledger holds {used_bytes >> 20} MB, which is near its quota"
-    return Room(used_bytes, backlog_bytes, unarchived, refusal)
+    shortage = None
+    if backlog_bytes >= max(BRIEF_BYTES, (limits.backlog_mb << 20) - BRIEF_BYTES):
+        shortage = (
+            f"most outcomes are being saved as insufficient_evidence, to keep probing: the ledger holds "
+            f"{used_bytes >> 20} MB; check that an api node is running and can write to {limits.url or limits.path}"
+        )
+    return Room(used_bytes, backlog_bytes, unarchived, refusal, shortage)
+
+
+def in_brief(seal: Seal, plan: bytes) -> Seal:
+    """It tells only of the first probes that the network lost. `plan` is the intent's, with no follow-up round."""
+    lost = np.flatnonzero(seal.outcomes == Outcome.network_timeout)[:BRIEF_LOSSES]
+    return Seal(
+        replace(seal.intent, plan=plan), Outcome.insufficient_evidence, seal.exceptions[lost], seal.outcomes[lost]
+    )
 
 
 class Compactor:
@@ -71,8 +97,9 @@ class Compactor:
                     return
 
 
-def _bytes_of_alerts(etcd: Etcd, count: int) -> int:
+def _bytes_of_alerts(etcd: Etcd, kept: range) -> int:
     """At most, by a sample. A page of the database may be half empty."""
-    positions = random.Random(0).sample(range(1, count + 1), min(count, ALERTS_SAMPLED))
+    count = len(kept)
+    positions = [1 + at for at in random.Random(0).sample(kept, min(count, ALERTS_SAMPLED))]
     sample = etcd.read(*(get(keys.numbered(keys.ALERT, position)) for position in positions)) if count else []
     return 2 * count * sum(len(keys.value_held(event)) + ENTRY_BYTES for event in sample) // max(len(sample), 1)

@@ -85,3 +85,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No api node answers, so nobody is being told of switch faults."}
+
+  - name: a backlog pages while no api node can archive, long before the ledger is full
+    interval: 1m
+    input_series:
+      - {series: 'hopsight_ledger_fullness_ratio{instance="a"}', values: 0.2 0.2 0.3 0.3 0.3 0.3 0.3}
+      - {series: 'hopsight_archive_up{instance="a"}', values: 0 0 0 0 0 0 0}
+      - {series: 'hopsight_archive_up{instance="b"}', values: 0 0 0 0 0 1 1}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HopsightArchiveBacklog, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HopsightArchiveBacklog
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No api node can archive, and the ledger is 30% full. Outcomes lose their detail, and then probing stops."}
+      - {eval_time: 6m, alertname: HopsightArchiveBacklog, exp_alerts: []}

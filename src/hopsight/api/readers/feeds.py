@@ -93,7 +93,7 @@ class AlertFeed:
         self._waiting.pop(woken, None)
 
     def _stored_page(self, cursor: str) -> bytes:
-        events, end, lineage = self._history.alert_news(position_in(cursor))
+        events, end, lineage = self._history.stored_alerts(position_in(cursor))
         reached = lineage.position("alerts", cursor) + len(events)
         return _page(_encoded(events), reached, lineage, caught_up=reached >= end)
 

@@ -74,8 +74,8 @@ async def _alert(views: WithPast, switch: str, seq: int) -> Alert:
     for alert in views.alerts.alerts_of(switch):
         if alert.fired.seq == seq:
             return alert
-    if views.picture.stale:
-        raise HTTPException(503, STALE)
+    if views.picture.stale or views.alerts.lacking:
+        raise HTTPException(503, views.alerts.lacking or STALE)
     raise HTTPException(404, f"alert {seq} is not among the latest of {switch}")
 
 

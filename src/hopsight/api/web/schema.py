@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import BaseModel, Field
 
-from hopsight.api.schema import Paused, Stale, State, SwitchCoverage, Untested
+from hopsight.api.schema import Lacking, Paused, Stale, State, SwitchCoverage, Untested
 from hopsight.base.inputs import Strict
 from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
 
@@ -133,6 +133,7 @@ class AlertView(BaseModel):
 class SwitchView(SwitchCoverage):
     address: str
     alerts: list[AlertLine] = Field(description="its recent ones, the newest first")
+    lacking: Lacking
     notices: list[Notice]
     suspect: Suspect | None
     untested: Untested

@@ -104,6 +104,7 @@ class Views:
             **self.picture.switch(number).model_dump(),
             address=dotted(fabric.address[number]),
             alerts=[self._line(alert) for alert in self.alerts.alerts_of(name)],
+            lacking=self.alerts.lacking,
             notices=self.picture.notices_on(name),
             suspect=self.picture.suspect(name),
             untested=self.picture.untested,

@@ -13,7 +13,9 @@ from dataclasses import replace
 
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.state import EARLIER_ALERTS, AlertState
-from hopsight.ledger.alerts.summaries import PAGE, AlertSummaries, GenerationOver
+from hopsight.ledger.alerts.summaries import PAGE, AlertSummaries, GenerationOver, end_of_page
+from hopsight.ledger.archive.alert_files import AlertFiles, AlertHole
+from hopsight.ledger.archive.files import ArchiveUnavailable
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.lineage import Lineage
 
@@ -25,10 +27,11 @@ CACHED_SWITCHES = 256  # an open page of the console asks about its switch a few
 class AlertReader:
     """Blocking and thread-safe. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger, self._summaries = ledger, AlertSummaries(ledger.etcd, Lineage())
+    def __init__(self, ledger: Ledger, files: AlertFiles) -> None:
+        self._ledger, self._files, self._summaries = ledger, files, AlertSummaries(ledger.etcd, Lineage(), files)
         self._loading, self._loaded = threading.Lock(), AlertState()
         self._was_empty = False  # the feed, so its first events take one read, as later ones do
+        self._noted = AlertState(), 0.0  # a state, and when
         self._summarized: tuple[AlertSummaries, int] | None = None  # and up to which page
 
     def state(self, known: AlertState) -> AlertState:
@@ -37,7 +40,7 @@ class AlertReader:
             with self._loading, suppress(GenerationOver):
                 if known is self._loaded:
                     _, end, lineage = self._ledger.alert_news(PAST_ANY_END)
-                    self._summaries = AlertSummaries(self._ledger.etcd, lineage)
+                    self._summaries = AlertSummaries(self._ledger.etcd, lineage, self._files)
                     self._loaded = self._summaries.open_at(end, time.time() - RECENT_S)
             known = self._loaded
         return alerts
@@ -57,6 +60,20 @@ class AlertReader:
     def open_at(self, position: int) -> AlertState:
         return self._summaries_in(self._ledger.rollbacks.check()).open_at(position)
 
+    def rest_of_page(self, lineage: Lineage, position: int, limit: int) -> list[AlertEvent]:
+        """The events after that position, in a page that is full. Raises AlertHole."""
+        return self._summaries_in(lineage).events_between(position, min(position + limit, end_of_page(position + 1)))
+
+    def thinned(self, alerts: AlertState, now: float) -> AlertState:
+        """Without the alerts that ended long ago, so that a node does not grow with its age. For one thread only."""
+        before, noted_at = self._noted
+        if before.lineage.current != alerts.lineage.current or not 0 < before.cursor <= alerts.cursor:
+            self._noted = alerts, now
+        elif now - noted_at > RECENT_S and end_of_page(before.cursor) < alerts.cursor:
+            alerts = alerts.without_those_ended_in(before)
+            self._noted = alerts, now
+        return alerts
+
     def summarize(self, alerts: AlertState) -> None:
         """For the next node that starts. It costs nothing until another page is full."""
         reached = self._summaries_in(alerts.lineage), alerts.cursor // PAGE
@@ -65,8 +82,11 @@ class AlertReader:
             self._summarized = reached
 
     def with_past(self, alerts: AlertState, switch: str) -> AlertState:
-        """With that switch's latest alerts, however long ago they ended."""
-        past = _past_events(self._summaries_in(alerts.lineage), switch, self._left_out_to(alerts))
+        """With that switch's latest alerts, however long ago they ended; or with the reason why it is `lacking`."""
+        try:
+            past = _past_events(self._summaries_in(alerts.lineage), switch, self._left_out_to(alerts))
+        except (ArchiveUnavailable, AlertHole) as trouble:
+            return replace(alerts, lacking=f"its older alerts cannot be read: {trouble}")
         if not past:
             return alerts
         known = (event for alert in alerts.alerts_of(switch) for event in alert.events)
@@ -90,11 +110,13 @@ class AlertReader:
         return sorted(before.open - kept)
 
     def _left_out_to(self, alerts: AlertState) -> int:
-        return max(min(alerts.cursor, self._loaded.cursor) - 1, 0)
+        return max(min(alerts.cursor, self._loaded.cursor) - 1, alerts.forgotten_to)
 
     def _summaries_in(self, lineage: Lineage) -> AlertSummaries:
         kept = self._summaries
-        return kept if kept.lineage.current == lineage.current else AlertSummaries(self._ledger.etcd, lineage)
+        return (
+            kept if kept.lineage.current == lineage.current else AlertSummaries(self._ledger.etcd, lineage, self._files)
+        )
 
 
 @functools.lru_cache(CACHED_SWITCHES)

@@ -3,7 +3,7 @@
 An alert is its events, from a `firing` on. `updated` events change what it claims, and nothing else makes it new.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from typing import Literal
 
@@ -93,6 +93,8 @@ class AlertState:
     lineage: Lineage = field(default_factory=Lineage)  # of the ledger that they were read from
     claimed: dict[str, int] = field(default_factory=dict)  # the position of each switch's last claim
     fired: dict[str, int] = field(default_factory=dict)  # and of its last firing
+    forgotten_to: int = 0  # it may lack alerts that had ended by this position
+    lacking: str | None = None  # why it lacks a switch's old alerts, though they were asked for
 
     def followed_by(self, events: list[AlertEvent]) -> "AlertState":
         if not events:
@@ -111,7 +113,20 @@ class AlertState:
         claimed = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state in CLAIMS}
         fired = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state == "firing"}
         cursor = self.cursor + len(events)
-        return AlertState(cursor, last, still_open, earlier, self.lineage, self.claimed | claimed, self.fired | fired)
+        positions = self.claimed | claimed, self.fired | fired, self.forgotten_to
+        return AlertState(cursor, last, still_open, earlier, self.lineage, *positions)
+
+    def without_those_ended_in(self, before: "AlertState") -> "AlertState":
+        """`before` is an earlier state of the same feed."""
+        ended = {switch: alert.last.seq for switch, alert in before.last.items() if switch not in before.open}
+        last = {switch: alert for switch, alert in self.last.items() if alert.last.seq > ended.get(switch, 0)}
+        reached = {switch: before.last[switch].last.seq for switch in self.earlier if switch in before.last}
+        earlier = {
+            switch: later
+            for switch, alerts in self.earlier.items()
+            if (later := [alert for alert in alerts if alert.last.seq > reached.get(switch, 0)])
+        }
+        return replace(self, last=last, earlier=earlier, forgotten_to=self.cursor)
 
     def loss_before(self, switch: str) -> int:
         """The last generation that began with lost writes before its alert fired, or 0."""

@@ -17,6 +17,7 @@ import numpy as np
 from hopsight.base.records import AlertEvent
 from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.archive.alert_files import AlertFiles, AlertHole
 from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Etcd, LedgerUnavailable, Message, get, holds, put
 from hopsight.ledger.lineage import Lineage
 from hopsight.ledger.rollback import in_generation
@@ -32,15 +33,15 @@ class GenerationOver(LedgerUnavailable):
 
 
 class _Index(NamedTuple):
-    switches: Positions
+    switches: np.ndarray  # for each event, the `hash` of its switch: as names, a million would take 200 MB
     probes: np.ndarray  # uint64. For each event that lists probes: its position, and their lowest and highest ID
 
 
 class AlertSummaries:
     """For one generation of the ledger. Thread-safe. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, etcd: Etcd, lineage: Lineage) -> None:
-        self.lineage, self._etcd = lineage, etcd
+    def __init__(self, etcd: Etcd, lineage: Lineage, files: AlertFiles | None = None) -> None:
+        self.lineage, self._etcd, self._files = lineage, etcd, files
         self._indexes: list[_Index] = []  # of the first pages, as far as they have been needed
         self._summarizing, self._indexing = threading.Lock(), threading.Lock()
 
@@ -51,7 +52,7 @@ class AlertSummaries:
         if start and next(self.events_at([start])).at > recent:
             start -= PAGE
         positions = sorted(at for own in self._open_after(start).values() for at in own)
-        events = [*self.events_at(positions), *map(codec.decode_alert, self._stored_between(start, position))]
+        events = [*self.events_at(positions), *self.events_between(start, position)]
         positions += range(start + 1, position + 1)
         alerts = AlertState(lineage=self.lineage).followed_by(events)
         claimed, fired = ({name: positions[n - 1] for name, n in of.items()} for of in (alerts.claimed, alerts.fired))
@@ -63,7 +64,8 @@ class AlertSummaries:
 
     def positions_of(self, switch: str, position: int) -> list[int]:
         """Of the switch's events in the full pages up to there."""
-        return [at for index in self._indexes_to(position) for at in index.switches.get(switch, ())]
+        pages = (index.switches for index in self._indexes_to(position))
+        return (1 + np.flatnonzero(np.concatenate([np.zeros(0, np.int64), *pages]) == hash(switch))).tolist()
 
     def may_list(self, probe_id: int, position: int) -> list[int]:
         """The positions of the events that may list the probe, in the full pages up to there."""
@@ -72,11 +74,39 @@ class AlertSummaries:
         return at[(lowest <= wanted) & (wanted <= highest)].tolist()
 
     def events_at(self, positions: Sequence[int]) -> Iterator[AlertEvent]:
-        """Read as they are needed."""
+        """Read as they are needed. Raises AlertHole."""
         per_read = MAX_TXN_OPS - 2
         for start in range(0, len(positions), per_read):
-            wanted = (get(keys.numbered(keys.ALERT, at)) for at in positions[start : start + per_read])
-            yield from (codec.decode_alert(keys.value_held(stored)) for stored in self._read(*wanted))
+            wanted = positions[start : start + per_read]
+            for at, stored in zip(
+                wanted, self._read(*(get(keys.numbered(keys.ALERT, at)) for at in wanted)), strict=True
+            ):
+                yield codec.decode_alert(stored[0].value) if stored else self._moved([at])[0]
+
+    def events_between(self, after: int, last: int) -> list[AlertEvent]:
+        """Raises AlertHole."""
+        (stored,) = self._read(between(keys.ALERT, after, last))
+        if len(stored) == last - after:
+            return [codec.decode_alert(event.value) for event in stored]
+        return (
+            [*self.events_at(range(after + 1, last + 1))]
+            if last > end_of_page(after + 1)
+            else self._moved(range(after + 1, last + 1))
+        )
+
+    def _moved(self, positions: Sequence[int]) -> list[AlertEvent]:
+        """They are all in one page."""
+        (listed,) = self._read(get(keys.numbered(keys.ALERTS_FILE, end_of_page(positions[0]))))
+        if not (listed and self._files):
+            raise LedgerUnavailable(
+                f"the ledger lacks some of the alert events at positions {positions[0]} to {positions[-1]}"
+            )
+        try:
+            lines = self._files.read(codec.unpack(listed[0].value)["name"])
+        except AlertHole as hole:
+            hole.cursor = self.lineage.cursor("alerts", hole.last)
+            raise
+        return [codec.alert_from_json(lines[(at - 1) % PAGE]) for at in positions]
 
     def _read(self, *gets: Message) -> list[Sequence[Message]]:
         *stored, generation = self._etcd.read(*gets, get(keys.GENERATION))
@@ -85,7 +115,7 @@ class AlertSummaries:
         return stored
 
     def _stored_between(self, after: int, last: int) -> list[bytes]:
-        (stored,) = self._read(_between(keys.ALERT, after, last))
+        (stored,) = self._read(between(keys.ALERT, after, last))
         if len(stored) != last - after:
             raise LedgerUnavailable(f"the ledger lacks some of the alert events at positions {after + 1} to {last}")
         return [event.value for event in stored]
@@ -97,7 +127,7 @@ class AlertSummaries:
         if stored := self._read(get(keys.numbered(keys.ALERTS_OPEN, end)))[0]:
             return decode_open(stored[0].value)
         with self._summarizing:
-            (earlier,) = self._read(_between(keys.ALERTS_OPEN, 0, end, keys_only=True))
+            (earlier,) = self._read(between(keys.ALERTS_OPEN, 0, end, keys_only=True))
             reached, still_open = 0, Positions()
             if earlier:
                 reached = keys.number_in(earlier[-1].key)
@@ -128,21 +158,33 @@ class AlertSummaries:
     def _read_indexes(self, position: int) -> None:
         reached = PAGE * len(self._indexes)
         last = max(reached, min(position, reached + PAGE * INDEXES_PER_READ))
-        (found,) = self._read(_between(keys.ALERTS_INDEX, reached, last))
+        (found,) = self._read(between(keys.ALERTS_INDEX, reached, last))
         stored = {keys.number_in(index.key): index.value for index in found}
         for end in range(reached + PAGE, last + 1, PAGE):
             if end not in stored:  # its write failed
-                events = map(codec.decode_alert, self._stored_between(end - PAGE, end))
-                stored[end] = _encode_index(end - PAGE, list(events))
+                stored[end] = _encode_index(end - PAGE, self.events_between(end - PAGE, end))
+                with suppress(LedgerUnavailable):
+                    self._etcd.txn(
+                        [in_generation(self.lineage.current.id)],
+                        [put(keys.numbered(keys.ALERTS_INDEX, end), stored[end])],
+                    )
             fields = codec.unpack(stored[end], "switches probes")
-            self._indexes.append(_Index(fields["switches"], np.array(fields["probes"], np.uint64).reshape(-1, 3)))
+            switches = np.zeros(PAGE, np.int64)
+            for switch, positions in fields["switches"].items():
+                for at in positions:
+                    switches[(at - 1) % PAGE] = hash(switch)
+            self._indexes.append(_Index(switches, np.array(fields["probes"], np.uint64).reshape(-1, 3)))
+
+
+def end_of_page(position: int) -> int:
+    return -(-position // PAGE) * PAGE
 
 
 def decode_open(stored: bytes) -> Positions:
     return codec.unpack(stored, "open")["open"]
 
 
-def _between(prefix: bytes, after: int, last: int, **options: object) -> Message:
+def between(prefix: bytes, after: int, last: int, **options: object) -> Message:
     return get(keys.numbered(prefix, after + 1), range_end=keys.numbered(prefix, last + 1), **options)
 
 

@@ -17,7 +17,9 @@ import structlog
 
 from hopsight.base.config import Config
 from hopsight.ledger import codec, keys
+from hopsight.ledger.alerts.mover import AlertMover
 from hopsight.ledger.archive import clock
+from hopsight.ledger.archive.alert_files import AlertFiles
 from hopsight.ledger.archive.files import ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive.index import ArchiveIndex, Expired, as_read
 from hopsight.ledger.backlog import Backlog, Trimmed
@@ -62,6 +64,7 @@ class Archiver:
         self._etcd, self._settings, self._api = ledger.etcd, config.archive, api or next(iter(config.apis))
         self._index, self._backlog = ArchiveIndex(config, ledger.etcd), Backlog(ledger.etcd)
         self._topologies = TopologyArchiver(ledger.etcd, self._index)
+        self._alerts = AlertMover(ledger.etcd, AlertFiles(self._index))
         self._compactor = Compactor(ledger.etcd, config.archive) if config.etcd else None
         self._stopped, self._founded = threading.Event(), False
         self._failure: str | None = None
@@ -124,6 +127,7 @@ class Archiver:
         while is_due and self._archive_and_expire():
             is_due, self._moved_at = self._is_due(), time.monotonic()
         self.check_next()
+        self._alerts.step()
 
     def _archive_and_expire(self) -> bool:
         try:
@@ -196,6 +200,7 @@ class Archiver:
         if abs(now - self._swept_at) > SWEEP_S:
             self._swept_at = now
             self._drop_unlisted(now)
+            self._topologies.expire()
 
     def _drop_unlisted(self, now: float) -> None:
         """A ledger that was restored from a backup does not list the files that were written after that."""

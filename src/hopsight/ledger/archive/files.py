@@ -1,6 +1,7 @@
 """The archive's files, in a folder or an S3-compatible store.
 
     outcomes/DAY/TIME-FIRST-LAST.parquet    the seals at those positions
+    alerts/FIRST-LAST-DIGEST.jsonl.zst      the alert events at those positions: see alert_files.py
     topologies/FINGERPRINT                  a topology under which some were planned: see topologies.py
     identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
     identity/ID/clock.MILLISECONDS          empty: the archive's clock, when a file was last dropped for its age
@@ -33,6 +34,7 @@ from hopsight.base.records import Seal, epoch_of
 from hopsight.ledger.archive import parquet
 from hopsight.ledger.disk import sync
 from hopsight.ledger.etcd.calls import LedgerUnavailable
+from hopsight.ledger.lineage import Feed
 
 SECONDS_PER_DAY = 86_400
 DAMAGE = {errno.EIO, errno.EUCLEAN, errno.EBADMSG}  # of the disk, or of what the file system knows of one file
@@ -49,8 +51,11 @@ class ArchiveUnavailable(LedgerUnavailable):
 class Hole(Exception):
     """The outcomes at positions `first` to `last` were confirmed, and the archive no longer has them."""
 
+    feed: Feed = "seals"
+    what = "outcomes"
+
     def __init__(self, first: int, last: int, cause: str) -> None:
-        super().__init__(f"the outcomes at positions {first} to {last} are lost from the archive: {cause}")
+        super().__init__(f"the {self.what} at positions {first} to {last} are lost from the archive: {cause}")
         self.first, self.last, self.cause = first, last, cause
         self.cursor = str(last)  # from which a reader of the feed goes on
 
@@ -193,15 +198,19 @@ class Archive:
         return data
 
     @_as_archive_trouble
-    def write_topology(self, identity: str, fingerprint: int, encoded: bytes) -> None:
-        self._put(identity, f"topologies/{fingerprint}", encoded)
+    def write_file(self, identity: str, name: str, data: bytes) -> None:
+        self._put(identity, name, data)
 
     @_as_archive_trouble
-    def read_topology(self, fingerprint: int) -> bytes | None:
+    def read_file(self, name: str) -> bytes | None:
         files, root = self._store
-        with contextlib.suppress(FileNotFoundError), files.open_input_file(f"{root}/topologies/{fingerprint}") as file:
+        with contextlib.suppress(FileNotFoundError), files.open_input_file(f"{root}/{name}") as file:
             return file.read()
         return None
+
+    @_as_archive_trouble
+    def remove_file(self, name: str) -> None:
+        self._delete(name)
 
     @_as_archive_trouble
     def remove(self, segment: Segment) -> None:

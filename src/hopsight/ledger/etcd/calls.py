@@ -268,8 +268,12 @@ def delete(key: bytes) -> Message:
     return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
 
 
+def delete_range(start: bytes, end: bytes) -> Message:
+    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start, range_end=end))
+
+
 def delete_under(prefix: bytes, start: bytes | None = None) -> Message:
-    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start or prefix, range_end=end_of(prefix)))
+    return delete_range(start or prefix, end_of(prefix))
 
 
 def through_the_log() -> Message:

@@ -13,7 +13,7 @@ SLOWEST_BYTES_PER_S = 10 * 2**20  # at which a database is summed, from a busy d
 KEYS_PER_READ = 250
 MOST_READS = 32  # for each, etcd walks all the keys that follow, whatever the limit
 WITH_CHECKSUM = (
-    *(keys.ALERT, keys.LATEST_ALERT, keys.ALERTS_OPEN, keys.ALERTS_INDEX, keys.CURVE),
+    *(keys.ALERT, keys.LATEST_ALERT, keys.ALERTS_OPEN, keys.ALERTS_INDEX, keys.ALERTS_FILE, keys.CURVE),
     *(keys.OPEN, keys.SEAL, keys.COVERAGE, keys.MEMORY, keys.TOPOLOGY, keys.CONTROLS),
 )
 

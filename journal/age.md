@@ -1,0 +1,40 @@
+# Age costs nothing
+
+Resolved alerts move from the stores to files of 500 events, and the feed reads through to them. Open ones never leave.
+While the archive is away, the last gigabyte of the backlog is filled with brief seals, which tell only of the network's losses.
+So probing and paging go on for hours, at the price of outcomes that read `insufficient_evidence`.
+
+## Old alerts
+
+The stores grew by every event for ever, and an api node that ran for long kept eleven alerts for each switch in memory.
+
+| what moves | why not, or why |
+| --- | --- |
+| whole pages, oldest first | an open alert's events would be needed from the archive at each start, so a hung mount would stop pages |
+| pages up to the oldest open alert | one cable ticket that is open for months would hold everything back |
+| **whole pages are copied; only the events of ended alerts are deleted** | the summaries already say which were open at a page's end |
+
+A page is listed in the ledger before any of it is deleted, so readers need no floor: an event that etcd lacks is in its page's file.
+The index by switch and probe stays in etcd, since finding a switch's past would otherwise read every file.
+
+OLD_ALERTS
+
+## Four hours without the archive
+
+The seals of 37 s of `tenth-production` on real processes, with 25 alerts open:
+
+| a batch | a second | bytes | of which |
+| --- | --- | --- | --- |
+| of the baseline | 3.9 | 9,800 | 7,900 for its 7,100 unanswered probes, nearly all to hosts that are off or busy |
+| of follow-up | 3.0 | 21,300 | 17,400 for its 2,000 rows of plans |
+
+That is 0.1 MB/s. Full size has over ten times the baseline's probes and about four times the follow-up, so about 0.8 MB/s, and 12 GB in four hours.
+
+| option | why not, or why |
+| --- | --- |
+| compress better | zstd at level 9 saves 7% of the plans, and laying their rows out by column 9%. Their keys are random. The gaps between exceptions take under a byte each |
+| a quota of 16 GB or more | each minute the guards hash every store, and a store that is replaced copies it all. That endangers pages to save outcomes |
+| spool the files on the api nodes' disks | keeps every outcome, but is a second archive with its own copies, holes and reads between nodes. Not built; it is the next step if the outcomes matter that much |
+| **brief seals** | before, these outcomes did not exist at all, since probing had stopped. Every outcome that used to be kept whole still is |
+
+BRIEF

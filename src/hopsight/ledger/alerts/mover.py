@@ -1,0 +1,78 @@
+"""Moves old pages of the alert feed from etcd to the archive, oldest first. Any number of movers may run at once.
+
+1. Write the whole page as a file, and read it back.
+2. List the file in the ledger.
+3. Delete the events of the alerts that had ended by the page's end, from this page and from earlier ones.
+
+So an open alert never leaves etcd, and neither a page nor a node's start ever waits for the archive.
+"""
+
+import time
+from collections.abc import Iterator
+from itertools import chain, groupby
+
+from hopsight.ledger import codec, keys
+from hopsight.ledger.alerts.summaries import PAGE, between, decode_open
+from hopsight.ledger.archive.alert_files import AlertFiles
+from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Etcd, Message, delete_range, get, holds, put, times_written, written
+from hopsight.ledger.rollback import in_generation
+
+KEPT_S = 86_400.0  # chosen: far longer than any receiver is reminded of an alert that has ended
+KEPT_PAGES = 2  # derived: a node that starts reads the last full page, and the open alerts at its start
+WORK_S = 2.0  # chosen: at a time, so that outcomes are archived in between
+
+
+class AlertMover:
+    def __init__(self, etcd: Etcd, files: AlertFiles) -> None:
+        self._etcd, self._files = etcd, files
+
+    def step(self) -> None:
+        """Raises LedgerUnavailable."""
+        stop_at = time.monotonic() + WORK_S
+        while self._move_page() and time.monotonic() < stop_at:
+            pass
+
+    def _move_page(self) -> bool:
+        """False if none is due, or another mover was first."""
+        moved, counter = self._etcd.read(get(keys.ALERTS_MOVED), get(keys.ALERT_COUNTER))
+        end = (start := keys.number_held(moved)) + PAGE
+        if end + KEPT_PAGES * PAGE > times_written(counter):
+            return False
+        later_key = keys.numbered(keys.ALERT, end + 1)
+        (later,) = self._etcd.read(get(later_key))
+        if not later or time.time() - codec.decode_alert(later[0].value).at < KEPT_S:
+            return False
+        prefixes = keys.ALERTS_OPEN, keys.ALERTS_INDEX, keys.ALERTS_FILE
+        events, open_before, open_after, index, listed, generation, floor = self._etcd.read(
+            between(keys.ALERT, start, end),
+            get(keys.numbered(keys.ALERTS_OPEN, start)),
+            *(get(keys.numbered(prefix, end)) for prefix in prefixes),
+            *map(get, (keys.GENERATION, keys.ALERTS_MOVED)),
+        )
+        if not (open_after and index and keys.number_held(floor) == start):  # its summary is still to be written
+            return False
+        # The event after the page fences a late write: it goes with the next page, and changes if the ledger goes back.
+        unchanged = [in_generation(keys.number_held(generation)), holds(later_key, later[0].value)]
+        if len(events) == PAGE:
+            name = self._files.write(start + 1, [codec.json_of(event.value) for event in events])
+            listing = put(keys.numbered(keys.ALERTS_FILE, end), codec.pack(name=name))
+            if not self._etcd.txn(unchanged, [listing]).succeeded:
+                return False
+        elif not listed:
+            return False
+        ended = {*range(start + 1, end + 1), *_positions(open_before)}.difference(_positions(open_after))
+        writes = [*_deletions(sorted(ended)), put(keys.ALERTS_MOVED, keys.checked_digits(end))]
+        unchanged.append(holds(keys.ALERTS_MOVED, floor[0].value) if floor else written(keys.ALERTS_MOVED, 0))
+        parts = (writes[at : at + MAX_TXN_OPS] for at in range(0, len(writes), MAX_TXN_OPS))
+        return all(self._etcd.txn(unchanged, part).succeeded for part in parts)
+
+
+def _positions(summary: Message) -> Iterator[int]:
+    return chain.from_iterable(decode_open(summary[0].value).values() if summary else ())
+
+
+def _deletions(positions: list[int]) -> Iterator[Message]:
+    """One for each stretch."""
+    for _, stretch in groupby(enumerate(positions), lambda pair: pair[1] - pair[0]):
+        within = [position for _, position in stretch]
+        yield delete_range(keys.numbered(keys.ALERT, within[0]), keys.numbered(keys.ALERT, within[-1] + 1))

@@ -1,0 +1,63 @@
+"""Old pages of the alert feed, as files of the archive: a line of JSON for each event, compressed.
+
+A file's name ends with a digest of its lines. So it proves its content, and a ledger that has gone back, and filled the
+same positions with other events, overwrites nothing.
+"""
+
+import hashlib
+
+import zstandard
+
+from hopsight.ledger.archive.files import ArchiveUnavailable, Hole
+from hopsight.ledger.archive.index import ArchiveIndex
+from hopsight.ledger.archive.timed_reads import TimedReads
+
+CACHED_FILES = 16  # chosen: one switch's last alerts lie in up to eleven, of about 1.5 MB each
+ZSTD_LEVEL = 9  # chosen: they are written once, and kept for ever
+
+
+class AlertHole(Hole):
+    feed, what = "alerts", "alert events"
+
+
+def _digest(text: bytes) -> str:
+    return hashlib.sha256(text).hexdigest()[:16]
+
+
+class AlertFiles:
+    """Thread-safe. Any method may raise LedgerUnavailable."""
+
+    def __init__(self, index: ArchiveIndex) -> None:
+        self._index = index
+        self._cached = TimedReads(self._lines, CACHED_FILES)
+
+    def write(self, first: int, lines: list[bytes]) -> str:
+        """Returns the file's name, once it is durable in the ledger's own archive, and has been read back."""
+        text = b"".join(line + b"\n" for line in lines)
+        name = f"alerts/{first}-{first + len(lines) - 1}-{_digest(text)}.jsonl.zst"
+        self._index.archive.write_file(self._index.prove().value.decode(), name, zstandard.compress(text, ZSTD_LEVEL))
+        if self._intact(name) != lines:
+            raise ArchiveUnavailable(f"{name} cannot be read from the archive, although it was just written")
+        return name
+
+    def read(self, name: str) -> list[bytes]:
+        """Raises AlertHole, but only with the true archive in view."""
+        return self._cached(name)
+
+    def _lines(self, name: str) -> list[bytes]:
+        if not (lines := self._intact(name)):
+            self._index.prove()
+            lines = self._intact(name)
+            self._index.prove()
+        if not lines:
+            first, last, _ = name.removeprefix("alerts/").split("-")
+            raise AlertHole(int(first), int(last), f"{name} is missing or damaged")
+        return lines
+
+    def _intact(self, name: str) -> list[bytes]:
+        """Empty if the file is missing or damaged."""
+        try:
+            text = zstandard.decompress(self._index.archive.read_file(name) or b"")
+        except (zstandard.ZstdError, MemoryError):
+            return []
+        return text.split(b"\n")[:-1] if f"-{_digest(text)}." in name else []
