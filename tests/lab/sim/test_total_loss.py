@@ -87,9 +87,19 @@ def test_so_it_is_where_the_leaf_has_several_uplinks_left() -> None:
     assert_is_alerted(run(dead, loss, pods=2, spine_chips=1, spines_per_plane=3))
 
 
-def test_a_pods_only_leaf_that_drops_all_going_down_is_named_without_ip_in_ip() -> None:
+def only_leaf_without_ip_in_ip() -> Record:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
-    assert_is_alerted(run(no_ip_in_ip, OUT | {"switch": "leaf-0-0", "direction": "down"}, pods=2, leaves_per_pod=1))
+    return run(no_ip_in_ip, OUT | {"switch": "leaf-0-0", "direction": "down"}, pods=2, leaves_per_pod=1)
+
+
+def test_a_pods_only_leaf_that_drops_all_going_down_is_named_without_ip_in_ip() -> None:
+    findings = findings_of(only_leaf_without_ip_in_ip())
+    assert not [str(timing) for timing in findings.timings if timing.late]
+    assert {problem.check for problem in findings.problems} <= {"healthy_when_quiet", "notices_in_time"}
+
+
+def test_each_switch_there_gets_its_notice_too() -> None:
+    assert_is_alerted(only_leaf_without_ip_in_ip())
 
 
 @pytest.mark.parametrize(("pods", "seed"), [(2, 9220001), (4, 9220002)])

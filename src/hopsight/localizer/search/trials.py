@@ -429,7 +429,8 @@ class Trials(dict[int, Trial]):
 
     def _is_masked(self, weighing: Weighing) -> bool:
         """Whether its losses are better put on a cause that is known to be there. Hosts do not count as one."""
-        if weighing.has_queue_too:  # only long runs let `_has_lone_losses` find a fault beside a full queue
+        if weighing.has_queue_too or weighing.is_queueing:
+            # Only long runs let `_has_lone_losses` find a fault beside a full queue.
             return weighing.margin < CLEAR_ODDS and bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
         rival = self.get(weighing.rival) if weighing.rival != weighing.fault["node"] else None
         is_policed = weighing.is_policer and math.isfinite(self._evidence.policers.limits[LOOPBACKS, weighing.rival])
