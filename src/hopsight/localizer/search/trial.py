@@ -83,6 +83,7 @@ class Trial:
     rival: int = NONE
     is_explained: bool = False  # its lead, by other switches' known faults
     is_masked: bool = False  # a full queue, a policer or another switch's fault explains its lead's losses better
+    queue_shown_at: float = -math.inf  # when long runs last showed a full queue at its switch
     promising_since: float = math.inf
     crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
     # Once a fault has been proved

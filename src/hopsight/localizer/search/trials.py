@@ -310,7 +310,7 @@ class Trials(dict[int, Trial]):
             weighing, may_be_links = one_link_of(evidence.known, weighing, rows, work, port, trial.has_stood(now))
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
-            trial.is_masked = self._is_masked(weighing)
+            trial.is_masked = self._is_masked(trial, weighing, now)
             self._note_recurrence(trial, trial.fault, weighing)
             if weighing.is_queueing and self._has_lone_losses(trial.fault, trial.clean_s, now):
                 trial.clean_s = trial.clean = 0.0
@@ -427,11 +427,14 @@ class Trials(dict[int, Trial]):
         is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
-    def _is_masked(self, weighing: Weighing) -> bool:
+    def _is_masked(self, trial: Trial, weighing: Weighing, now: float) -> bool:
         """Whether its losses are better put on a cause that is known to be there. Hosts do not count as one."""
-        if weighing.has_queue_too or weighing.is_queueing:
-            # Only long runs let `_has_lone_losses` find a fault beside a full queue.
-            return weighing.margin < CLEAR_ODDS and bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
+        has_long_runs = bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
+        if weighing.has_queue_too and has_long_runs:
+            trial.queue_shown_at = now
+        if weighing.has_queue_too or (weighing.is_queueing and not has_long_runs):
+            # Only long runs tell a fault from a full queue. Short ones show nothing new while those are being sent.
+            return weighing.margin < CLEAR_ODDS and now - trial.queue_shown_at < ACTIVE_S
         rival = self.get(weighing.rival) if weighing.rival != weighing.fault["node"] else None
         is_policed = weighing.is_policer and math.isfinite(self._evidence.policers.limits[LOOPBACKS, weighing.rival])
         return weighing.margin < -MASKED_ODDS and (is_policed or bool(rival and rival.fault is not None))
