@@ -55,3 +55,42 @@ Heartbeats still go from every node to every other, four times a second. That is
 
 Taking on a cell of the 12,000-switch fabric stops its process for 0.2 to 0.3 s (the borders: 0.08 s), and a holder that is silent for 0.6 s is passed over.
 So a tick takes on only one.
+
+With 15 cells, 50 open alerts and 20 clients (`benchmarks/console_load.py`, on two cores that other work shared), an idle API node took 0.04 cores. At the
+median `/status` took 3 ms, `/coverage` 12, `/metrics` 16 and `/switches` 23, and an alert was on the screen 0.37 s after its commit. That run missed two of the
+benchmark's limits: the first view took up to 1.36 s, and requests 259 ms at p99. The commands took 1.2 to 2.4 s. It was not repeated on idle cores.
+
+## Owners that fail, on real processes
+
+`benchmarks/cell_owners.py` on `tenth-production`: its 60 faults, and one more in the owner's cell as each failure begins. All runs had eight cores, which is
+too few: the probers fell to a fifth of their pace, and localizers took 0.6 to 0.8 of a core each in the runs with 13 cells. So they show what is wrong or repeated, but not how quick it can be.
+
+| run | paged in 10 s | false, repeated or out of order | the fault under each failure: first alert, in s |
+| --- | --- | --- | --- |
+| 13 cells, UDP, cores shared with other work | 46 of 66 | 0 | pod: kill 9.7, pause 5.3, cut 6.6; spine: 5.7, 5.7, 3.5 |
+| 13 cells, rings | 54 of 66 | 0 | 3.9, 5.6 (a page at 10.3), 6.7; 3.8, 5.4, 3.3 |
+| the same, with standbys giving way (below) | 50 of 66 | 0 | 3.6, 11.2, 6.6; 5.8, 4.8, 5.5 |
+| 6 cells, UDP, `hopsight fleet` on loopback addresses, shared cores, no cuts | 57 of 64 | 0 | 3.7, 5.5; 3.1, 2.9 |
+
+In every run at least one of the other faults never got its page. In the third, one alert was still open 60 s after its fault.
+
+**A wrong guess.** Around a failure, a cell sometimes had no view for over 3 s and read `unobserved`. The survivors had just taken on half as many cells again, and share
+their time equally, so I let an owned cell have four times a standby's time. The gaps were as many (three readings, against four), and fewer faults were in time.
+It was taken out. That is one run each, on cores whose speed varied.
+
+## Faults above the pods
+
+36 random faults of a spine or a border, in the simulator, with a cell for each pod and plane: loss from 0.1 to 40%, black holes, corruption and dead switches, most
+of them eating their copies, under each ERSPAN type, with and without egress copies. In 18 no cell heard another, and each fault got exactly one alert, on its
+own switch. In the other 18 the faulty switch's cell had no owner, and no switch was named.
+
+## Campaigns, with one cell and with many
+
+Few runs finished, since a run with many cells takes twice the CPU.
+
+| same seeds | one cell | `cells-1` |
+| --- | --- | --- |
+| `innocent`, 6 runs: false alerts; runs with another problem, by check | 0; 2, 1, 1 | 0; the same checks, as often |
+| `production`, 2 runs, 31 faults: in time; never; false alerts | 28; 1; 0 | **23; 8**; 0 |
+
+So cells are worse. Six of the eight are in one run, in which every mirror is policed: see [the bug](bugs/CELL1.md). `failures` was not compared.
