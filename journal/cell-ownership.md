@@ -90,7 +90,8 @@ Few runs finished, since a run with many cells takes twice the CPU.
 
 | same seeds | one cell | `cells-1` |
 | --- | --- | --- |
-| `innocent`, 6 runs: false alerts; runs with another problem, by check | 0; 2, 1, 1 | 0; the same checks, as often |
-| `production`, 2 runs, 31 faults: in time; never; false alerts | 28; 1; 0 | **23; 8**; 0 |
+| `innocent`, 7 runs: false alerts; failed checks | 0; 5 | 0; 6, the extra one a `hosts_off` notice that never came |
+| `production`, 3 runs, 47 faults: in time; never; false alerts | 37; 8; 0 | **28; 18**; 0 |
+| `failures`, 1 run with no fault due: problems | 0 | 0 |
 
-So cells are worse. Six of the eight are in one run, in which every mirror is policed: see [the bug](bugs/CELL1.md). `failures` was not compared.
+So cells are worse, and in all three `production` runs too few sound switches read healthy, most often borders. One run was looked into: see [the bug](bugs/CELL1.md).
