@@ -3,19 +3,23 @@
 import numpy as np
 
 from hopsight.analyzer.gaps import HOME
-from hopsight.base.jit import inner, kernel
+from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.experiments import MIRROR
 from hopsight.topology.graph import NONE
+from hopsight.topology.numbering import nic_in_cell
 
 
 @inner
 def count_mirrors(look, row, run, gaps, mirrors):
+    """Returns whether the run counts as `delivered`."""
+    is_delivered = False
     for gap in gaps[: run["gaps"]]:
         far, is_loopback = gap["far"], run["nic"] < 0
         if far == run["turn"] - 1 and not run["replied"] and _came_whole(run, gaps, far - 1):
             tor = mirrors[run["path"][run["outward"]]]
-            tor["delivered"] += gap["copied"] != 0
-            tor["undelivered"] += gap["copied"] == 0
+            is_delivered = gap["copied"] != 0
+            tor["delivered"] += is_delivered
+            tor["undelivered"] += not is_delivered
         is_planned = is_loopback or far == run["turn"] - 2
         for i in range(run["length"] if gap["reached"] and far != HOME and not far & 1 else 0):
             met = look.traces[run["start"] + i]["path"][far >> 1]
@@ -25,6 +29,7 @@ def count_mirrors(look, row, run, gaps, mirrors):
                 mirror["missed"][row["large"]] += is_planned and not gap["copied"] >> i & 1
                 mirror["looped"] += is_loopback
                 mirror["routed"] += not is_loopback
+    return is_delivered
 
 
 @inner
@@ -33,6 +38,16 @@ def _came_whole(run, gaps, point):
         if gap["far"] == point:
             return gap["copied"] == run["fresh"]
     return False
+
+
+@kernel
+def fold_nics(graph, numbering, nics):
+    """Puts each into the numbers of the cell that owns it, and returns those cells."""
+    cells = np.zeros(len(nics), np.int32)
+    for at, nic in enumerate(nics):
+        cells[at] = numbering.owner[graph.owner[graph.nic_port[nic]]]
+        nics[at] = nic_in_cell(graph, numbering, cells[at], signed(nic))
+    return cells
 
 
 @kernel

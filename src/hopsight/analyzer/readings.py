@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.analyzer.census import count_mirrors, fold_mirrors
+from hopsight.analyzer.census import count_mirrors, fold_mirrors, fold_nics
 from hopsight.analyzer.gaps import (
     GAP,
     MOST_GAPS,
@@ -90,13 +90,14 @@ class Reader:
         gear = fabric.egress, fabric.erspan, fabric.nic_switch
         look = Look(plan.segments, plan.arms, heard.first, plan.prober, traces, seen, heard.states, *gear)
         mirrors = np.zeros(len(fabric) * (plan.segments["purpose"][0] == BASELINE), MIRROR)
-        passages, passage_cells, losses, loss_cells = _read(look, self._numbering.owner, mirrors)
+        passages, passage_cells, losses, loss_cells, nics = _read(look, self._numbering.owner, mirrors)
         fold_losses(self._site.graph, self._numbering, losses, loss_cells)
         lost = by_cell(losses, loss_cells)
         if len(mirrors):
             counts = enumerate(fold_mirrors(self._numbering, mirrors))
+            reached = by_cell(nics, fold_nics(self._site.graph, self._numbering, nics))
             return {
-                cell: Census(plan.prober, own, lost.get(cell, NO_LOSSES), heard.age_s)
+                cell: Census(plan.prober, own, lost.get(cell, NO_LOSSES), heard.age_s, reached.get(cell, nics[:0]))
                 for cell, own in counts
                 if len(own) or cell in lost
             }
@@ -110,8 +111,9 @@ class Reader:
 
 @kernel
 def _read(look, owner, mirrors):
-    """Returns the passages and the losses in the fleet's numbers, each with the cell that each row is for. It fills in
-    `mirrors` if that has any rows."""
+    """Returns the passages and the losses in the fleet's numbers, each with the cell that each row is for. If `mirrors`
+    has any rows it fills them in, and also returns the silent NICs that were reached."""
+    reached = [np.int32(0) for _ in range(0)]
     passages, losses, filled, told, start = np.zeros(64, PASSAGE), np.zeros(64, LOST_PROBE), 0, 0, 0
     passage_cells, loss_cells = np.zeros(64, np.int32), np.zeros(64, np.int32)
     run, gaps, told_at = np.zeros(1, RUN)[0], np.zeros(MOST_GAPS, GAP), np.zeros(MOST_GAPS, np.int64)
@@ -127,12 +129,12 @@ def _read(look, owner, mirrors):
                 losses, loss_cells = grown(losses, told + 2 * MOST_GAPS), grown(loss_cells, told + 2 * MOST_GAPS)
             if is_arm:
                 filled = _add_passages(look, row, run, gaps, passages, own, filled)
-            elif len(mirrors):
-                count_mirrors(look, row, run, gaps, mirrors)
+            elif len(mirrors) and count_mirrors(look, row, run, gaps, mirrors):
+                reached.append(np.int32(run["nic"]))
             if is_arm or (run["damaged"] and len(mirrors)):
                 told = _add_losses(look, row, number, run, gaps, owner, told_at, losses, loss_cells, told)
         passage_cells[own:filled] = row["ordered_by"]
-    return passages[:filled], passage_cells[:filled], losses[:told], loss_cells[:told]
+    return passages[:filled], passage_cells[:filled], losses[:told], loss_cells[:told], np.array(reached, np.int32)
 
 
 @inner

@@ -138,6 +138,7 @@ class Census(NamedTuple):
     mirrors: np.ndarray  # MIRROR
     damaged: np.ndarray  # LOST_PROBE: those that were changed beside one of the cell's own switches
     age_s: float
+    reached: np.ndarray = np.zeros(0, np.int32)  # its own NICs for which a run was `delivered`
 
 
 class Unmarked(NamedTuple):

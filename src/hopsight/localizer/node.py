@@ -62,14 +62,14 @@ class LocalizerNode:
         peers: Peers,
         ledger_client: LedgerClient,
         alerts_client: LedgerClient,
-        decider: Callable[..., Decider] = Localizer,
+        decider: Callable[..., Decider] | None = None,
         stopwatch: Callable[[], float] = float,
         survives_errors: bool = False,
     ) -> None:
         """`alerts_client` keeps alerts from queueing behind coverage. The defaults are a simulation's:
         computing takes no time, and an exception ends the run."""
         self._site, self._peers, self._ledger_clients = site, peers, (ledger_client, alerts_client)
-        self._new_decider: Callable[..., Decider] = Experimenter if site.probing.experiments else decider
+        self._new_decider: Callable[..., Decider] = decider or (Experimenter if site.probing.experiments else Localizer)
         self._stopwatch, self._survives_errors = stopwatch, survives_errors
         self._holders = Holders(peers, len(site.cells))
         self._share = Share(peers, self._holders, len(site.cells))

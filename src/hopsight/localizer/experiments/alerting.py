@@ -3,6 +3,7 @@
 import math
 import time
 from collections import defaultdict
+from typing import Any
 
 import structlog
 
@@ -97,6 +98,8 @@ class Alerting:
     def _news_of(self, name: str, fault: Fault, said: AlertEvent | None, now: float) -> Part | None:
         """What its alert should say of it, if that is not what it does."""
         old, found = fault.said, fault.finding
+        if old and (detailed := old.model_copy(update=self._details(fault))) != old:
+            return detailed
         if now - fault.proved_at > FRESH_S:
             if not old and self._held_for(name, fault, None, now) is None:
                 self._watch.trials.refine(fault, now)
@@ -121,6 +124,11 @@ class Alerting:
                 return None
         new = self._events.with_evidence(new, fault)
         return new if len(new.evidence) >= LISTED else None
+
+    def _details(self, fault: Fault) -> dict[str, Any]:
+        """They narrow what a verdict has shown, and so need no new one."""
+        is_same_place = fault.said and fault.said.signature == self._events.signature(fault)
+        return self._watch.extents.shown(fault) if is_same_place else {}
 
     def _held_for(self, name: str, fault: Fault, new: Part | None, now: float) -> Wait | None:
         peer = self._events.part_of(fault, now).peer if new is None else new.peer

@@ -6,7 +6,7 @@ from hopsight.base.records import Coverage, Reason, Suspect, Tally, Wait
 from hopsight.localizer.experiments.faults import ACTIVE_S
 from hopsight.localizer.experiments.gear import LOUD, SILENT_S
 from hopsight.localizer.experiments.health import HEALTHY_ODDS
-from hopsight.localizer.experiments.notices import Notices
+from hopsight.localizer.experiments.notices.notices import Notices
 from hopsight.localizer.experiments.table import MOST_MISSED
 from hopsight.localizer.experiments.tags import ABOVE, ROUTED
 from hopsight.localizer.experiments.verdict import Sort
@@ -43,10 +43,12 @@ class Surveyor:
         told = {site.name_of(node): faults for node in alerted if (faults := watch.faults.at(node))}
         floors = site.promise.loss * HEALTHY_ODDS / (watch.health[1].min(axis=(1, 2)) + 1e-9)
         untested = [*UNTESTED, f"classes of traffic other than {', '.join(site.probing.classes)}"]
+        notices, port_floors = self.notices.of(reasons, self.blindness(now), now)
         return Coverage(
             reasons[own],
             np.where(reasons == Reason.watched, floors.clip(max=site.promise.loss), 1).astype(np.float32)[own],
-            self.notices.of(reasons, self.blindness(now), now),
+            notices,
+            port_floors=port_floors[own],
             rechecks={name: Tally(*faults[0].tally.tolist()) for name, faults in told.items()},
             clean_s={name: min(fault.clean_s for fault in faults) for name, faults in told.items()},
             topology=(site.scope.folding.fleet if site.scope.folding else site.fabric).fingerprint,
@@ -87,6 +89,7 @@ class Surveyor:
                 Reason.masked,
                 [node for node in np.flatnonzero(nodes["has_chips"]).tolist() if self._has_hidden_chip(node)],
             ),
+            (Reason.last_hop_loss, is_short[:, ROUTED] & watch.hosts.has_last_hop_loss()),
             (Reason.congested, [fault.node for fault in faults if fault.finding.sort is Sort.queue]),
             (
                 Reason.mirror_lossy,

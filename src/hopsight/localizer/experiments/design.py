@@ -36,6 +36,7 @@ MOST_TESTS, MOST_CHECK_RUNS = 48, 5000.0
 MOST_ARMS_OF_WISH = 160
 
 NO_CONTROL, UNMARKED, MARKED = range(3)
+TURNS, GOES_DOWN, GOES_UP = range(3)  # a loopback at its switch
 WISH = np.dtype(
     [
         ("node", "i4"),
@@ -49,6 +50,8 @@ WISH = np.dtype(
         ("sending", "u1"),
         ("traffic", "u1"),
         ("role", "u1"),
+        ("flow", "u1"),  # as in a tag
+        ("through", "u1"),  # TURNS, as its `sending` says; or GOES_DOWN or GOES_UP
         ("ways", "u1"),
         ("is_marked", "?"),
         ("is_single", "?"),  # its probes are not sent in runs
@@ -116,7 +119,7 @@ def _add_runs(arms, count, wish, role, rate, is_large, long_run):
         share = wish["long_share"] if is_long else 1 - wish["long_share"]
         if share > 0:
             arms[count] = arms[model]
-            tag = tag_of(wish["node"], wish["sending"], wish["traffic"], role, is_long, is_large, 0)
+            tag = tag_of(wish["node"], wish["sending"], wish["traffic"], role, is_long, is_large, wish["flow"])
             run = long_run if is_long else 1 if wish["is_single"] else SHORT_RUN
             shape(arms[count], tag, rate * share, run, wish["is_marked"])
             count += 1
@@ -126,14 +129,13 @@ def _add_runs(arms, count, wish, role, rate, is_large, long_run):
 @hot
 def _add_loop(gear, screen, wish, arms, count, now, dice):
     node, side, peers = np.int64(wish["node"]), UPPER if wish["sending"] == ABOVE else LOWER, gear.graph.peer
-    entry, leaving = (
-        _draw_port(gear, screen, wish, side, ENTRY, now, dice),
-        _draw_port(gear, screen, wish, side, EXIT, now, dice),
-    )
+    goes_down, goes_up = wish["through"] == GOES_DOWN, wish["through"] == GOES_UP
+    entry = _draw_port(gear, screen, wish, UPPER if goes_down else LOWER if goes_up else side, ENTRY, now, dice)
+    leaving = _draw_port(gear, screen, wish, LOWER if goes_down else UPPER if goes_up else side, EXIT, now, dice)
     if entry == NONE or leaving == NONE:
         return count
     behind, ahead = np.int64(peers[entry]), np.int64(peers[leaving])
-    if behind >= gear.switches:  # a loopback returns to its own prober
+    if min(behind, ahead) >= gear.switches:  # a loopback returns to its own prober
         behind = ahead = ahead if wish["end"] == EXIT else behind
     hop = lay_loop(gear, arms[count], behind, node, ahead, dice)
     if hop == NONE:

@@ -35,8 +35,13 @@ class Events:
             chip=None if found.place.chip == NONE else found.place.chip,
             congestion_ruled_out=found.sort is not Sort.queue,
             loss=interval.model_copy(update={"lost": round(found.rate * found.probes), "of": round(found.probes)}),
-            signature=[SIGNED_BY, *fault.site[1:], fault.leg, fault.gap, found.sort, found.place.end],
+            signature=self.signature(fault),
+            **self._watch.extents.shown(fault),
         )
+
+    @staticmethod
+    def signature(fault: Fault) -> list[int]:
+        return [SIGNED_BY, *fault.site[1:], fault.leg, fault.gap, fault.finding.sort, fault.finding.place.end]
 
     def with_evidence(self, part: Part, fault: Fault) -> Part:
         rows = self._watch.trials.losses_of(fault)[:LISTED]

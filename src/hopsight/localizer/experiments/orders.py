@@ -8,6 +8,7 @@ import numpy as np
 from hopsight.cluster.experiments import BEFORE
 from hopsight.localizer.experiments import design, doses, stems
 from hopsight.localizer.experiments.design import MARKED, NO_CONTROL, UNMARKED, WISH
+from hopsight.localizer.experiments.extent import Extents
 from hopsight.localizer.experiments.faults import Faults
 from hopsight.localizer.experiments.gear import Gear
 from hopsight.localizer.experiments.parts import PARTS
@@ -40,13 +41,15 @@ TWIN_RATIOS = 2.0, 0.7  # chosen: an unmarked twin costs no copies; for a trial 
 UNMARKED_SHARE = 0.8  # chosen: of what the allowance for follow-up leaves beside the marked probes
 MOST_WISHES, MOST_ARMS = 400, 4096
 # Ranks. A trial's goes up from TRIAL_RANK with its promise, and a look's from LOOK_RANK with its score.
-WATCH_RANK, LOOK_RANK, TRIAL_RANK, FOLLOW_RANK = 0, 5, 20, 60
+WATCH_RANK, EXTENT_RANK, LOOK_RANK, TRIAL_RANK, FOLLOW_RANK = 0, 4, 5, 20, 60
 
 
 class Dispatcher:
-    def __init__(self, site: Site, gear: Gear, screen: Screen, trials: Trials, faults: Faults) -> None:
+    def __init__(
+        self, site: Site, gear: Gear, screen: Screen, trials: Trials, faults: Faults, extents: Extents
+    ) -> None:
         self._site, self._gear, self._screen, self._trials, self._faults = site, gear, screen, trials, faults
-        self._dice = np.zeros(1, np.int64)
+        self._extents, self._dice = extents, np.zeros(1, np.int64)
         self._arms, self._owners = np.zeros(MOST_ARMS, ARM), np.zeros(MOST_ARMS, np.int64)
         self._scratch = np.zeros((doses.IS_NEEDED + 1, 3 * site.nodes + 2))
         room = 2 * MOST_ARMS, doses.MOST_LOADS
@@ -58,6 +61,7 @@ class Dispatcher:
         stems.price(gear, self._screen.opens_at, now)
         tests = self._arms[: design.design_tests(gear, site.classes, self._arms, now, self._dice)].copy()
         wishes = join([self._of_faults(now), self._of_trials(scores, now), self._of_sites(scores, watched, now)])
+        wishes = join([wishes, self._extents.wishes(EXTENT_RANK)])
         wishes = wishes[np.argsort(-wishes["rank"], kind="stable")[:MOST_WISHES]]
         count = design.design(gear, self._screen, wishes, self._arms, self._owners, now, self._dice)
         urgent, leads = join([self._replays(now), tests]), self._leads(now)

@@ -6,6 +6,7 @@ import numpy as np
 
 MEMORY_S = 2.0  # chosen: over which each prober's losses are counted
 LOSSY_ODDS, SOUND_ODDS = 9.0, 2.0  # chosen: for a prober losing far more than the others, to begin and to go on
+MOST_SHARED = 10  # chosen: losses that all probers had, as on a link that was shut, are forgotten beyond so many
 LEAST_RATIO = 2.0  # chosen: and only loss beyond so many times theirs counts, since routes are not quite the same
 
 
@@ -30,4 +31,7 @@ class Probers:
         is_lossy = odds > np.where(self.losses > 0, SOUND_ODDS, LOSSY_ODDS)
         self.losses = np.where(is_lossy, lost / (sent + 1) - others, 0).clip(0, 1)
         self.lossy_since = np.where(is_lossy, np.minimum(self.lossy_since, now), np.inf)
-        self._sent, self._lost = (each * math.exp(-seconds / MEMORY_S) for each in (sent, lost))
+        kept = min(
+            math.exp(-seconds / MEMORY_S), MOST_SHARED / (np.median(np.sort(lost)[:-1]) + 1) if len(lost) > 1 else 1
+        )
+        self._sent, self._lost = sent * kept, lost * kept

@@ -78,12 +78,13 @@ def lay_loop(gear, arm, behind, node, ahead, dice):
     hop, back = np.int64(gear.graph.level[behind]) + 1, np.int64(gear.graph.level[ahead]) + 1
     arm["route"][hop], arm["hops"], arm["kind"], arm["prober"] = node, hop + 1 + back, SWITCHES, ANY_PROBER
     arm["unmarked"], arm["foci"] = 0x1FFFF & ~(7 << hop >> 1), 1 << hop
-    if not hop:
-        arm["prober"] = behind - gear.switches
-        return hop
+    if max(behind, ahead) >= gear.switches:
+        arm["prober"] = max(behind, ahead) - gear.switches
     top = lay_stem(gear, behind, node, arm["route"], hop - 1, -1, dice)
     if top == NONE or lay_stem(gear, ahead, node, arm["route"], hop + 1, 1, dice) == NONE:
         return np.int64(NONE)
+    if arm["prober"] != ANY_PROBER:
+        return hop
     for port in range(first_port(gear, top, UPPER), first_port(gear, top, LOWER)):
         if gear.nodes[gear.graph.peer[port]]["loss"] or link_cost(gear, port):
             prober = step_up(gear, top, np.int64(NONE), dice)

@@ -12,6 +12,7 @@ ROUTED = 2  # probes to hosts, and their replies
 SENDINGS = 3
 
 # An arm's role.
+EXTENT = 0  # through a fault that has been shown, to learn which traffic it spares. The baseline's losses have 0 too
 OWN = 1  # through the site's switch
 OWN_PORT = 2  # the same, to one NIC
 TWIN = 3  # an OWN arm with a sibling in the switch's place
@@ -25,7 +26,7 @@ MOST_FLOWS = 8
 
 @step
 def tag_of(node, sending, traffic, role, is_long, is_large, flow):
-    """`flow` tells a site's REPLAY arms apart."""
+    """`flow` tells a site's REPLAY arms apart, and its EXTENT arms."""
     return node << 12 | sending << 10 | traffic << 8 | flow << 5 | is_long << 4 | is_large << 3 | role
 
 

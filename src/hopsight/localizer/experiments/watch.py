@@ -9,9 +9,11 @@ from hopsight.cluster.experiments import LOST_PROBE, PASSAGE, TALLY, ArmOrders, 
 from hopsight.localizer.decider import Received
 from hopsight.localizer.experiments import links, policers, screen, table
 from hopsight.localizer.experiments.design import NEW_BLOCK_S
+from hopsight.localizer.experiments.extent import Extents
 from hopsight.localizer.experiments.faults import Faults
 from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, SILENT_S, Gear
 from hopsight.localizer.experiments.health import HEALTHY_ODDS, odds_of_health
+from hopsight.localizer.experiments.notices.host_watch import HostWatch
 from hopsight.localizer.experiments.orders import MARKED_WATCH_RATE, WATCH_RATE, Dispatcher
 from hopsight.localizer.experiments.parts import HOSTS, PARTS, sum_up_known_loss
 from hopsight.localizer.experiments.probers import Probers
@@ -37,10 +39,10 @@ class Watch:
         self.screen, self.faults = Screen.of(site), Faults(site, self.gear)
         self.trials = Trials(site, self.gear, self.screen, self.faults)
         self.probers = Probers(len(site.fabric.prober_names))
-        self._dispatcher = Dispatcher(site, self.gear, self.screen, self.trials, self.faults)
+        self.extents, self.hosts = Extents(site, self.gear, self.faults), HostWatch(site, self.gear, now)
+        self._dispatcher = Dispatcher(site, self.gear, self.screen, self.trials, self.faults, self.extents)
         self.reports: dict[str, tuple[messages.Baseline, float]] = {}  # each prober's last, and when
         self.moved: dict[str, list[tuple[int, int]]] = {}  # by analyzer; see `MirrorHealth`
-        self.undelivered = np.zeros((site.nodes, 2))  # fading; see `experiments.MIRROR`, and its `delivered`
         self.foreign: dict[tuple[int, int], float] = {}  # what other cells' faults lose, by node and port or NONE
         self.health = odds_of_health(self.gear, self.screen, site.promise.loss, now)
         self.scores = self.screen.sites.copy()  # the screen's, each moved to a site that can be tested
@@ -77,8 +79,7 @@ class Watch:
                 case Census():
                     policers.note_census(gear, message.mirrors, now)
                     rows["marked"].append(message.damaged)
-                    self.undelivered[message.mirrors["node"], 0] += message.mirrors["undelivered"]
-                    self.undelivered[message.mirrors["node"], 1] += message.mirrors["delivered"]
+                    self.hosts.add_census(message, now)
                 case messages.Baseline() if sender in self.site.fabric.prober_names:
                     self._read_baseline(sender, message, now)
                 case messages.MirrorHealth() if len(message.copies) == gear.switches:
@@ -87,19 +88,24 @@ class Watch:
             links.note_tallies(gear, tallies, now)
             screen.add_tallies(gear, self.screen, tallies, now)
             table.add_tallies(gear, self.trials.tables, tallies)
+            self.hosts.add_tallies(tallies)
         if rows["passages"] and len(passages := join([np.zeros(0, PASSAGE), *rows["passages"]])):
             links.note_passages(gear, passages, now)
             policers.note_passages(gear, passages, now)
             screen.add_passages(gear, self.screen, passages, now)
             table.add_passages(gear, self.trials.tables, passages, now)
             self.faults.read(passages, now)
+            self.extents.read(passages, now)
+            self.hosts.add_passages(passages)
         for kind in ("marked", "unmarked"):
             if rows[kind] and len(losses := join([np.zeros(0, LOST_PROBE), *rows[kind]])):
                 screen.add_losses(gear, self.screen, losses, kind == "marked", self.trials.tables.slot_of, now)
+                self.hosts.add_losses(losses, kind == "marked")
                 self.trials.note_losses(losses, now) if kind == "marked" else self.probers.note_lost(losses)
 
     def _read_baseline(self, prober: str, report: messages.Baseline, now: float) -> None:
         self.reports[prober] = report, now
+        self.hosts.baselines.hear(prober, report, now)
         if prober in self._has_gap:  # some of its losses were not told
             self._has_gap.remove(prober)
         else:
@@ -116,6 +122,7 @@ class Watch:
         gear, seconds, self._at = self.gear, now - self._at, now
         is_overrun = policers.review(gear, seconds, now)
         self.faults.review(now)
+        self.extents.review(seconds, now)
         changed_at = gear.nodes["changed_at"].max()
         if self._note_known(now) | is_overrun | (changed_at > self._changed_at):
             self._changed_at = changed_at
@@ -171,7 +178,8 @@ class Watch:
         gear, site, nodes = self.gear, self.site, self.gear.nodes
         for period in range(self._period + 1, int(now / PERIOD_S) + 1):
             screen.begin_period(gear, self.screen, (period + 0.5) * PERIOD_S)
-        self._period, self.undelivered = int(now / PERIOD_S), 0.8 * self.undelivered
+        self._period = int(now / PERIOD_S)
+        self.hosts.review(now)
         links.fade_deaths(gear, PERIOD_S)
         self.probers.review(PERIOD_S, now)
         self.health = odds_of_health(gear, self.screen, site.promise.loss, now)

@@ -16,6 +16,9 @@ from hopsight.topology.graph import LOWER, NONE, ports_of
 
 LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests
 NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the smallest packets, and so no loopback
+OUT_OF_SERVICE = "all of its links are shut, and routing goes round it"
+NO_DECAP = "it does not end IP-in-IP, so its east-west traffic is untested"
+SHUT = "its link to {} is shut, and routing goes round it"
 
 
 class Gear:
@@ -26,12 +29,11 @@ class Gear:
         for node in np.flatnonzero(self._reasons == Reason.maintenance).tolist():
             yield Finding("maintenance", node, Reason.maintenance.sentence)
         for node in np.flatnonzero(self._reasons == Reason.out_of_service).tolist():
-            yield Finding("out_of_service", node, "all of its links are shut, and routing goes round it")
+            yield Finding("out_of_service", node, OUT_OF_SERVICE)
         for node in self._without_decap(now).tolist():
-            yield Finding("decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested")
+            yield Finding("decap_limited", node, NO_DECAP)
         for upper, lower in self._shut_links(now).T.tolist():
-            text = f"its link to {self._site.name_of(lower)} is shut, and routing goes round it"
-            yield Finding("link_shut", upper, text, lower)
+            yield Finding("link_shut", upper, SHUT.format(self._site.name_of(lower)), lower)
 
     def refutes(self, finding: Finding, now: float) -> bool:
         evidence, graph, node = self._evidence, self._site.graph, finding.node

@@ -5,11 +5,11 @@ from functools import cached_property, lru_cache, partial
 
 import numpy as np
 
-from hopsight.cluster.messages import DELIVERED, UNDELIVERED
 from hopsight.localizer.coverage.notices.check import STEADY_S, Finding
 from hopsight.localizer.coverage.notices.spans import spans
-from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.tuning import ACTIVE_S, SILENT_S
+from hopsight.plan.site import Site
 from hopsight.prober.losses import LOOPBACKS_MS, SENT, SLOW_MS, TO_SLOW
 from hopsight.topology.fabric import EGRESS_NONE, Fabric
 from hopsight.topology.names import interface_of_nic, number_hosts
@@ -45,8 +45,12 @@ def _of_silent_ports(fabric: Fabric, key: int, nics: tuple[int, ...]) -> Finding
 
 
 class Hosts:
-    def __init__(self, evidence: Evidence) -> None:
-        self._site, self._evidence, fabric = evidence.site, evidence, evidence.site.fabric
+    def __init__(self, site: Site, baselines: Baselines, deliveries: np.ndarray, passed_at: np.ndarray) -> None:
+        """Its decider keeps the last two up to date. `deliveries` has, for each ToR and fading over SILENT_S, the
+        census probes to its silent hosts with and without an egress copy. `passed_at` is when such a copy last showed a
+        probe leaving by each port."""
+        self._site, self._baselines, fabric = site, baselines, site.fabric
+        self._deliveries, self._passed_at = deliveries, passed_at
         self.moved: dict[
             str, list[tuple[int, int]]
         ] = {}  # NICs and the ToRs they are under, as each analyzer last said
@@ -76,13 +80,13 @@ class Hosts:
             has_strays = finding.node in self._site.fabric.nic_switch[[*self.strays()]]
             return has_strays or finding.node in self._overloaded
         nics = np.array(finding.nics)
-        is_over = ~self._evidence.baselines.is_unheard(nics) | (KINDS[self._silence[nics]] != finding.kind)
+        is_over = ~self._baselines.is_unheard(nics) | (KINDS[self._silence[nics]] != finding.kind)
         return bool(is_over.any() or (finding.kind == "hosts_off" and self._is_reached(nics, now).any()))
 
     def _slow_racks(self, strays: dict[int, int]) -> Iterator[Finding]:
         """Loopbacks visit no host, so their delay is the network's or the prober's. No loopback meets the queues at
         the hosts' own ports, so the hosts are blamed only for more than any queue could add."""
-        fabric, baselines, sizes = self._site.fabric, self._evidence.baselines, np.diff(self._site.fabric.rack_start)
+        fabric, baselines, sizes = self._site.fabric, self._baselines, np.diff(self._site.fabric.rack_start)
         # The late replies of a NIC that is really in another rack say nothing of this one.
         shares = baselines.hosts[:, TO_SLOW] / (baselines.hosts[:, SENT] + 1)
         shares -= np.bincount(self._site.rack_of[[*strays]], minlength=len(sizes)) / sizes
@@ -105,20 +109,20 @@ class Hosts:
 
     def _is_reached(self, nics: np.ndarray, now: float) -> np.ndarray:
         """A ToR makes no egress copy for a port that is down."""
-        return self._evidence.links.table["passed_at"][self._site.graph.nic_port[nics]] >= now - ACTIVE_S
+        return self._passed_at[self._site.graph.nic_port[nics]] >= now - ACTIVE_S
 
     def _silent_ports(self, strays: dict[int, int], now: float) -> Iterator[Finding]:
         """Their ToR must have copied probes for them that got no reply. Otherwise they have had no chance to answer."""
-        evidence, fabric, nics = self._evidence, self._site.fabric, self._evidence.baselines.silent_nics(now)
+        fabric, nics = self._site.fabric, self._baselines.silent_nics(now)
         if not len(nics):
             return
         tors = fabric.nic_switch[nics]
         for nic, tor in strays.items():
             tors[nics == nic] = tor
-        delivered, undelivered = evidence.mirrors.tallies[tors, DELIVERED], evidence.mirrors.tallies[tors, UNDELIVERED]
+        delivered, undelivered = self._deliveries[tors].T
         has_egress, is_reached = fabric.egress[tors] != EGRESS_NONE, self._is_reached(nics, now)
         is_sure, is_probed = (
-            evidence.baselines.is_past_a_stall(nics),
+            self._baselines.is_past_a_stall(nics),
             delivered + undelivered >= np.bincount(tors)[tors],
         )
         is_off = is_probed & has_egress & ~is_reached & (undelivered > 2 * np.bincount(tors, ~is_reached)[tors])
@@ -142,7 +146,7 @@ class Hosts:
 
     def _note_other_ports(self, nics: np.ndarray, now: float) -> None:
         """Of the hosts of the silent NICs. A port that is not being probed says nothing either way."""
-        baselines, (hosts, by_host, starts) = self._evidence.baselines, self._by_host
+        baselines, (hosts, by_host, starts) = self._baselines, self._by_host
         places, firsts = spans(starts[hosts[nics]], starts[hosts[nics] + 1])
         others = by_host[places]
         is_heard = baselines.is_probed[self._site.fabric.nic_switch[others]] & ~baselines.is_unheard(others)

@@ -10,7 +10,7 @@ from hopsight.base.jit import hot, signed
 from hopsight.base.records import Reason
 from hopsight.cluster.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
 from hopsight.localizer.coverage.notices.check import Finding
-from hopsight.localizer.coverage.notices.hosts import name_ports
+from hopsight.localizer.coverage.notices.port_test import of_lossy_ports
 from hopsight.localizer.coverage.notices.ports import PortLoss
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
@@ -49,11 +49,7 @@ class LastHop:
             if nic not in strays and not self._is_explained(nic):
                 by_tor[int(fabric.nic_switch[nic])][nic] = rate
         self._with_lossy_ports = {*by_tor}
-        for tor, rates in by_tor.items():
-            low, high = (f"{float(f'{100 * rate:.1g}'):g}%" for rate in (min(rates.values()), max(rates.values())))
-            share, ports = low if low == high else f"{low} to {high}", name_ports(fabric, tuple(rates))
-            text = f"about {share} of probes vanish between it and {ports}: at its port, in the cable, or in the server"
-            yield Finding("last_hop_loss", tor, text, nics=tuple(rates))
+        yield from (of_lossy_ports(fabric, tor, rates) for tor, rates in by_tor.items())
         for tor in np.flatnonzero(self._reasons == Reason.last_hop_loss).tolist():
             yield Finding("last_hop_loss", tor, Reason.last_hop_loss.sentence)
 

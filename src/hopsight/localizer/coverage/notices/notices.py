@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from hopsight.base.records import Notice
+from hopsight.cluster.messages import DELIVERED, UNDELIVERED
 from hopsight.localizer.coverage.notices.check import Check, Finding, Rival, Source
 from hopsight.localizer.coverage.notices.gear import Gear
 from hopsight.localizer.coverage.notices.hosts import Hosts
@@ -36,7 +37,9 @@ class Notices:
         self._site, self._evidence, self._check = evidence.site, evidence, Check(evidence.site, now)
         self._reasons = np.zeros(len(self._site.fabric), np.uint8)  # each switch's, in the view that is being made
         self._is_below_loss = np.zeros(self._site.nodes, bool)
-        hosts, self._probers, self._blindness = Hosts(evidence), Probers(evidence, trials), Blindness()
+        deliveries = evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]
+        hosts = Hosts(self._site, evidence.baselines, deliveries, evidence.links.table["passed_at"])
+        self._probers, self._blindness = Probers(evidence, trials), Blindness()
         self._last_hop = LastHop(evidence, self._reasons, hosts.strays, now)
         unlocated = Unlocated(evidence, trials, self._reasons, self._probers.alone_at)
         gear = Gear(evidence, self._check.rival_at, self._reasons)

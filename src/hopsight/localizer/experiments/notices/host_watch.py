@@ -1,0 +1,105 @@
+"""What the probes show of the hosts: which answer, which ports lose probes, and what vanishes on the last hop."""
+
+import math
+
+import numpy as np
+
+from hopsight.base.jit import hot, inner
+from hopsight.cluster.experiments import BEFORE, HOST, NEXT, PROBES, TAIL, Census
+from hopsight.localizer.coverage.notices.port_test import PortTest
+from hopsight.localizer.evidence.baseline import Baselines
+from hopsight.localizer.experiments.gear import SILENT_S, Gear
+from hopsight.localizer.experiments.table import events_in, missed_at
+from hopsight.localizer.experiments.tags import OWN, OWN_PORT, TWIN, role_of
+from hopsight.localizer.experiments.verdict import QUIET_SHARE
+from hopsight.plan.site import Site
+from hopsight.topology.graph import DOWN, NONE
+
+MISSING_MARGIN = 4.0  # chosen: a reply's first copy may be missing so many times as often as its mirror's mean says
+EXCESS = 4.0  # chosen: runs lost at the hosts in SILENT_S, beyond those of quiet loss, that are more than chance
+
+
+class HostWatch(PortTest):
+    """For the test of each port, all the probes of arms count as marked."""
+
+    def __init__(self, site: Site, gear: Gear, now: float) -> None:
+        self.baselines, self._gear = Baselines(site, now), gear
+        super().__init__(site, self.baselines, now)
+        self.deliveries, self.passed_at = np.zeros((site.nodes, 2)), np.full(len(site.graph.peer), -np.inf)
+        self._to_nics, self._to_racks = np.zeros(len(site.rack_of)), np.zeros(len(self._sizes))  # since the last review
+        self._excess = np.zeros(gear.switches)  # fading
+
+    def add_census(self, census: Census, now: float) -> None:
+        for column, name in enumerate(("delivered", "undelivered")):
+            self.deliveries[census.mirrors["node"], column] += census.mirrors[name] * self._site.rates.census_run
+        self.passed_at[self._site.graph.nic_port[census.reached]] = now
+
+    def add_passages(self, passages: np.ndarray) -> None:
+        quiet = QUIET_SHARE * self._site.promise.loss
+        _add_passages(self._gear, passages, quiet, self._to_nics, self._to_racks, self._new[1], self._excess)
+
+    def add_tallies(self, tallies: np.ndarray) -> None:
+        _add_tallies(tallies, self._to_nics, self._to_racks)
+
+    def add_losses(self, losses: np.ndarray, is_marked: bool) -> None:
+        if not is_marked:
+            _add_unmarked_losses(losses, self._new)
+
+    def _marked(self, nics: np.ndarray, seconds: float, now: float) -> tuple[np.ndarray, np.ndarray]:
+        racks = self._site.rack_of[nics]
+        return self._to_nics[nics] + self._to_racks[racks] / self._sizes[racks], self._to_racks
+
+    def review(self, now: float) -> None:
+        kept = math.exp((self._reviewed_at - now) / SILENT_S)
+        self.baselines.review(now)
+        super().review(now)
+        self.baselines.counts[self._gear.first_tor : self._gear.switches, DOWN] = 0
+        self._to_nics[:] = self._to_racks[:] = 0
+        self.deliveries *= kept
+        self._excess *= kept
+
+    def has_last_hop_loss(self) -> np.ndarray:
+        """For each switch, whether its hosts together lose more than quiet loss."""
+        return np.asarray(self._excess > EXCESS)
+
+
+@inner
+def _counts_for_ports(tag):
+    """Other arms follow a fault, and so take its port or its flows."""
+    return role_of(tag) == OWN or role_of(tag) == OWN_PORT or role_of(tag) == TWIN
+
+
+@hot
+def _add_passages(gear, passages, quiet, to_nics, to_racks, lost, excess):
+    """A reply that was lost further up with its first copy missing seems lost at its host."""
+    for row in passages:
+        if row["behind"] != HOST or not _counts_for_ports(row["arm"]):
+            continue
+        tor, counts = gear.nodes[row["node"]], row["counts"][BEFORE]
+        if tor["is_slow"] or tor["is_mute"] or counts[TAIL]:
+            continue
+        if role_of(row["arm"]) == OWN_PORT:
+            to_nics[row["nic"]] += counts[PROBES]
+        else:
+            to_racks[row["rack"]] += counts[PROBES]
+        events = max(events_in(counts) - MISSING_MARGIN * counts[NEXT] * missed_at(gear, row, BEFORE), 0)
+        if row["nic"] != NONE:
+            lost[row["nic"]] += events
+        if role_of(row["arm"]) != OWN_PORT:
+            excess[row["node"]] += events - quiet * counts[PROBES]
+
+
+@hot
+def _add_tallies(tallies, to_nics, to_racks):
+    for row in tallies:
+        if row["nic"] != NONE:
+            to_nics[row["nic"]] += row["telling"]
+        elif row["rack"] != NONE:
+            to_racks[row["rack"]] += row["telling"]
+
+
+@hot
+def _add_unmarked_losses(losses, new):
+    for row in losses:
+        if row["nic"] != NONE:
+            new[int(row["arm"] != 0), row["nic"]] += row["probes"]

@@ -1,0 +1,107 @@
+"""Loss that no switch can be named for: at a prober, on the last hop, or where the evidence fits several."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from hopsight.base.records import CUT_OFF, Reason, Wait
+from hopsight.localizer.coverage.notices.check import Finding
+from hopsight.localizer.coverage.notices.port_test import of_lossy_ports
+from hopsight.localizer.coverage.notices.unlocated import AMBIGUOUS, FRESH_S, UNOBSERVED
+from hopsight.localizer.experiments.faults import ACTIVE_S
+from hopsight.localizer.experiments.gear import REPLIES, SILENT_S
+from hopsight.localizer.experiments.watch import Watch
+from hopsight.topology.graph import ports_of
+
+LOSSY_PROBER_S = 1.0  # chosen: two of its reports, so that no one burst is enough
+
+
+class LossyProbers:
+    def __init__(self, watch: Watch) -> None:
+        self._site, self._probers, self._baselines = watch.site, watch.probers, watch.hosts.baselines
+
+    def find(self, now: float) -> Iterator[Finding]:
+        reports = self._baselines.fresh(now)
+        for number, name in enumerate(self._site.fabric.prober_names):
+            node, own = len(self._site.fabric) + number, reports.get(name)
+            if own and own.deaf and not len(own.racks):
+                yield Finding("prober_loss", node, CUT_OFF)
+            elif text := self._baselines.own_drops(name, now):
+                yield Finding("prober_loss", node, text)
+            elif now - self._probers.lossy_since[number] > LOSSY_PROBER_S:
+                share = float(f"{100 * self._probers.losses[number]:.1g}")
+                yield Finding("prober_loss", node, f"its own NIC or machine loses about {share:g}% of probes")
+
+    def refutes(self, finding: Finding, now: float) -> bool:
+        """A prober says in every report whether it is cut off."""
+        return finding.text == CUT_OFF
+
+
+class LastHop:
+    def __init__(self, watch: Watch, reasons: np.ndarray, strays: Callable[[], dict[int, int]]) -> None:
+        self._site, self._gear, self._hosts = watch.site, watch.gear, watch.hosts
+        self._reasons, self._strays = reasons, strays
+        self._with_lossy_ports: set[int] = set()  # the ToRs, at the last look
+
+    def find(self, now: float) -> Iterator[Finding]:
+        """Not of a port with a fault that has been shown, nor of hosts that limit their replies."""
+        fabric, strays, by_tor = self._site.fabric, self._strays(), defaultdict[int, dict[int, float]](dict)
+        nics, rates = self._hosts.lossy()
+        is_explained = self._gear.links["loss"][self._site.graph.nic_port[nics]] > 0
+        is_explained |= np.isfinite(self._gear.policers["limit"][REPLIES, fabric.nic_switch[nics]])
+        for nic, rate in zip(nics[~is_explained].tolist(), rates[~is_explained].tolist(), strict=True):
+            if nic not in strays:
+                by_tor[int(fabric.nic_switch[nic])][nic] = rate
+        self._with_lossy_ports = {*by_tor}
+        yield from (of_lossy_ports(fabric, tor, by_nic) for tor, by_nic in by_tor.items())
+        for tor in np.flatnonzero(self._reasons == Reason.last_hop_loss).tolist():
+            yield Finding("last_hop_loss", tor, Reason.last_hop_loss.sentence)
+
+    def refutes(self, finding: Finding, now: float) -> bool:
+        if finding.nics:  # a port's test ends only on evidence, so it needs no more time
+            return finding.node not in self._with_lossy_ports
+        return self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance)
+
+
+class Unlocated:
+    def __init__(self, watch: Watch, reasons: np.ndarray) -> None:
+        self._watch, self._gear, self._site, self._reasons = watch, watch.gear, watch.site, reasons
+
+    def find(self, now: float) -> Iterator[Finding]:
+        """At a switch with no mirror it is enough that the screen keeps suspecting it. At any other, a trial must keep
+        losing probes that its neighbours could have lost."""
+        gear, trials, nodes = self._gear, self._watch.trials, self._gear.nodes[: self._gear.switches]
+        is_silent = (now - nodes["copied_at"] > SILENT_S) | (self._site.fabric.erspan == 0)
+        is_suspect = (nodes["suspicion"] > self._watch.screen.opens_at) | (nodes["loss"] > 0)
+        is_limited = np.isfinite(gear.policers["limit"][REPLIES, : gear.switches])
+        for node in np.flatnonzero(
+            is_silent & is_suspect & ~(nodes["is_slow"] | nodes["is_mute"] | is_limited)
+        ).tolist():
+            if self._reasons[node] not in (Reason.alert_open, Reason.maintenance) and not self._has_culprit_near(node):
+                yield Finding("unobserved_loss", node, UNOBSERVED)
+        stuck = {int(trials.tables.trials["node"][slot]) for slot, wait in trials.waits.items() if wait is Wait.rival}
+        for node in sorted(stuck):
+            is_losing = now - trials.doubted_at[node] < FRESH_S and not gear.nodes["loss"][node]
+            if is_losing and not is_silent[node] and self._has_no_cause(node, now):
+                yield Finding("ambiguous_loss", node, AMBIGUOUS)
+
+    def refutes(self, finding: Finding, now: float) -> bool:
+        is_settled = self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance, Reason.watched)
+        return is_settled or (finding.text == AMBIGUOUS and self._has_culprit_near(finding.node))
+
+    def _neighbours(self, node: int) -> np.ndarray:
+        """Switches and probers."""
+        peers = self._site.graph.peer[ports_of(self._site.graph, node)]
+        return np.asarray(peers[peers < self._site.nodes])
+
+    def _has_culprit_near(self, node: int) -> bool:
+        gear = self._gear
+        is_on_link = gear.links["loss"][ports_of(self._site.graph, node)].any()
+        return bool(is_on_link or gear.nodes["loss"][self._neighbours(node)].any())
+
+    def _has_no_cause(self, node: int, now: float) -> bool:
+        """No neighbour is known to lose probes, and no policer there has lately been met."""
+        policers, near = self._gear.policers, np.append(node, self._neighbours(node))
+        is_policed = now - policers["met_at"][:, near].max() < ACTIVE_S or np.isfinite(policers["limit"][REPLIES, node])
+        return not (is_policed or self._has_culprit_near(node))
