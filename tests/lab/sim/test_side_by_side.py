@@ -64,12 +64,13 @@ def test_a_tors_loss_is_put_on_all_of_it_in_time_though_one_of_its_leaves_loses_
         assert not findings_of(run(14, loss | tor, loss | leaf | {"stage": "egress"}, seed=seed)).problems
 
 
-def test_a_switch_that_was_off_beside_its_dead_twin_is_not_named_when_it_is_back() -> None:
+def test_a_switch_that_was_off_beside_its_dead_twin_is_not_named_when_it_is_back(causes_paged) -> None:
+    """The two share a page, which is filed under either. The other order is in test_sound_switches.py."""
     off, dies = ({"at": 2.5, "kind": kind} for kind in ("switch_off", "switch_down"))
     fabric = {"tors_per_pod": 4, "leaves_per_pod": 3, "spines_per_plane": 3, "hosts_per_tor": 12, "spine_chips": 2}
     record = run(7, off | {"switch": "spine-0-0"}, dies | {"switch": "spine-0-1"}, **fabric)
-    assert not peers_named(record, "spine-0-0")
-    assert peers_named(record, "spine-0-1") or ("ambiguous_loss", "spine-0-1") in record.coverage[8].notices
+    assert not [str(alert) for alert in record.claims if alert.switch == "spine-0-0" and not alert.is_of_group]
+    assert causes_paged(record) == [{("fault", "spine-0-0", "spine-0-1")}]
 
 
 def test_a_top_switch_that_eats_probes_is_named_beside_a_prober_that_loses_more() -> None:

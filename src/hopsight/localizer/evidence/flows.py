@@ -18,6 +18,7 @@ ROWS_KEPT = 1 << 13
 NEARLY_ALL = 0.9  # chosen: of the repeats. Random loss takes so many only if it is of nearly every packet
 HINDSIGHT_S = 1.0  # measured: a loud neighbour, which kills flows in the same places, is known by then
 LEAST_THINNED = 4  # chosen: repeats; background alone does not take one probe from so many at one switch
+LEAST_IN_A_ROW = 80  # chosen: surviving repeats; another fault that lost so many would have been proved
 MOMENT_S = 0.125  # chosen: a policer, or a link as it is shut, kills many flows within this long
 
 
@@ -30,6 +31,9 @@ class _Tally:
     survived: float = 0.0  # the same, each by the chance that it was this fault that had lost its flow
     known_at: float = math.inf  # its fault
     survived_since: float = 0.0
+    survived_in_a_row: float = 0.0  # since the last that died
+    died_at: float = math.inf
+    survived_at: float = -math.inf
     died: float = 0.0
     halved: float = 0.0  # of whose repeat it lost one probe and not the other, which no black hole does
     thinned: float = 0.0  # those of them whose other probe came home, so that missing copies cannot explain it
@@ -70,6 +74,11 @@ class Flows:
         tally = self._tallies.get(node)
         return bool(tally and (tally.survived > FEW * (tally.died + 1) or tally.halved > 1 + tally.died / FEW))
 
+    def has_stopped_killing(self, node: int) -> bool:
+        """It still loses probes, and their flows now all get through again. The earlier deaths would outvote them."""
+        tally = self._tallies.get(node)
+        return bool(tally and tally.survived_in_a_row > LEAST_IN_A_ROW and tally.survived_at > tally.died_at + SILENT_S)
+
     def loudest(self, node: int) -> float:
         return self._tallies[node].loudest
 
@@ -98,6 +107,8 @@ class Flows:
             tally.halved + halved,
             max(tally.loudest, rate),
         )
+        tally.survived_in_a_row = 0.0 if len(links) else tally.survived_in_a_row + survived
+        tally.died_at, tally.survived_at = now if len(links) else tally.died_at, now if survived else tally.survived_at
         tally.unlike += 1 if is_unlike else -1
         tally.links.update(links.tolist())
         tally.moments.update((times // MOMENT_S).astype(int).tolist())
@@ -107,7 +118,7 @@ class Flows:
         is_located = len(tally.links) > 1 or (by_runs and not np.isin(far_ends, holes).any()) or fault["port"] != NONE
         tally.is_black_hole = bool(is_located and _kills_flows(tally, rate, by_runs, by_flows))
         tally.is_so_lately = bool(is_located and rate < LOUD and _kills_flows_lately(tally))
-        return tally.is_black_hole or tally.is_so_lately
+        return (tally.is_black_hole or tally.is_so_lately) and not self.has_stopped_killing(int(fault["node"]))
 
 
 def _kills_flows_lately(tally: _Tally) -> bool:

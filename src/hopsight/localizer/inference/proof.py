@@ -61,7 +61,7 @@ from hopsight.localizer.inference.neighbours import (
 from hopsight.localizer.inference.onward import may_be_bound_for_bad_uplink
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM, unit_of
 from hopsight.localizer.inference.rivals import is_on_link
-from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere
+from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere, went_past_unseen
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.inference.witnesses import were_loopbacks_copied
 from hopsight.localizer.tuning import (
@@ -156,6 +156,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= ~_died_while_off(evidence, weighing) & ~_may_be_twins(evidence, weighing)
     is_sure &= ~_were_bound_for_the_dead(evidence, weighing) & ~lost_beside_known_way(evidence, weighing)
     is_sure &= ~_were_lost_with_their_pod(evidence, weighing) & ~may_be_bound_for_bad_uplink(evidence, weighing)
+    is_sure &= ~went_past_unseen(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -315,8 +316,10 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
             known, fault, rows, weighing.hops, share * events * is_shared, logged, is_tor
         )
     # Policers cut runs on every link, and a share of those would make one neighbour's random loss seem spread.
-    least = np.where(may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM), SURE, 1 / FEW)
-    by_neighbour = np.sort(np.bincount(beside["node"] + 1, own_events * (weighing.shares > least) * is_shared, 3)[1:])
+    least = SURE * (may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM))
+    # A loss that is as likely another's shows nothing: that neighbour may lose as much on all its links.
+    likelier = rows["loss"]["events"] * (2 * weighing.shares - 1).clip(0) * (weighing.shares > least)
+    by_neighbour = np.sort(np.bincount(beside["node"] + 1, likelier * is_shared, 3)[1:])
     is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)

@@ -4,11 +4,12 @@ What it loses is last seen at a neighbour whose listed links all pass their loop
 
 import numpy as np
 
-from hopsight.cluster.messages import PINNED
+from hopsight.cluster.messages import PINNED, SCATTERED
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.losses import has_many_left
+from hopsight.localizer.evidence.losses import EATEN, has_many_left
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
+from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import FEW, LOUD, RECENT_S, SILENT_S
 from hopsight.topology.graph import LOWER, is_above, ports_of
 
@@ -27,6 +28,17 @@ def may_have_gone_elsewhere(evidence: Evidence, rows: np.ndarray, hop: np.void, 
     if is_copied.all() and has_many_left.py_func(rows["loss"]).any():
         return True
     return rate > LOUD and _do_all_lose_alike(evidence, hop, graph.peer[ports_of(graph, peers[0], 1 - side)], now)
+
+
+def went_past_unseen(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The routed losses that it is to have eaten, though its working mirror copied none of the rest of their runs.
+    It is then on their path only because no other listed switch could be."""
+    fault, losses = weighing.fault, weighing.rows["loss"]
+    if fault["mode"] != EATEN or evidence.mirrors.shares[fault["node"], :, ANY_COPY].max() > 1 / FEW:
+        return np.zeros(len(losses), bool)
+    at_ingress = np.arange(len(losses)), (2 * weighing.hops - 2).clip(0, losses["due"].shape[1] - 1)
+    was_followed = (losses["flags"] & SCATTERED > 0) & (losses["arrived"] > losses["together"])
+    return np.asarray((losses["nic"] >= 0) & was_followed & (losses["due"][at_ingress] == 0))
 
 
 def _do_all_lose_alike(evidence: Evidence, hop: np.void, nodes: np.ndarray, now: float) -> bool:
