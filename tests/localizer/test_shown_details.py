@@ -66,3 +66,12 @@ def test_short_outages_are_not_said_to_spare_what_goes_up_just_after_them(bench,
     bench.drop(LEAF, 0.01, behind="tor-*", ahead="tor-*", shape=shape)
     bench.probe(routes, run=4)
     assert said_of(bench, LEAF).direction == direction
+
+
+def test_nor_is_the_way_down_said_to_be_spared_where_its_losses_leave_no_copy_above(bench) -> None:
+    spine = "spine-1-0"
+    across = [[*way[:3], spine, f"leaf-{n}-1", *way[-2:]] for way in bench.loopbacks(spine) for n in range(4)]
+    bench.missing["border-*"] = 0.95
+    bench.drop(spine, 0.002, ahead="leaf-*", eats_copy=True)
+    bench.probe(across, seconds=3)
+    assert said_of(bench, spine).direction != "across"

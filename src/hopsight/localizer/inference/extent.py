@@ -67,12 +67,13 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
 
     # A loopback goes up through a switch just after crossing it east-west, so a short outage takes it at that crossing.
     is_in_spells = fault["pattern"] == OUTAGE and fault["rate"] < 1 / 2
+    may_take_others = is_in_spells or _lost_unseen(fault, evidence.log.since(0), began) >= FEW / 2
     return Extent(
         by_size,
         int(fault["traffic"]) if is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY) else ANY,
         is_spared(of_small, "sort", fault["sort"] & ~LARGE),
         bool(of_small.sum() < -RIVAL_ODDS and _is_alike(seen[..., LARGE], seen[..., 0])),
-        not is_in_spells and all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
+        not may_take_others and all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
         bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
         _less_hosts(_at_its_worst(places, weighing, hops["cell"] & LARGE != 0), weighing, hops),
     )
@@ -127,6 +128,18 @@ def _lost_besides(weighing: Weighing, logged: np.ndarray, began: float) -> tuple
     own = weighing.rows["loss"]["probe_id"][weighing.shares > SURE]
     is_here[is_here] = ~np.isin(rows["loss"]["probe_id"][is_here], own)
     return hops[is_here], rows["loss"]["events"][is_here]
+
+
+def _lost_unseen(fault: np.void, logged: np.ndarray, began: float) -> float:
+    """The losses that it may have had on the way down or up, where a copy before its switch is missing too."""
+    rows = logged[np.searchsorted(logged["at"], began, "right") :]
+    path, beside_copy = rows["path"], rows["seen_at"] + (fault["mode"] == EATEN)
+    is_here = (path["node"] == fault["node"]) & (path["weights"][..., fault["mode"]] > 0.5)
+    is_unseen = is_here & (np.arange(path.shape[1]) > beside_copy[:, None]) & np.isin(path["way"], (DOWN, UP))
+    is_so = is_unseen.any(axis=1) & ~(is_here & (path["way"] == ACROSS)).any(axis=1)
+    return float(
+        rows["loss"]["events"] @ (is_so & (rows["explained"] <= FEW * fault["rate"]) & (rows["is_deniable"] == 0))
+    )
 
 
 def _chances(weighing: Weighing, counts: np.ndarray) -> np.ndarray:
