@@ -16,7 +16,6 @@ from hopsight.analyzer.join import Join
 from hopsight.analyzer.mirrors import Mirrors
 from hopsight.analyzer.verdict import Round, judge
 from hopsight.base.config import Probing, Promise
-from hopsight.cli import warm_up_arms
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COPY, CROSSING, LOSS, LOST, SCATTERED
 from hopsight.localizer.evidence.evidence import Evidence
@@ -50,7 +49,7 @@ PROBES, TOR = 4, 1
 PLAN = Plan(0, Plan.of(0, [segment(NICS, 0, PROBES)]).segments, SLICE_STEPS)
 
 
-def _site() -> Site:
+def rehearsal_site() -> Site:
     switches = [
         Switch(name="top", address="192.0.2.1", mac="02:00:00:00:00:01", mirror=None, ports=["prober", "tor"]),
         Switch(name="tor", address="192.0.2.2", mac="02:00:00:00:00:02", mirror=None, ports=["top", "host"]),
@@ -71,7 +70,7 @@ def _site_of_two_cells() -> Site:
 
 
 def warm_up_prober() -> None:
-    site = _site()
+    site = rehearsal_site()
     caps = NicCaps(site, BaselinePlanner(site, Random(0)).load)
     flights, follow_up = Flights(site, 0), FollowUpPlanner(site, caps, 0, Counter())
     sent, losses = flights.claim(0, PLAN), LossDetector(site, flights)
@@ -88,7 +87,6 @@ def warm_up_prober() -> None:
     follow_up.segments(2.0, 1.0)
     counts, nics = crossings_of(site, PLAN.segments)[:0], np.zeros(0, np.int32)
     ReportsByCell(_site_of_two_cells()).baseline(messages.Baseline(1.0, 0, nics, counts, nics, nics, False, {}))
-    warm_up_arms.prober(site)
     tap.warm_up()
     uplinks.warm_up()
     shared_rings.warm_up()
@@ -96,7 +94,7 @@ def warm_up_prober() -> None:
 
 
 def warm_up_analyzer() -> None:
-    site = _site()
+    site = rehearsal_site()
     capture, join, egress = Capture(site, Counter()), Join(site, Counter()), site.fabric.egress
     capture.read(trains.pack([bytes(100)]))
     capture.shuffle(["analyzer"])
@@ -112,14 +110,13 @@ def warm_up_analyzer() -> None:
     mirrors, sent = Mirrors(site.fabric), Round(PLAN.segments, traces, np.ones(PROBES, bool), True, True, True, 0, 0)
     mirrors.count(PLAN, traces, sent.unanswered, True)
     judge(sent, mirrors.counts, egress, np.zeros(PROBES, np.uint8))
-    warm_up_arms.analyzer(site)
     trains.warm_up()
     tap.warm_up()
     shared_rings.warm_up()
 
 
 def warm_up_localizer() -> None:
-    watch, losses, none = Watch(_site(), 0.0), np.zeros(PROBES, LOSS), np.zeros(0, CROSSING)
+    watch, losses, none = Watch(rehearsal_site(), 0.0), np.zeros(PROBES, LOSS), np.zeros(0, CROSSING)
     fields = ["probes", "runs", "events", "flags", "arrived", "together", "outward_hops", "hops", "last", "limit"]
     losses[fields], losses["path"][:, :4] = (1, 1, 1, SCATTERED, 24, 1, 2, 4, 2, 3), (0, TOR, TOR, 0)
     watch.trials.count_afresh(Trial(TOR, Stage.suspect, Aim(0, 0), 0.0), 0.0)
@@ -163,7 +160,7 @@ def warm_up_controls(evidence: Evidence) -> None:
 
 def warm_up_lookups() -> None:
     """What an API node needs to say where a probe went."""
-    PLAN.probes(_site().routing, np.arange(PROBES))
+    PLAN.probes(rehearsal_site().routing, np.arange(PROBES))
 
 
 def compile_kernels() -> None:
