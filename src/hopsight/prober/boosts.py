@@ -8,7 +8,15 @@ from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import COUNT, SORTS, cell_of
 from hopsight.plan.rounds import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
 from hopsight.plan.site import Site
-from hopsight.prober.tuning import BOOST_DROPS, BUSY_BOOST, FIRST_BOOST_LARGE, NIC_BOOST, SAVED_BOOSTS, TRIED_RATE
+from hopsight.prober.tuning import (
+    BOOST_DROPS,
+    BUSY_BOOST,
+    FIRST_BUSY_BOOST,
+    NIC_BOOST,
+    PRESSING_BOOSTS,
+    SAVED_BOOSTS,
+    TRIED_RATE,
+)
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP, WAYS
 
 
@@ -31,8 +39,8 @@ class Boosts:
     def add_racks(self, lost: np.ndarray, now: float) -> None:
         """For lost probes to NICs. Over time a rack's boosts add up to no more than the promise's own rate.
 
-        Most losses are background, and boosts for those are a fifth of all probes. So a busy prober makes a rack's
-        first boost mostly of small probes, and only another loss soon after earns a whole one of large.
+        Most losses are background, and whole boosts for those would be a fifth of all probes. So a busy prober makes a
+        rack's first boost smaller, and only another loss soon after earns a whole one.
         """
         rates, racks = self._site.rates, self._site.rack_of[lost["first"]]
         is_first, each_s = self._owed_until[racks] < now, self._size / rates.needed
@@ -42,14 +50,18 @@ class Boosts:
         to_nics = pick(lost, chosen)
         to_nics["every"], to_nics["stride"], to_nics["port"], to_nics["run"] = EVERY_MS, 1, 0, 1
         to_nics["ordered_by"] = NONE
-        to_racks, whole = to_nics.copy(), (BUSY_BOOST if rates.is_busy else 1 - NIC_BOOST) * self._size
+        to_racks = to_nics.copy()
         to_racks["kind"], to_racks["first"], to_nics["runs"] = RACKS, racks[chosen], NIC_BOOST * self._size
-        is_mixed = is_first[chosen] & (to_racks["large"] > 0) & rates.is_busy
-        small = pick(to_racks, is_mixed)
-        small["large"], small["runs"] = False, (1 - FIRST_BOOST_LARGE) * whole
-        to_racks["runs"] = np.where(is_mixed, FIRST_BOOST_LARGE, 1) * whole
-        self._add([to_racks, small, to_nics])
+        shares = np.where(is_first[chosen], FIRST_BUSY_BOOST, BUSY_BOOST) if rates.is_busy else 1 - NIC_BOOST
+        to_racks["runs"] = shares * self._size
+        self._add([to_racks, to_nics])
         self._counters["boosts"] += len(to_nics)
+
+    def are_pressing(self, now: float) -> np.ndarray:
+        """For each of `flows`: whether it is marked, or its rack has lost several probes in a row, as at a fault."""
+        flows, each_s = self.flows, self._size / self._site.rates.needed
+        owed_s = np.append(self._owed_until, 0)[self._site.racks_of(flows)] - now
+        return np.asarray((flows["marked"] > 0) | (owed_s > PRESSING_BOOSTS * each_s))
 
     def _add(self, more: list[np.ndarray]) -> None:
         """Those of one size are together, so that they share a train."""

@@ -100,9 +100,12 @@ class Dispatcher:
         return bool(is_policed and trial.lead["mode"] == EATEN)
 
     def _give_to_new_pages(self, wanted: dict[int, list[Stream]], fade: float) -> None:
-        """One cause can make suspects of a whole pod, and those share what two would get."""
-        trials, beside = self._trials, Counter(self._trials.area_of[node] for node in wanted)
-        shares = {node: min(2 / beside[trials.area_of[node]], 1) for node in wanted}
+        """One cause can make suspects of a whole pod. Those that have lost marked probes share what two would get, and
+        the others what one would."""
+        trials = self._trials
+        groups = {node: (trials.area_of[node], trials[node].is_promising) for node in wanted}
+        sizes = Counter(groups.values())
+        shares = {node: min((1 + group[1]) / sizes[group], 1) for node, group in groups.items()}
         most = max(MOST_NEW_PAGES * NEW_PAGE_RATE, self._site.rates.marked / 2)
         each = min(NEW_PAGE_RATE, most / max(sum(shares.values()), 1), self._site.rates.marked)
         later = [stream for streams in wanted.values() for stream in streams]

@@ -36,6 +36,7 @@ STRONG_ODDS = 2.0  # chosen: about one more loss
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
 ROUTE_ODDS = 5.5  # derived: for each loss of that one, so that one makes a weak suspect and two a strong one
 LOSSES_PER_NIC = 2  # chosen: a NIC's share of its rack's losses is measured over so many for each NIC
+UNSEEN_LOSSES = 0.2  # chosen: in that share, for a NIC that has had none
 REPEAT_NOISE = 5e-4  # chosen: the noise that a port is given for each loss beyond its share
 LONGER_MEMORY = 6  # measured: a large fleet has many noisy racks, so it measures noise over this many times the losses
 BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
@@ -121,8 +122,8 @@ class Screen:
     def likeliest(self, node: int) -> tuple[int, int] | None:
         """The way and cell of its worst test, if that still points to the promised loss, with the probes since its last
         loss taken off."""
-        odds, way, cell, _ = _worst_test(self.tables.tests, self.tables.probes, int(node))
-        return (way, cell) if odds > self.tables.needed else None
+        odds, way, cell, spread = _worst_test(self.tables.tests, self.tables.probes, int(node))
+        return (way, cell) if max(odds, spread * self.tables.is_crowded) > self.tables.needed else None
 
     def is_strong(self, node: int) -> bool:
         """Whether it is well past the bar, by losses all over the switch. Boosts take a fault there within a second.
@@ -212,18 +213,20 @@ def _weight_at(row, node):
 
 @inner
 def _noise_at_nic(graph, at_nics, row):
-    """Counts an unmarked loss against its NIC. Returns the noise that the NIC's earlier losses point to."""
+    """Counts an unmarked loss against its NIC. Returns the noise that the NIC's earlier losses point to, and how much
+    of its rack's noise it has had."""
     nic, total = row["loss"]["nic"], 0.0
     if nic < 0 or not row["loss"]["flags"] & UNMARKED:
-        return 0.0
+        return 0.0, 1.0
     rack = np.searchsorted(graph.rack_start, nic, "right") - 1
     own = at_nics[graph.rack_start[rack] : graph.rack_start[rack + 1]]
     for at in range(len(own)):
         own[at] *= 1 - 1 / (LOSSES_PER_NIC * len(own))
         total += own[at]
     beyond_share = at_nics[nic] - KNOWN_MARGIN * total / len(own)
+    share = (at_nics[nic] + UNSEEN_LOSSES) / (total / len(own) + UNSEEN_LOSSES)
     at_nics[nic] += row["loss"]["events"]
-    return REPEAT_NOISE * max(beyond_share, 0.0)
+    return REPEAT_NOISE * max(beyond_share, 0.0), min(share, 1.0)
 
 
 @inner
@@ -255,14 +258,15 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
             continue
         causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)), 0.0
         least, most, is_noise = 1.0, BACKGROUND, loss["flags"] & (UNMARKED | HELD) != 0
+        (at_nic, of_rack), at_port = _noise_at_nic(known.places.graph, tables.at_nics, row), BACKGROUND
         for hop in path:
             for size in range(1 + (hop["cell"] & LARGE) if _weight(row, hop) else 0):
                 noise = _advance(known, tables, hop, size, seconds, batch_s)["noise"] * is_noise
                 least, most = min(least, noise), max(most, noise)
+                at_port = max(at_port, noise * (of_rack if hop["node"] == path[loss["outward_hops"]]["node"] else 1))
             suspected += _weight(row, hop) * tables.suspected[hop["node"]]
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
         lowest, gap = _gap_at_lowest(known.places.graph, tables, row)
-        at_nic = _noise_at_nic(known.places.graph, tables.at_nics, row)
         for tier in range(len(SOUGHT)):
             noise, best = (
                 most
@@ -283,17 +287,16 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                             prior = priors[number] * (tier == LOUDER and causes < SOUGHT[LOUDER])
                             test["odds"][tier] = min(test["odds"][tier] + prior, MOST_ODDS * tables.needed)
                             if tier == LOUDER:
-                                gain = share * loss["events"] * math.log1p(weight * SOUGHT[tier] / (others + at_nic))
+                                others += at_nic + at_port - most
+                                gain = share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
                                 test["spread"] = min(test["spread"] + gain + prior, MOST_ODDS * tables.needed)
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
                         # A busy test has more chances to pass any threshold.
                         rates = tables.rates[node, way, traffic]
                         chances = max(SOUGHT[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
-                        excess, found = (
-                            test["odds"][tier] - tables.needed - math.log(chances),
-                            tables.suspicions[node, tier],
-                        )
+                        odds = max(test["odds"][tier], test["spread"] * (tables.is_crowded and tier == LOUDER))
+                        excess, found = odds - tables.needed - math.log(chances), tables.suspicions[node, tier]
                         best = max(best, excess)
                         if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):
                             found["excess"], found["way"], found["at"] = excess, way, now

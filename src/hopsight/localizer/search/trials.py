@@ -599,6 +599,8 @@ class Trials(dict[int, Trial]):
         node, tier, seconds = trial.node, QUIETER if trial.stage is Stage.quiet else LOUDER, now - trial.began_at
         if trial.stage is Stage.suspect and not trial.is_promising:
             self._follow_screen(trial, now)
+        elif self.is_crowded and trial.is_congested:  # a fault may begin beside its full queue
+            trial.is_strong |= self._screen.is_strong(node)
         if self._has_overrun_mirror(trial, now):
             lead = trial.lead
             self.count_afresh(trial, now)
@@ -659,7 +661,8 @@ class Trials(dict[int, Trial]):
         probes. After so many, a fault beside the queue would have become the trial's lead."""
         if not (self.is_crowded and trial.is_congested and trial.lead is not None):
             return False
-        return bool(self._crossed(trial.node) > EVERYDAY_PROBES and trial.lead["rate"] < self._site.alerting.congestion)
+        enough = EVERYDAY_PROBES * (FEW if trial.is_strong else 1)
+        return bool(self._crossed(trial.node) > enough and trial.lead["rate"] < self._site.alerting.congestion)
 
     def _may_eat_replies(self, trial: Trial) -> bool:
         """Replies that a ToR drops with their copies look like its hosts' own losses. Only loopbacks can tell."""
