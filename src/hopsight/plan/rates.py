@@ -13,7 +13,7 @@ from hopsight.wire.probe import IP_BYTES, MTU
 CENSUS_SLACK = 1.01  # measured: for the slices that a busy prober skips
 FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
-MARKED_PER_SWITCH, LEAST_MARKED = 40, 250_000  # measured: the fleet's follow-up, a second (journal/suspects-at-size.md)
+MARKED_PER_SWITCH, LEAST_MARKED = 32, 250_000  # measured: the fleet's follow-up, a second (journal/suspects-at-size.md)
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 
 # A marked probe that is large, or a loopback, costs the analyzers several times as much as another.

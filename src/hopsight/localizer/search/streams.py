@@ -39,6 +39,7 @@ from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER
 # To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn; from
 # it by way of a switch above, over that one's port.
 ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR = range(5)
+FIRST_DOSE_S = 0.45  # derived: at the full rate, the probes that clear a strong suspect or all but prove its fault
 SHORT_RUN = 2  # an outage takes a run of any length as one, so it is found by many short ones
 
 
@@ -161,6 +162,8 @@ class Streams:
             return WATCH_RATE  # the census and all other trials cross it too
         if trial.stage is Stage.quiet:
             return FULL_RATE / (1 if trial.is_promising else 2)
+        if self._trials.is_crowded and not trial.is_promising and now - trial.began_at > FIRST_DOSE_S:
+            return FULL_RATE / (FEW - 1)  # what it needs has been sent, and more would only hold up the answer
         if not trial.is_promising or trial.lead is None:
             return FULL_RATE / (FEW if trial.stage is Stage.lingering else 1)
         enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > FEW else np.inf
