@@ -7,6 +7,7 @@ from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.coverage.survey import OVERLOADED
 from hopsight.localizer.evidence.merging import Merger
+from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import QUIET_RATE
 from hopsight.plan.rounds import REPEAT, Avoided
@@ -120,3 +121,48 @@ def test_a_ticks_looks_are_counted_the_same_when_they_are_read_as_one(new_bench)
     assert np.array_equal(together.evidence.mirrors.tallies, apart.evidence.mirrors.tallies)
     assert np.allclose(together.evidence.places.total, apart.evidence.places.total)
     assert np.allclose(together.evidence.mirrors.shares, apart.evidence.mirrors.shares, atol=0.05)
+
+
+def test_a_fault_in_a_rack_with_a_full_queue_makes_a_strong_suspect(new_bench):
+    """The queue's losses are noise only at the ports that have had them."""
+    bench = new_bench(**FLEET, hosts_per_tor=16)
+    screen, node = bench.watch.screen, bench.number[FAULTY]
+    for number in with_baseline(bench, 20):
+        if number % 10 == 0:
+            lose_at_hosts(bench, FAULTY, [number // 10 % 3])
+            screen.clear(node, LOUDER)
+    assert not screen.is_strong(node)
+    for number in with_baseline(bench, 1):
+        lose_at_hosts(bench, FAULTY, [3 + number])
+    assert screen.is_strong(node)
+
+
+def test_a_strong_suspect_is_tried_at_once_however_many_weak_ones_wait(new_bench):
+    bench = new_bench(searching=True, **FLEET, hosts_per_tor=16)
+    for number in range(1, 40):
+        suspect(bench, f"tor-{3 + number % 2}-{number // 2 + 10}")
+    for number in with_baseline(bench, 1):
+        lose_at_hosts(bench, FAULTY, [number])
+    assert bench.watch.trials[bench.number[FAULTY]].may_page
+
+
+def test_a_suspect_that_has_had_its_dose_waits_for_the_answer_with_few_probes(new_bench):
+    bench = new_bench(searching=True, **FLEET)
+    suspect(bench, FAULTY).is_strong = True
+    at_first = ordered_for(bench, FAULTY)
+    bench.now += 0.6
+    assert 0 < ordered_for(bench, FAULTY) < at_first / 2
+
+
+@pytest.mark.parametrize(("boosted_losses", "is_strong"), [(0, False), (2, True)])
+def test_two_marked_losses_on_a_route_that_keeps_losing_make_a_strong_suspect(new_bench, boosted_losses, is_strong):
+    bench = new_bench(**FLEET)
+    route = bench.loopbacks(FAULTY)[:1]
+    looks = [look_at(bench, route, 1, 2, REPEAT) for _ in range(1 + boosted_losses)]
+    bench.drop(FAULTY, 1.0)
+    looks.append(look_at(bench, route, 2, 1))
+    for look in looks:
+        look.losses["key"], look.losses["events"] = 77, 1
+        bench.watch.read("analyzer-0", look, bench.now)
+    bench.watch.screen.tables.tests["spread"] -= 3  # for the marked boost's probes that got through
+    assert bench.watch.screen.is_strong(bench.number[FAULTY]) == is_strong
