@@ -11,6 +11,7 @@ from hopsight.plan.site import Site
 from hopsight.prober.tuning import (
     BOOST_DROPS,
     BUSY_BOOST,
+    BUSY_SAVED_BOOSTS,
     FIRST_BUSY_BOOST,
     NIC_BOOST,
     PRESSING_BOOSTS,
@@ -44,7 +45,8 @@ class Boosts:
         """
         rates, racks = self._site.rates, self._site.rack_of[lost["first"]]
         is_first, each_s = self._owed_until[racks] < now, self._size / rates.needed
-        chosen = _take_credit(racks, self._is_tried, self._owed_until, now, each_s)
+        saved = BUSY_SAVED_BOOSTS if rates.is_busy else SAVED_BOOSTS
+        chosen = _take_credit(racks, self._is_tried, self._owed_until, now, each_s, saved)
         if not chosen.any():
             return
         to_nics = pick(lost, chosen)
@@ -78,10 +80,10 @@ class Boosts:
 
 
 @kernel
-def _take_credit(racks, is_tried, owed_until, now, each_s):
+def _take_credit(racks, is_tried, owed_until, now, each_s, saved):
     chosen = np.zeros(len(racks), np.bool_)
     for at, rack in enumerate(racks):
-        if not is_tried[rack] and owed_until[rack] < now + (SAVED_BOOSTS - 0.5) * each_s:
+        if not is_tried[rack] and owed_until[rack] < now + (saved - 0.5) * each_s:
             owed_until[rack], chosen[at] = max(owed_until[rack], now) + each_s, True
     return chosen
 

@@ -1,6 +1,7 @@
 """The marked probes that each trial, each switch to watch and each troubled link calls for."""
 
 from dataclasses import replace
+from itertools import product
 from random import Random
 from typing import NamedTuple
 
@@ -84,6 +85,8 @@ class Streams:
         is_whole = lead is not None and lead["events"] > 0.5 and lead["pattern"] in (OUTAGE, FLOWS)
         is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
         short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
+        if is_whole and self._may_be_deep_queue(trial):
+            short = (1 - FOCUS) / 2
         if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival and link is None:
             aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
         is_large = aim.cell & LARGE
@@ -91,9 +94,11 @@ class Streams:
             aim = Aim(aim.way, aim.cell | LARGE, aim.port, aim.side)
         if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
             aim, is_large = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side), 0
-        streams = self._through(trial.node, aim, (1 - short) * rate, RUN) + self._through(
-            trial.node, aim, short * rate, SHORT_RUN
-        )
+        aims = [aim, replace(aim, cell=aim.cell | LARGE)] if self._may_be_by_size(trial, aim) else [aim]
+        parts = product(aims, ((1 - short, RUN), (short, SHORT_RUN)))
+        streams = [
+            s for at, (share, run) in parts for s in self._through(trial.node, at, share * rate / len(aims), run)
+        ]
         run = SHORT_RUN if is_whole else RUN
         if self._may_be_at_top(trial):
             streams += self._through(trial.node, Aim(BOUNCE, aim.cell | PINNED), rate, run)
@@ -114,6 +119,19 @@ class Streams:
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
             streams.append(self._following(trial, now))
         return streams + self._for_repeats(trial, now)
+
+    def _may_be_by_size(self, trial: Trial, aim: Aim) -> bool:
+        """A large fleet's racks get few small probes, or none. So the screen's losses do not show that small ones are
+        lost too, and a trial with those alone would clear a ToR that has bit errors."""
+        is_routed = self._is_tor(trial.node) and aim.way in (DOWN, UP)
+        return self._trials.is_crowded and is_routed and not trial.is_promising and not aim.cell & LARGE
+
+    def _may_be_deep_queue(self, trial: Trial) -> bool:
+        """Such a queue takes short runs whole too. A large fleet cannot spare the many that would tell it from an
+        outage, and a few long ones do."""
+        lead = trial.lead
+        is_like = lead is not None and lead["pattern"] == OUTAGE and lead["mode"] != EATEN
+        return bool(self._trials.is_crowded and is_like and trial.is_promising and trial.fault is None)
 
     def _off_chip(self, trial: Trial, rate: float) -> list[Stream]:
         """Loopbacks that turn at the switch without meeting its faulty chip. Among others, a quiet second fault's

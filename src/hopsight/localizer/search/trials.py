@@ -84,6 +84,7 @@ class Trials(dict[int, Trial]):
         self._evidence, self._screen, self._site = evidence, screen, evidence.site
         self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
+        self._had_queue: set[int] = set()  # everyday congestion makes weak suspects of these again and again
         self._blocked = 0  # links
         self._was_late = self._is_short = False  # of work: in this pass so far, and in the one before
         self._work_left, self._passed_at = PASS_WORK, -math.inf
@@ -233,7 +234,8 @@ class Trials(dict[int, Trial]):
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             if self.is_crowded and not self._screen.is_strong(node):  # if it waits, boosts may yet make it strong
-                weak += weak < most_weak and self._suspect(node, Aim(way, cell), now)
+                places = most_weak / (FEW - 1 if node in self._had_queue else 1)
+                weak += weak < places and self._suspect(node, Aim(way, cell), now)
                 continue
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
             is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
@@ -628,6 +630,7 @@ class Trials(dict[int, Trial]):
         elif self._is_everyday_congestion(trial):
             self._screen.clear(node, tier)
             self._cleared_at[node, QUIETER] = now + QUIET_S
+            self._had_queue.add(node)
             self.end(node)
         elif is_stale and trial.is_strong and tier == LOUDER and not (odds < -CLEAR_ODDS or trial.is_promising):
             self.end(node)  # it has had too few probes to be cleared, so the screen keeps its odds
