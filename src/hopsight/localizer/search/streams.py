@@ -96,9 +96,8 @@ class Streams:
             aim, is_large = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side), 0
         aims = [aim, replace(aim, cell=aim.cell | LARGE)] if self._may_be_by_size(trial, aim) else [aim]
         parts = product(aims, ((1 - short, RUN), (short, SHORT_RUN)))
-        streams = [
-            s for at, (share, run) in parts for s in self._through(trial.node, at, share * rate / len(aims), run)
-        ]
+        each = rate / len(aims)
+        streams = [stream for at, (share, run) in parts for stream in self._through(trial.node, at, share * each, run)]
         run = SHORT_RUN if is_whole else RUN
         if self._may_be_at_top(trial):
             streams += self._through(trial.node, Aim(BOUNCE, aim.cell | PINNED), rate, run)
