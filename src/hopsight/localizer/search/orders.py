@@ -58,6 +58,8 @@ class Dispatcher:
         self._rows, self._left = list[tuple](), site.rates.marked
         if self._trials.is_crowded:
             self._give_to_new_pages({node: urgent.pop(node) for node in [*urgent] if self._trials[node].may_page}, fade)
+            self._give(by_stage[Stage.followed], STEADY_SHARE, site.rates.marked / 2)  # or alerts would resolve late
+            by_stage[Stage.followed].clear()
             half = site.rates.marked / 2  # the other half of a cell's share is for whichever cells are likely to page
             self._left = half if site.scope.folding else max(self._left, half)
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)

@@ -130,6 +130,10 @@ class Screen:
         Background and full queues seldom do: a queue takes its probes from one port or a few."""
         return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + STRONG_ODDS)
 
+    def has_withdrawn(self, node: int) -> bool:
+        """Whether its odds have been forgotten, and have not merely faded."""
+        return bool(self.tables.suspicions[node, LOUDER]["excess"] <= 0)
+
     def forget_loud(self, node: int) -> np.ndarray:
         """Until a loud cause at that node is known, all that share a path with it seem to lose. Returns those."""
         nodes = _forget_loud(self.tables.tests.reshape(len(self.tables.tests), -1))

@@ -19,6 +19,7 @@ from hopsight.localizer.inference.elsewhere import ports_of_part
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
+from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import (
@@ -30,6 +31,7 @@ from hopsight.localizer.tuning import (
     FOCUS,
     FULL_RATE,
     QUIET_S,
+    SOUGHT,
     TEST_RATE,
     WATCH_RATE,
 )
@@ -120,10 +122,10 @@ class Streams:
         return streams + self._for_repeats(trial, now)
 
     def _may_be_by_size(self, trial: Trial, aim: Aim) -> bool:
-        """A large fleet's racks get few small probes, or none. So the screen's losses do not show that small ones are
-        lost too, and a trial with those alone would clear a ToR that has bit errors."""
-        is_routed = self._is_tor(trial.node) and aim.way in (DOWN, UP)
-        return self._trials.is_crowded and is_routed and not trial.is_promising and not aim.cell & LARGE
+        """A large fleet's ToRs get few small probes, or none. So the screen's losses do not show that small ones are
+        lost too, and a trial with those alone would clear one that has bit errors, or find too low a rate."""
+        is_low = trial.lead is None or not trial.is_promising or trial.lead["rate"] < SOUGHT[LOUDER] / 2
+        return bool(self._trials.is_crowded and self._is_tor(trial.node) and is_low and not aim.cell & LARGE)
 
     def _may_be_deep_queue(self, trial: Trial) -> bool:
         """Such a queue takes short runs whole too. A large fleet cannot spare the many that would tell it from an

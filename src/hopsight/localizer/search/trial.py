@@ -69,6 +69,7 @@ class Trial:
     spent: float = 0.0  # marked probes a second, lately
     outage_at: float = -math.inf  # when it last seemed to have one, if they come often enough to be due a page
     is_screened: bool = True  # whether the screen still suspects it
+    was_screened: bool = False  # and whether it ever did: a trial may be opened for a dead link instead
     is_strong: bool = False  # in a large fleet: whether it does so far past its bar
     aimed_until: float = -math.inf  # its aim is not the screen's to change
     surest: tuple[int, float] = (NONE, 0.0)  # a lead's place, and the most that it has surely lost: see `has_fallen`

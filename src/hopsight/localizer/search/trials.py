@@ -65,6 +65,7 @@ BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer to
 URGENT_REST_S = 0.2  # derived: in a large fleet, between two weighings of a suspect; orders change no faster
 PAGE_REST_S = 0.08  # chosen: the same for one that is likely to page, which are few; two follow-up rounds
 SWITCHES_PER_WEAK = 300  # chosen: there, for each trial at a time of a weaker suspicion, as of one server's cable
+MOST_IN_AREA = 6  # chosen: there, strong suspects of one pod that are tried at once
 WORSE_FOR_LARGE = 3  # chosen: times the loss of small probes; bit errors take 5 to 25 times as many
 NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
 IDLE_REST_S = 0.8  # chosen: there, between two weighings of a lead that lacks losses and has had few more
@@ -238,9 +239,9 @@ class Trials(dict[int, Trial]):
                 weak += weak < places and self._suspect(node, Aim(way, cell), now)
                 continue
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
-            is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
+            beside = fresh[self.area_of[node]] if self.is_crowded else math.inf
             is_loud = self._screen.tables.suspicions[node, LOUDER]["loss"] > LOUD  # so it needs few probes
-            if fresh.total() < max(most * (FEW if is_apart else 1), 2 * FEW * is_loud):
+            if not beside or fresh.total() < max(most * (FEW if beside < MOST_IN_AREA else 1), 2 * FEW * is_loud):
                 fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
@@ -603,6 +604,9 @@ class Trials(dict[int, Trial]):
             self._follow_screen(trial, now)
         elif self.is_crowded and trial.is_congested:  # a fault may begin beside its full queue
             trial.is_strong |= self._screen.is_strong(node)
+        if self._is_withdrawn(trial):
+            self.end(node)
+            return
         if self._has_overrun_mirror(trial, now):
             lead = trial.lead
             self.count_afresh(trial, now)
@@ -654,10 +658,18 @@ class Trials(dict[int, Trial]):
         aimed at, and which the screen would take for noise once the trial had ended."""
         likeliest = self._screen.likeliest(trial.node)
         trial.is_screened = likeliest is not None
+        trial.was_screened |= trial.is_screened
         if self.is_crowded and trial.aim.port == NONE:  # or else a link's other end has asked for it
             trial.is_strong = trial.is_screened and self._screen.is_strong(trial.node)
         if likeliest and trial.aim.port == NONE and now > max(trial.aimed_until, trial.began_at + 1):
             trial.aim = Aim(*likeliest)
+
+    def _is_withdrawn(self, trial: Trial) -> bool:
+        """A link that is shut makes suspects of a dozen switches, until it is known. In a large fleet they would keep
+        others waiting for seconds. None is cleared by this, so the screen may suspect it again at once."""
+        is_idle = trial.stage is Stage.suspect and not trial.is_promising and not trial.is_screened
+        is_idle &= trial.aim.port == NONE and not self._evidence.is_missed[trial.node]
+        return self.is_crowded and is_idle and trial.was_screened and self._screen.has_withdrawn(trial.node)
 
     def _is_everyday_congestion(self, trial: Trial) -> bool:
         """A large fleet has a hundred racks whose full queues are due no alert, and they would take all its marked
