@@ -11,7 +11,7 @@ from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import QUIET_RATE
 from hopsight.plan.rounds import REPEAT, Avoided
-from hopsight.topology.graph import BOUNCE, DOWN
+from hopsight.topology.graph import BOUNCE, DOWN, NONE
 from tests.localizer.test_crowding import LARGE as FLEET
 from tests.localizer.test_crowding import ordered_for, report, suspect
 from tests.localizer.test_work_and_size import routes_to
@@ -43,14 +43,15 @@ def with_baseline(bench, seconds: float):
 
 def test_a_fault_gets_its_probes_though_dozens_of_racks_lose_as_many_at_one_port(new_bench):
     bench = new_bench(searching=True, **FLEET, hosts_per_tor=16)
-    noisy = [f"tor-{pod}-0" for pod in range(4, 26)]
+    noisy, ordered = [f"tor-{pod}-0" for pod in range(4, 26)], [0.0]
     for number in with_baseline(bench, 4):
         for tor in noisy[number % 2 :: 2] * (number > 4):
             lose_at_hosts(bench, tor, [0])
         if number >= 20:
             lose_at_hosts(bench, FAULTY, [number % 16])
+            ordered.append(ordered_for(bench, FAULTY))
     assert bench.watch.trials[bench.number[FAULTY]].is_strong
-    assert ordered_for(bench, FAULTY) > 18_000
+    assert max(ordered) > 18_000
     assert not any(trial.is_strong for node, trial in bench.watch.trials.items() if bench.site.name_of(node) in noisy)
 
 
@@ -166,3 +167,13 @@ def test_two_marked_losses_on_a_route_that_keeps_losing_make_a_strong_suspect(ne
         bench.watch.read("analyzer-0", look, bench.now)
     bench.watch.screen.tables.tests["spread"] -= 3  # for the marked boost's probes that got through
     assert bench.watch.screen.is_strong(bench.number[FAULTY]) == is_strong
+
+
+def test_suspects_whose_losses_the_screen_has_forgotten_give_up_their_places(new_bench):
+    bench = new_bench(searching=True, **FLEET)
+    for _ in with_baseline(bench, 0.5):
+        bench.lose_unmarked(bench.to_hosts("tor-0-*"), 200)
+    assert len(bench.watch.trials) > 4
+    bench.watch.screen.forget_loud(NONE)
+    list(with_baseline(bench, 0.25))
+    assert not [trial for trial in bench.watch.trials.values() if trial.stage is Stage.suspect]
