@@ -26,6 +26,7 @@ SOCKET_BYTES = 512 << 20  # more than the large probes that a busy prober may ha
 PROBES = Shape(SENDING_RINGS, 1 << 20, 128 << 20)  # derived: over twice what a prober may have unanswered
 # Derived: for one prober or analyzer, from all the workers that send to it. An analyzer's last for a second's pause.
 REPLY_BYTES, COPY_BYTES, BYTES_PER_SLOT = 256 << 20, 512 << 20, 128
+LEAST_COPY_BYTES = 64 << 20  # measured: from one worker; with half, the copies of a few trials of large probes overflow
 
 Send = Callable[[Packets], object]
 
@@ -106,6 +107,7 @@ class RingPorts:
         self._far = {name: at for name, at in _destinations(config).items() if split_address(at)[0] not in own}
         for name, address in _destinations(config).items() - self._far.items():
             pool_bytes = REPLY_BYTES // workers_each if name in config.probers else COPY_BYTES // workers
+            pool_bytes = max(pool_bytes, LEAST_COPY_BYTES * (name in config.analyzers))
             slots = 1 << (pool_bytes // BYTES_PER_SLOT - 1).bit_length()
             self._banks[name] = self._offer(address, Shape(workers, slots, slots * BYTES_PER_SLOT))[0]
         shared_rings.warm_up()
