@@ -171,12 +171,15 @@ def _with_no_egress_copy(run, traces, seen, probes):
 
 
 @inner
-def _doubt_near_silent_host(run, gaps, place, traces, seen, erspan):
+def _doubt_near_silent_host(run, gaps, place, traces, seen, erspan, is_large):
     """With no reply to show that a probe passed, a lost copy would look like a lost probe. So at the ToR only its
-    numbering of its copies shows a loss; and at the host, only the shape that a policer leaves."""
+    numbering of its copies shows a loss; and at the host, only the shape that a policer leaves. A run of small probes
+    that left no copy at the ToR at all is just counted, since that is how a dead ToR shows."""
     gap, to_tor = gaps[place], run["turn"] - 2
     if gap["far"] == run["turn"]:
         gap["died"], gap["reached"] = 0, gap["reached"] * (gap["shape"] == TAIL)
+        return
+    if gap["far"] == to_tor and gap["shape"] == ENTIRE and not is_large:
         return
     last = gaps[place + (gap["far"] == to_tor)]
     has_egress_copies = last["far"] == to_tor + 1 and last["copied"] != 0
@@ -199,7 +202,7 @@ def weigh_gaps(run, gaps, traces, seen, erspan, is_large):
         if run["is_later"] and run["length"] >= LONG and ones(gap["died"]) == 1:
             gap["shape"] = SINGLE  # replies that come one by one have no order
         if not is_answering and run["turn"] - 2 <= gap["far"] <= run["turn"]:
-            _doubt_near_silent_host(run, gaps, place, traces, seen, erspan)
+            _doubt_near_silent_host(run, gaps, place, traces, seen, erspan, is_large)
         if gap["spoilt"]:
             gap["shape"], gap["died"] = DAMAGED, gap["spoilt"]
 

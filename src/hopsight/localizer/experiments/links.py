@@ -71,6 +71,18 @@ def _is_clear(gear, node, now):
 
 
 @inner
+def _would_show_life(gear, port):
+    """A ToR that ends no IP-in-IP looks dead once its hosts and its mirror have both stopped."""
+    peer, since = gear.graph.peer[port], gear.links[port]["dying_at"]
+    if not gear.first_tor <= peer < gear.switches:
+        return True
+    for uplink in range(first_port(gear, peer, UPPER), first_port(gear, peer, LOWER)):
+        if gear.links[uplink]["dying_at"] > since - DEAD_S:
+            return True
+    return False
+
+
+@inner
 def _note_routed_deaths(gear, node, side, tor, runs, now):
     """No copy shows which way they were sent. They count for a blocked link if it is the only one that they could have
     taken, and nothing else there could have killed them; or for all, if all are blocked."""
@@ -87,7 +99,7 @@ def _note_routed_deaths(gear, node, side, tor, runs, now):
         return
     for port in range(first_port(gear, node, side), first_port(gear, node, side + 1)):
         link = gear.links[port]
-        if _leads_on(gear, port, side, tor) and _is_stopped(link, now):
+        if _leads_on(gear, port, side, tor) and _is_stopped(link, now) and _would_show_life(gear, port):
             link["routed_deaths"] += runs
             link["routed_dying_at"] = min(link["routed_dying_at"], now)
             link["is_dead"] |= link["routed_deaths"] >= DEAD_RUNS and now - link["routed_dying_at"] >= DEAD_S

@@ -108,7 +108,7 @@ class Screen(NamedTuple):
         graph, classes, own = site.graph, site.classes, site.nodes * PARTS
         racks = len(site.fabric) - site.fabric.first_tor
         widths = np.diff(graph.sides)[np.searchsorted(graph.sides, np.arange(len(graph.peer)), "right") - 1]
-        sought = site.promise.loss * np.append(np.full(own, SOUGHT_SHARE), LINK_SHARE * widths)
+        sought = site.promise.loss * np.append(np.full(own, SOUGHT_SHARE), SOUGHT_SHARE * LINK_SHARE * widths)
         scores, paces, losing = np.zeros((3, len(sought), classes), np.float32)
         first_leaves = graph.peer[graph.sides[2 * (site.fabric.first_tor + np.arange(racks))]]
         # False trials then do not grow with the fleet.
@@ -175,6 +175,8 @@ def _raise(gear, screen, loss, usual, weight):
     loss["floor"] += known
     if loss["floor"] > LOUD:
         return False
+    if loss["is_marked"] and known > screen.sought[0] / 2:  # a trial's controls can tell more than the screen
+        return True
     likely = highest = 0.0
     for entry in entries[:count]:
         likely += _likely_loss(screen, entry, traffic)
