@@ -208,6 +208,8 @@ def is_readable(gear, row, gap, now):
         return False
     if counts[DIED] <= counts[NEXT] and counts[NEXT] * max(missed_at(gear, row, gap), LEAST_MISSED) > MOST_MISPLACED:
         return False
+    if counts[DAMAGED] and gap == BEFORE:  # a switch copies a probe as it came in
+        return False
     if far == HOST:
         return gear.nodes[node]["has_egress"]
     if row["rack"] == NONE and now < gear.nodes[near]["overrun_until"]:

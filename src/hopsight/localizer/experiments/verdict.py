@@ -96,7 +96,9 @@ def verdict(gap: Gap, critical: float) -> Finding | Wait:
     results = [_judge(gap, sort, critical) for sort in sorts]
     findings = (result for result in results if isinstance(result, Finding))
     return min(
-        findings, key=lambda it: it.sort is Sort.queue, default=max(results, key=Wait.rival.__eq__, default=Wait.losses)
+        findings,
+        key=lambda it: it.sort is Sort.queue,
+        default=max(results, key=lambda it: it is not Wait.losses, default=Wait.losses),
     )
 
 
