@@ -14,7 +14,7 @@ from hopsight.topology.graph import LOWER, UPPER
 
 MOST_SHARE = 0.75  # chosen: of what is left of a limit, the most that one wish takes, so that the next is not starved
 LEAST_ROOM = 0.15  # chosen: of a limit, what arms may take even if the baseline takes it all
-LEAST_RATE = 5.0  # chosen: an arm that would get fewer probes a second is left out
+LEAST_SHARE = 0.01  # chosen: an arm that would get less of its wish is left out
 LOAD_WEIGHT = 0.4  # chosen: of each order, in the running average of what a policer is offered
 MOST_LOADS = 64
 ROOM, WANTED, TAKEN, IS_NEEDED = range(4)  # the rows of the scratch array. Its last two columns are the allowances
@@ -77,7 +77,7 @@ def _serve(gear, arms, scratch, loads, weights, counts):
                 if _binds(scratch, entry, weights[at, place]):
                     share = min(share, MOST_SHARE * max(scratch[ROOM, entry], 0) / (scratch[WANTED, entry] + 1e-9))
         for at in range(start, stop):
-            arms[at]["rate"] *= share
+            arms[at]["rate"] *= share * (share > LEAST_SHARE)
         start = stop
     for at, arm in enumerate(arms):
         for place in range(counts[at]):
@@ -88,8 +88,9 @@ def _serve(gear, arms, scratch, loads, weights, counts):
 
 
 @hot
-def share_out(gear, arms, owners, unmarked, marked, most_to_nic, scratch, loads, weights, counts, dice):
-    """The arms are in order of urgency. `unmarked` and `marked` are the allowances. Returns how many arms are left."""
+def share_out(gear, arms, owners, promising, unmarked, marked, most_to_nic, scratch, loads, weights, counts, dice):
+    """The arms are in order of urgency, and the first so many are `promising`: replies must not overrun the mirrors
+    that those need. `unmarked` and `marked` are the allowances. Returns how many arms are left."""
     nodes = len(gear.nodes)
     scratch[:] = 0
     scratch[ROOM, 3 * nodes], scratch[ROOM, 3 * nodes + 1] = unmarked, marked
@@ -101,7 +102,7 @@ def share_out(gear, arms, owners, unmarked, marked, most_to_nic, scratch, loads,
             )
     for at, arm in enumerate(arms):
         counts[at] = _loads_of(gear, arm, loads[at], weights[at], dice)
-        is_trial = arm["marked"] and role_of(arm["number"]) == OWN and arm["run"] > 1
+        is_trial = at < promising and arm["marked"] and role_of(arm["number"]) == OWN
         if is_trial and (site_of(arm["number"])[1] != ROUTED or not arm["hops"]):
             for place in range(counts[at]):
                 scratch[IS_NEEDED, loads[at, place]] += weights[at, place] > 0
@@ -111,7 +112,7 @@ def share_out(gear, arms, owners, unmarked, marked, most_to_nic, scratch, loads,
             _serve(gear, arms[start:stop], scratch, loads[start:stop], weights[start:stop], counts[start:stop])
             start = stop
     for at in range(len(arms)):
-        if arms[at]["rate"] >= LEAST_RATE:
+        if arms[at]["rate"] > 0:
             arms[kept], kept = arms[at], kept + 1
     for kind in (DECAP, COPIES, REPLIES):
         for node in range(nodes):

@@ -63,6 +63,8 @@ POLICER = np.dtype(
         ("met_at", "f8"),
         ("limit", "f4"),  # a second, with `steady`; infinite if none is known
         ("steady", "f4"),  # what the baseline takes of it
+        ("counted", "f4"),  # of that, in the reports of this period
+        ("growth", "f4"),  # of the limit, a second, while all of it is used
         ("load", "f4"),  # and what arms have lately been ordered to
         ("tried", "f4"),  # these three fade
         ("dropped", "f4"),

@@ -11,6 +11,7 @@ import math
 import numpy as np
 
 from hopsight.base.jit import kernel
+from hopsight.localizer.experiments.gear import LOUD
 from hopsight.localizer.experiments.parts import EAST_WEST, FROM_ABOVE, HOSTS_LARGE, PARTS, TO_ABOVE
 from hopsight.localizer.experiments.screen import LOG_ROWS, PERIOD_S, PERIODS, period_of, suspects_of
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, ROUTED, SENDINGS
@@ -33,8 +34,10 @@ def odds_of_health(gear, screen, promised, now):
         loss = screen.log[number % LOG_ROWS]
         if loss["at"] < since:
             break
+        if loss["floor"] > LOUD or not loss["is_steady"]:
+            continue
         weight = math.log((promised + loss["floor"]) / (promised * QUIET_SHARE + loss["floor"])) * loss["probes"]
-        for entry in screen.entries[: suspects_of(gear, loss, screen.entries)[0] * loss["is_steady"]]:
+        for entry in screen.entries[: suspects_of(gear, loss, screen.entries)[0]]:
             if entry < lost.shape[1]:
                 lost[period_of(loss["at"]), entry, loss["traffic"]] += weight
     by_entry = np.zeros((3, passed.shape[1], passed.shape[2]), np.float32)

@@ -10,7 +10,7 @@ from hopsight.localizer.experiments import design, doses, stems
 from hopsight.localizer.experiments.design import MARKED, NO_CONTROL, UNMARKED, WISH
 from hopsight.localizer.experiments.extent import Extents
 from hopsight.localizer.experiments.faults import Faults
-from hopsight.localizer.experiments.gear import Gear
+from hopsight.localizer.experiments.gear import COPIES, Gear
 from hopsight.localizer.experiments.parts import PARTS
 from hopsight.localizer.experiments.screen import LOG_ROWS, NOISY, Screen
 from hopsight.localizer.experiments.table import BACK, OUT, POOLED, REFINING, TWIN_LOSSES
@@ -75,12 +75,14 @@ class Dispatcher:
                 self._owners[looks_from:count],
             ]
         )
-        rates = site.rates
+        promising = np.count_nonzero(wishes["rank"] >= TRIAL_RANK + PROMISING + self._screen.opens_at / 2)
+        rates, promising = site.rates, len(urgent) + int(np.searchsorted(self._owners[:count], promising))
         unmarked = UNMARKED_SHARE * site.scope.share * (rates.follow_up - rates.marked)
         kept = doses.share_out(
             gear,
             arms,
             owners,
+            promising,
             float(unmarked),
             float(rates.marked),
             site.probing.nic_cap / 2,
@@ -149,7 +151,11 @@ class Dispatcher:
         """Looks and watches, which are unmarked wherever that shows anything."""
         gear, screen, nodes = self._gear, self._screen, self._gear.nodes
         least = np.array([max(2 * LOOK_SCORE, screen.opens_at - PINNED_LOOK_MARGIN)] * 2 + [LOOK_SCORE])[:, None]
-        is_wanted = ((scores > least) | (watched > 0)) & (self._trials.tables.slot_of == NONE)
+        tables, is_wanted = self._trials.tables, (scores > least) | (watched > 0)
+        # Where copies are scarce a trial may have to wait for them. Meanwhile unmarked probes can clear its switch.
+        is_scarce = np.isfinite(gear.policers["limit"][COPIES]).any()
+        is_waiting = np.append(is_scarce & (tables.trials["promise"] < PROMISING), True)
+        is_wanted &= is_waiting[tables.slot_of]
         sites = np.argwhere(is_wanted & (nodes["is_tried"] & (nodes["loss"] == 0))[:, None, None])
         wishes, (node, sending, traffic) = self._wishes(sites, OWN), sites.T
         score, is_routed = scores[node, sending, traffic], sending == ROUTED
@@ -171,7 +177,7 @@ class Dispatcher:
         )
         wishes["long_share"] = is_routed & nodes["is_slow"][node]
         wishes["ways"], wishes["is_single"] = np.where(is_routed & ~wishes["is_marked"], 1, 2), True
-        return wishes[wishes["rate"] > 0]
+        return wishes[(wishes["rate"] > 0) & ~(wishes["is_marked"] & (tables.slot_of[node, sending, traffic] != NONE))]
 
     def _leads(self, now: float) -> np.ndarray:
         """The route of each loopback that has just been lost, many times more. That tests all its switches at once."""

@@ -31,7 +31,8 @@ MEMORY_S = 0.25  # chosen: a few rounds
 SETTLE_S = 0.35  # measured: from a new limit until the readings show its effect
 BASELINE_SETTLE_S = 1.3  # derived: the same for the baseline, which is planned 0.8 s ahead
 KEPT_SHARE = 0.88  # chosen: of the rate that got through
-GROWTH = 0.02  # chosen: of a limit, a second, so that a mistake or a change does not last
+MOST_FALL = 0.75  # chosen: a limit that has been kept to is not far out
+GROWTHS = 0.2, 0.015  # chosen: of a limit, a second, until it has been met twice and afterwards
 LEAST = (60.0, 6000.0, 200.0)  # chosen: loopbacks, copies, and replies from one NIC
 FORGOTTEN = 200_000.0  # chosen: a limit that has grown so far binds nothing
 COPIES_KEPT = 300.0  # chosen: a mirror's loss is that of so many copies
@@ -96,34 +97,41 @@ def _presume_alike(gear, node):
         met += level[other] == level[node] and limits[other]["met_at"] > -np.inf
     for other in range(gear.switches if met > 2 else 0):
         if level[other] == level[node] and limits[other]["limit"] == np.inf:
-            limits[other]["limit"] = max(limits[node]["limit"], 2 * limits[other]["steady"])
+            limits[other]["limit"], limits[other]["growth"] = limits[node]["limit"], GROWTHS[0]
+
+
+@inner
+def _lower_limit(policer, least, now):
+    """The first estimate is rough, so the limit then grows fast until it is met again."""
+    offered = policer["load"] + policer["steady"]
+    limit = KEPT_SHARE * offered * (1 - policer["dropped"] / policer["tried"])
+    if offered < 1.2 * policer["limit"] < np.inf:  # or else what overruns it is not bound by the limit
+        limit = max(min(limit, KEPT_SHARE * policer["limit"]), MOST_FALL * policer["limit"])
+    if now - policer["met_at"] > BASELINE_SETTLE_S:
+        policer["growth"] = GROWTHS[0] if policer["limit"] == np.inf else GROWTHS[1]
+    policer["limit"], policer["met_at"] = max(limit, least), now
 
 
 @hot
 def review(gear, seconds, now):
     """Returns whether any switch is now known to be dropping loopbacks, and was not."""
-    kept, growth, is_news = math.exp(-seconds / MEMORY_S), 1 + GROWTH * seconds, False
+    kept, is_news = math.exp(-seconds / MEMORY_S), False
     for kind in (DECAP, COPIES, REPLIES):
         for node in range(gear.switches):
-            policer = gear.policers[kind, node]
+            policer, state = gear.policers[kind, node], gear.nodes[node]
             if policer["limit"] < np.inf:
-                policer["limit"] = policer["limit"] * growth if policer["limit"] < FORGOTTEN else np.inf
+                is_used = policer["load"] + policer["steady"] > policer["limit"] / 2
+                policer["limit"] *= 1 + seconds * (policer["growth"] if is_used else GROWTHS[1])
+                policer["limit"] = policer["limit"] if policer["limit"] < FORGOTTEN else np.inf
             if not policer["tried"]:
                 continue
-            if policer["signs"] >= SIGNS and not (kind == REPLIES and gear.nodes[node]["is_slow"]):
+            if policer["signs"] >= SIGNS and not (kind == REPLIES and state["is_slow"]):
                 if kind == DECAP:
-                    is_news |= gear.nodes[node]["overrun_until"] < now
-                    is_first = policer["met_at"] == -np.inf
-                    until = now + (BASELINE_SETTLE_S if is_first else SETTLE_S)
-                    gear.nodes[node]["overrun_until"] = max(gear.nodes[node]["overrun_until"], until)
+                    is_news |= state["overrun_until"] < now
+                    settle_s = BASELINE_SETTLE_S if policer["steady"] > policer["load"] else SETTLE_S
+                    state["overrun_until"] = max(state["overrun_until"], now + settle_s)
                 if now - policer["met_at"] > SETTLE_S:
-                    passed = (policer["load"] + policer["steady"]) * (1 - policer["dropped"] / policer["tried"])
-                    is_ours = policer["load"] + policer["steady"] < 1.2 * policer["limit"]
-                    limit = KEPT_SHARE * (min(passed, policer["limit"]) if is_ours else passed)
-                    policer["limit"], policer["met_at"] = (
-                        max(limit, policer["limit"] / 2 if is_ours and policer["limit"] < np.inf else 0, LEAST[kind]),
-                        now,
-                    )
+                    _lower_limit(policer, LEAST[kind], now)
                     if kind == DECAP:
                         _presume_alike(gear, node)
                 policer["signs"] = 0

@@ -86,10 +86,11 @@ LOSS = np.dtype(
 
 
 class Screen(NamedTuple):
-    """The first four are by entry and class."""
+    """The first five are by entry and class."""
 
     scores: np.ndarray
     paces: np.ndarray  # the baseline's probes a second that test it
+    reported: np.ndarray  # the same, in the reports of this period
     losing: np.ndarray  # probes a second that it seems to lose
     passed: np.ndarray  # by period first, and for the nodes' entries alone: probes that count towards `healthy`
     sought: np.ndarray  # for each entry
@@ -109,12 +110,12 @@ class Screen(NamedTuple):
         racks = len(site.fabric) - site.fabric.first_tor
         widths = np.diff(graph.sides)[np.searchsorted(graph.sides, np.arange(len(graph.peer)), "right") - 1]
         sought = site.promise.loss * np.append(np.full(own, SOUGHT_SHARE), SOUGHT_SHARE * LINK_SHARE * widths)
-        scores, paces, losing = np.zeros((3, len(sought), classes), np.float32)
+        scores, paces, reported, losing = np.zeros((4, len(sought), classes), np.float32)
         first_leaves = graph.peer[graph.sides[2 * (site.fabric.first_tor + np.arange(racks))]]
         # False trials then do not grow with the fleet.
         opens_at = math.log(site.scope.fleet_nodes) + 0.3
         return cls(
-            scores, paces, losing, np.zeros((PERIODS + 1, own, classes), np.float32), sought,
+            scores, paces, reported, losing, np.zeros((PERIODS + 1, own, classes), np.float32), sought,
             np.append(np.zeros(own), np.log(widths)),
             np.zeros((racks, classes, 2)), np.zeros((racks, classes)), np.unique(first_leaves, return_inverse=True)[1],
             np.zeros((site.nodes, SENDINGS, classes), np.float32), np.zeros(LOG_ROWS, LOSS), np.zeros(1, np.int64),
@@ -299,11 +300,11 @@ def add_baseline(gear, screen, loopbacks, first_rack, racks, now):
         rest, is_large = divmod(np.int64(row["key"]), 2)
         rest, traffic = divmod(rest, classes)
         node, way = divmod(rest, WAYS)
-        gear.policers[DECAP, node]["steady"] += row["probes"] / PERIOD_S / 2
+        gear.policers[DECAP, node]["counted"] += row["probes"]
         for part in (FROM_ABOVE + (way >> 1), TO_ABOVE + (way & 1), EAST_WEST):
             if is_large and (part != EAST_WEST or way == ACROSS):
                 passed[node * PARTS + part, traffic] += row["probes"]
-                screen.paces[node * PARTS + part, traffic] += row["probes"] / PERIOD_S / 2
+                screen.reported[node * PARTS + part, traffic] += row["probes"]
     for at in range(len(racks)):
         rack = first_rack + at
         base = (gear.first_tor + rack) * PARTS
@@ -312,8 +313,8 @@ def add_baseline(gear, screen, loopbacks, first_rack, racks, now):
             screen.racks[rack, traffic, 1] += every
             if not _is_noisy(gear, screen, rack, traffic, now):
                 passed[base + HOSTS_LARGE, traffic] += large
-                screen.paces[base + HOSTS_LARGE, traffic] += large / PERIOD_S / 2
-                screen.paces[base + HOSTS, traffic] += every / PERIOD_S / 2
+                screen.reported[base + HOSTS_LARGE, traffic] += large
+                screen.reported[base + HOSTS, traffic] += every
 
 
 @hot
@@ -322,15 +323,19 @@ def begin_period(gear, screen, now):
     screen.passed[period_of(now)] = 0
     for entry in range(screen.passed.shape[1]):
         for traffic in range(screen.scores.shape[1]):
-            screen.paces[entry, traffic] /= 2
+            screen.paces[entry, traffic] = (
+                screen.paces[entry, traffic] + screen.reported[entry, traffic] / PERIOD_S
+            ) / 2
+            screen.reported[entry, traffic] = 0
     for node in range(gear.switches):
-        gear.policers[DECAP, node]["steady"] /= 2
+        decap = gear.policers[DECAP, node]
+        decap["steady"], decap["counted"] = (decap["steady"] + decap["counted"] / PERIOD_S) / 2, 0
         for side in range(1 + (node >= gear.first_tor)):
             first, end = first_port(gear, node, side), first_port(gear, node, side + 1)
             part = node * PARTS + (HOSTS if side == LOWER else FROM_ABOVE)
             for port in range(first, end):
                 for traffic in range(screen.scores.shape[1]):
-                    screen.paces[link_entry(gear, port), traffic] = 1.5 * screen.paces[part, traffic] / (end - first)
+                    screen.paces[link_entry(gear, port), traffic] = screen.paces[part, traffic] / (end - first)
 
 
 @hot
@@ -340,12 +345,22 @@ def take_back(gear, screen, since):
         loss = screen.log[number % LOG_ROWS]
         if loss["at"] < since:
             return
+        if loss["floor"] > LOUD:
+            continue
         count, known = suspects_of(gear, loss, screen.entries)
         if known > 2 * loss["floor"] + GAP_LOSS:
             loss["floor"], loss["wants_replay"] = known, False
             for entry in screen.entries[:count]:
                 screen.scores[entry, loss["traffic"]] *= 0.5 * (known < LOUD)
                 screen.losing[entry, loss["traffic"]] = 0
+
+
+@inner
+def _excuse(gear, screen, tor, traffic):
+    """What its unmarked probes have just lost was lost above it."""
+    screen.scores[tor * PARTS + HOSTS, traffic] = screen.scores[tor * PARTS + HOSTS_LARGE, traffic] = 0
+    for port in range(first_port(gear, tor, LOWER), first_port(gear, tor, LOWER + 1)):
+        screen.scores[link_entry(gear, port), traffic] = 0
 
 
 @inner
@@ -363,7 +378,10 @@ def _measure_racks(gear, screen, seconds, pods):
         for rack in range(len(screen.racks)):
             pod = pods[screen.pod_of[rack]]
             known = gear.nodes[gear.first_tor + rack]["loss_above"]
-            screen.rack_floors[rack, traffic] = max((pod[0] - pod[2]) / (pod[1] - pod[3] + 2000), known)
+            floor = max((pod[0] - pod[2]) / (pod[1] - pod[3] + 2000), known)
+            if floor > NOISY >= screen.rack_floors[rack, traffic]:
+                _excuse(gear, screen, gear.first_tor + rack, traffic)
+            screen.rack_floors[rack, traffic] = floor
 
 
 @hot

@@ -185,7 +185,7 @@ class Watch:
         self.health = odds_of_health(gear, self.screen, site.promise.loss, now)
         tors, decap = slice(gear.first_tor, gear.switches), gear.policers[DECAP]
         paces = self.screen.paces[HOSTS : gear.switches * PARTS : PARTS][tors].sum(axis=1)
-        gear.policers["steady"][REPLIES, tors] = 1.5 * paces / np.diff(site.fabric.rack_start)
+        gear.policers["steady"][REPLIES, tors] = paces / np.diff(site.fabric.rack_start)
         self._spared = np.isfinite(decap["limit"]) & (
             self._spared | (decap["limit"] < SPARING_MARGIN * decap["steady"])
         )
