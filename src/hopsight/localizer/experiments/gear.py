@@ -66,7 +66,9 @@ POLICER = np.dtype(
         ("counted", "f4"),  # of that, in the reports of this period
         ("growth", "f4"),  # of the limit, a second, while all of it is used
         ("load", "f4"),  # and what arms have lately been ordered to
-        ("tried", "f4"),  # these three fade
+        ("most", "f4"),  # a second, that it has lately been seen to let through
+        ("passed", "f4"),  # these four fade
+        ("tried", "f4"),
         ("dropped", "f4"),
         ("signs", "f4"),
     ],

@@ -114,7 +114,6 @@ def _note_routed(gear, row, now):
             link = gear.links[port]
             link["routed_at"], link["routed_deaths"], link["routed_dying_at"] = now, 0, np.inf
             link["is_dead"] = False
-            link["intact_at"] = now
     if node != NONE and after[PROBES] > after[DIED]:
         gear.nodes[node]["routed_at"] = now
     has_route = now - gear.nodes[tor]["routed_at"] < REACHED_S

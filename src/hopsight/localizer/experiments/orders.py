@@ -75,7 +75,7 @@ class Dispatcher:
                 self._owners[looks_from:count],
             ]
         )
-        promising = np.count_nonzero(wishes["rank"] >= TRIAL_RANK + PROMISING + self._screen.opens_at / 2)
+        promising = int(np.sum(wishes["rank"] >= TRIAL_RANK + PROMISING + self._screen.opens_at / 2))
         rates, promising = site.rates, len(urgent) + int(np.searchsorted(self._owners[:count], promising))
         unmarked = UNMARKED_SHARE * site.scope.share * (rates.follow_up - rates.marked)
         kept = doses.share_out(

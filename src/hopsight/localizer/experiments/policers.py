@@ -1,7 +1,7 @@
 """Learns the limits of sound gear, so that arms can keep under them. A mistake here only costs time.
 
 A token bucket lets the start of a run through and takes its end, which nothing else does. One estimate serves for
-IP-in-IP, for mirrors and for hosts: the limit is the share that got through of what was being offered.
+IP-in-IP, for mirrors and for hosts: the limit is a little under the most that has just got through.
 """
 
 import math
@@ -22,7 +22,7 @@ from hopsight.cluster.experiments import (
     SEVERAL,
     TAIL,
 )
-from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES
+from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, Gear
 from hopsight.localizer.experiments.tags import has_large_probes
 from hopsight.topology.graph import NONE
 
@@ -31,8 +31,9 @@ MEMORY_S = 0.25  # chosen: a few rounds
 SETTLE_S = 0.35  # measured: from a new limit until the readings show its effect
 BASELINE_SETTLE_S = 1.3  # derived: the same for the baseline, which is planned 0.8 s ahead
 KEPT_SHARE = 0.88  # chosen: of the rate that got through
-MOST_FALL = 0.75  # chosen: a limit that has been kept to is not far out
-GROWTHS = 0.2, 0.015  # chosen: of a limit, a second, until it has been met twice and afterwards
+MOST_S = 1.5  # chosen: the most that got through is forgotten over so long
+COPIES_MOST_KEPT = 0.9  # chosen: the same for a mirror, at each report of an analyzer
+GROWTHS = 0.06, 0.015  # chosen: of a limit, a second, until it has been met twice and afterwards
 LEAST = (60.0, 6000.0, 200.0)  # chosen: loopbacks, copies, and replies from one NIC
 FORGOTTEN = 200_000.0  # chosen: a limit that has grown so far binds nothing
 COPIES_KEPT = 300.0  # chosen: a mirror's loss is that of so many copies
@@ -44,6 +45,11 @@ def _note(policer, tried, dropped, signs):
     policer["tried"] += tried
     policer["dropped"] += dropped
     policer["signs"] += signs
+
+
+@inner
+def _nics(gear, rack):
+    return gear.graph.rack_start[rack + 1] - gear.graph.rack_start[rack]
 
 
 @inner
@@ -68,10 +74,13 @@ def note_passages(gear, passages, now):
             cut_short = counts[TAIL] - 2 * counts[SEVERAL]
             if near == HOST or (far == HOST and not gear.nodes[node]["has_egress"]):
                 _note(gear.policers[REPLIES, node], counts[PROBES], counts[DIED], cut_short)
+                gear.policers[REPLIES, node]["passed"] += (counts[DUE] + counts[NEXT]) / _nics(gear, row["rack"])
             elif row["rack"] == NONE and near < gear.switches:
                 is_explained = max(gear.nodes[near]["loss"], gear.nodes[far]["loss"]) > LOUD
                 is_overrun = counts[DUE] > 4 * counts[NEXT] and not is_explained
                 _note(gear.policers[DECAP, near], counts[PROBES], counts[DIED], cut_short * is_overrun)
+                gear.policers[DECAP, near]["passed"] += counts[DUE] + counts[NEXT]
+                gear.policers[DECAP, far]["passed"] += counts[DUE] * (gap == AFTER)
             mirror = node if far == HOST else far
             if 0 <= mirror < gear.switches and (far != HOST or gear.nodes[node]["has_egress"]):
                 _note(gear.policers[COPIES, mirror], counts[DUE], counts[MISSED], counts[CUT])
@@ -97,19 +106,40 @@ def _presume_alike(gear, node):
         met += level[other] == level[node] and limits[other]["met_at"] > -np.inf
     for other in range(gear.switches if met > 2 else 0):
         if level[other] == level[node] and limits[other]["limit"] == np.inf:
-            limits[other]["limit"], limits[other]["growth"] = limits[node]["limit"], GROWTHS[0]
+            limits[other]["limit"] = max(limits[node]["limit"], limits[other]["most"])
+            limits[other]["growth"] = GROWTHS[0]
 
 
 @inner
 def _lower_limit(policer, least, now):
     """The first estimate is rough, so the limit then grows fast until it is met again."""
-    offered = policer["load"] + policer["steady"]
-    limit = KEPT_SHARE * offered * (1 - policer["dropped"] / policer["tried"])
-    if offered < 1.2 * policer["limit"] < np.inf:  # or else what overruns it is not bound by the limit
-        limit = max(min(limit, KEPT_SHARE * policer["limit"]), MOST_FALL * policer["limit"])
     if now - policer["met_at"] > BASELINE_SETTLE_S:
-        policer["growth"] = GROWTHS[0] if policer["limit"] == np.inf else GROWTHS[1]
-    policer["limit"], policer["met_at"] = max(limit, least), now
+        policer["growth"] = GROWTHS[0] if policer["met_at"] == -np.inf else GROWTHS[1]
+    policer["limit"], policer["met_at"] = max(KEPT_SHARE * policer["most"], least), now
+
+
+@inner
+def _measure(policer, seconds):
+    """The baseline is taken to get through as well as the arms do."""
+    spared = 1 - policer["dropped"] / (policer["tried"] + 1)
+    rate = policer["passed"] / MEMORY_S + policer["steady"] * spared
+    policer["most"] = max(policer["most"] * math.exp(-seconds / MOST_S), rate)
+
+
+@hot
+def note_tallies(gear, tallies):
+    for row in tallies:
+        for node in row["path"][: row["hops"]]:
+            gear.policers[DECAP, node]["passed"] += row["answered"]
+        if row["rack"] != NONE:
+            gear.policers[REPLIES, gear.first_tor + row["rack"]]["passed"] += row["answered"] / _nics(gear, row["rack"])
+
+
+def note_copy_rates(gear: Gear, rates: np.ndarray) -> None:
+    """The analyzers count all of a mirror's copies, which no reading does."""
+    policers = gear.policers[COPIES, : gear.switches]
+    policers["most"] = np.maximum(policers["most"] * COPIES_MOST_KEPT, rates)
+    policers["limit"] = np.maximum(policers["limit"], KEPT_SHARE * rates)
 
 
 @hot
@@ -123,8 +153,10 @@ def review(gear, seconds, now):
                 is_used = policer["load"] + policer["steady"] > policer["limit"] / 2
                 policer["limit"] *= 1 + seconds * (policer["growth"] if is_used else GROWTHS[1])
                 policer["limit"] = policer["limit"] if policer["limit"] < FORGOTTEN else np.inf
-            if not policer["tried"]:
+            if not policer["tried"] + policer["passed"]:
                 continue
+            if kind != COPIES:
+                _measure(policer, seconds)
             if policer["signs"] >= SIGNS and not (kind == REPLIES and state["is_slow"]):
                 if kind == DECAP:
                     is_news |= state["overrun_until"] < now
@@ -135,6 +167,7 @@ def review(gear, seconds, now):
                     if kind == DECAP:
                         _presume_alike(gear, node)
                 policer["signs"] = 0
+            policer["passed"] = policer["passed"] * kept if policer["passed"] > 0.01 else 0
             policer["tried"] = policer["tried"] * kept if policer["tried"] > 1 else 0
             policer["dropped"], policer["signs"] = policer["dropped"] * kept, max(policer["signs"], -SIGNS) * kept**0.25
     return is_news

@@ -80,6 +80,7 @@ FULL_SHARE, STEADY_SHARE = 0.22, 0.55  # chosen: of runs, the most that a full q
 STEADY_PASS_ODDS = 5.0  # chosen: as PASS_ODDS
 TWIN_LOSSES = 3  # chosen: after so many, a trial's twins are marked, to learn where they are lost
 PROMISE_RATE, EVENT_PROMISE, MOST_PROMISE = 3e-4, 2.0, 12.0  # chosen: a running test of loss at that rate
+PROMISE_DRIFT = 0.5  # chosen: a second, so that a trial which gets no probes ends
 
 FREE, TRYING, REFINING = range(3)
 TRIAL = np.dtype(
@@ -217,7 +218,7 @@ def is_readable(gear, row, gap, now):
     if not counts[ENTIRE] or far == NONE:
         return True
     link = gear.links[port_to(gear, near, far)]
-    return link["is_dead"] or now - link["intact_at"] < WITNESS_S
+    return link["is_dead"] or now - (link["intact_at"] if row["rack"] == NONE else link["routed_at"]) < WITNESS_S
 
 
 @inner
@@ -407,7 +408,7 @@ def close_pass(gear, tables, seconds, now):
                 if _close_gap(gear, tables, slot, leg, gap, kept, now):
                     trial["promise"] = min(trial["promise"], EVENT_PROMISE)
         trial["lost_at"] = now if trial["has_news"] else trial["lost_at"]
-        trial["promise"] = min(trial["promise"], MOST_PROMISE)
+        trial["promise"] = min(trial["promise"], MOST_PROMISE) - PROMISE_DRIFT * seconds
         trial["whole_runs"], trial["cut_runs"] = trial["whole_runs"] * kept**0.1, trial["cut_runs"] * kept**0.1
         is_outdated = gear.nodes[trial["node"]]["changed_at"] > trial["counted_from"]
         if is_outdated or trial["promise"] < 0:

@@ -28,9 +28,7 @@ from hopsight.topology.graph import LOWER, NONE, UPPER
 TAKEN_BACK_S = 4.0  # chosen: what is newly known to lose probes may have done so for this long
 SLOW_SHARE, PROMPT_SHARE, MUTE_SHARE = 0.15, 0.85, 0.5  # chosen: of a rack's probes, see `gear.NODE`
 WATCH_MARGINS = 1.3, 1.7  # chosen: times HEALTHY_ODDS, at which a watch begins and ends
-SPARING_MARGIN = (
-    1.5  # chosen: the baseline goes round a switch whose policer leaves it less than so many times its need
-)
+SPARING_MARGIN = 1.8  # chosen: the baseline goes round a policer whose limit is under so many times its need
 
 
 class Watch:
@@ -52,6 +50,8 @@ class Watch:
         self._spared = np.zeros(site.nodes, bool)  # for their policers
         self._known: dict[tuple[int, int], float] = {}
         self._numbers: dict[str, int] = {}  # of each prober's last Unmarked
+        self._is_overrun = False
+        self._copies: dict[str, tuple[np.ndarray, float]] = {}  # each analyzer's last rates, and when
         self._has_gap: set[str] = set()
         self._at, self._period, self._changed_at = now, int(now / PERIOD_S), -np.inf
         fabric = site.fabric
@@ -84,14 +84,19 @@ class Watch:
                     self._read_baseline(sender, message, now)
                 case messages.MirrorHealth() if len(message.copies) == gear.switches:
                     gear.nodes["copied_at"][np.flatnonzero(message.copies)], self.moved[sender] = now, message.moved
+                    self._copies[sender] = message.copies / messages.HEALTH_S, now
+                    fresh = (rates for rates, at in self._copies.values() if now - at < 1.5 * messages.HEALTH_S)
+                    policers.note_copy_rates(gear, sum(fresh, np.zeros(gear.switches)))
         if rows["tallies"] and len(tallies := join([np.zeros(0, TALLY), *rows["tallies"]])):
             links.note_tallies(gear, tallies, now)
+            policers.note_tallies(gear, tallies)
             screen.add_tallies(gear, self.screen, tallies, now)
             table.add_tallies(gear, self.trials.tables, tallies)
             self.hosts.add_tallies(tallies)
         if rows["passages"] and len(passages := join([np.zeros(0, PASSAGE), *rows["passages"]])):
             links.note_passages(gear, passages, now)
             policers.note_passages(gear, passages, now)
+            self._is_overrun |= policers.review(gear, 0.0, now)  # before its losses can count as a switch's
             screen.add_passages(gear, self.screen, passages, now)
             table.add_passages(gear, self.trials.tables, passages, now)
             self.faults.read(passages, now)
@@ -120,7 +125,7 @@ class Watch:
 
     def advance(self, now: float) -> None:
         gear, seconds, self._at = self.gear, now - self._at, now
-        is_overrun = policers.review(gear, seconds, now)
+        is_overrun, self._is_overrun = self._is_overrun | policers.review(gear, seconds, now), False
         self.faults.review(now)
         self.extents.review(seconds, now)
         changed_at = gear.nodes["changed_at"].max()
@@ -189,7 +194,7 @@ class Watch:
         self._spared = np.isfinite(decap["limit"]) & (
             self._spared | (decap["limit"] < SPARING_MARGIN * decap["steady"])
         )
-        self._spared &= decap["limit"] < 4 * site.classes * site.rates.needed * 2.0 ** (
+        self._spared &= decap["limit"] < 5 * site.classes * site.rates.needed * 2.0 ** (
             gear.levels - 1 - site.graph.level
         )
         self._avoid()
