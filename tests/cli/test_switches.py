@@ -247,6 +247,18 @@ def test_eos_keeps_out_others_ip_in_ip_without_replacing_an_acl_and_undoes_it_al
     ]
 
 
+@pytest.mark.parametrize(("old", "new"), [("\n", "\r\n"), ("\n", "\r\r\n"), ("   ", ""), ("   ", "\t")])
+def test_a_terminals_log_or_a_pasted_configuration_hides_no_acl(site: Site, old: str, new: str) -> None:
+    clean = site.eos(*site.running(RUNNING_CONFIG))
+    assert site.eos(*site.running(RUNNING_CONFIG.replace(old, new))) == clean
+
+
+def test_a_configuration_that_was_saved_through_the_pager_is_refused(site: Site) -> None:
+    paged = RUNNING_CONFIG.replace("   ip access-group", "\x1b[7m --More-- \x1b[27m\x1b[K   ip access-group")
+    with pytest.raises(BadInput, match="terminal length 0"):
+        site.eos(*site.running(paged))
+
+
 @pytest.mark.parametrize("name", ["Ethernet2 rx\nusername mallory privilege 15 nopassword\n!", "Ethernet2 both !", ""])
 def test_an_interfaces_name_adds_no_command_and_takes_away_no_filter(site: Site, name: str) -> None:
     with pytest.raises(BadInput, match=r"(?s)switches\.spine\.interfaces: .* station"):

@@ -24,12 +24,16 @@ class RunningConfig:
     def read(cls, path: Path) -> "RunningConfig":
         """From the output of `show running-config`."""
         text = read_text(path)
-        blocks = dict(re.findall(r"^interface (\S+) *$((?:\n .*)*)", text, re.MULTILINE))
+        if "--More--" in text:
+            raise BadInput(f"{path}: has the pager's --More--, which hides lines. Save it after `terminal length 0`")
+        # A block ends at `!`, not with its indentation: a paste may lose that, and an ACL that is missed is replaced.
+        blocks = dict(re.findall(r"^interface (\S+) *$((?:\n(?!interface |! *$).*)*)", text, re.MULTILINE))
         if not blocks:
             raise BadInput(f"{path}: has no interface, so it is not the output of `show running-config`")
 
         def setting(pattern: str) -> dict[str, str]:
-            return {port: found[1] for port, lines in blocks.items() if (found := re.search(rf"\n +{pattern}", lines))}
+            line = re.compile(rf"\n\s*{pattern}")
+            return {port: found[1] for port, lines in blocks.items() if (found := line.search(lines))}
 
         bundle_of = {port: f"Port-Channel{number}" for port, number in setting(r"channel-group (\d+)").items()}
         maps = re.findall(r"^qos map dscp ([\d ]+) to traffic-class (\d+)", text, re.MULTILINE)
