@@ -10,3 +10,5 @@
 **Cause.** A link on which loopbacks die is dead if routed probes die there too. Probes for hosts that were off now left no copy at all, so they seemed to die on the prober's one troubled link: over 300 runs in a review, against 30 before.
 
 **Fix.** Each such run carries the chance that it went on to its host by a working link, past mirrors that missed it. While most did, the link's odds cannot rise. They can still fall, and are not lowered for it, so a dead link does not turn shut in the dark.
+
+That was not enough on other draws: the mirrors' shares rose 0.3 s after the first such runs, by when the link read as dead. So a link that has been dead for under a second is then taken back.

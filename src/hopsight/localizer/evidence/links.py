@@ -92,6 +92,7 @@ class Links:
         self._lost_by_port = np.zeros(len(self.table))  # the same, for links that pass others too
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
+        self._dead_since: dict[int, float] = {}
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
         self._ways, self._ways_home = site.ways, WaysHome(site.graph)
         # The share of the routed probes for each switch that get past the dead ones above it.
@@ -168,6 +169,7 @@ class Links:
         is_blocked = (links["deaths"] >= FEW) & (now - links["died_at"] > SHUT_S)
         links["odds"] = (links["odds"] + self._odds(ports, links, tallies, faults, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
+        self._take_back_unseen(ports, links, now)
         links["odds"][self._die_with_the_others(ports, links, is_blocked)] = 2 * DEAD_ODDS
         was_dead, was_shut = links["state"] == State.dead, links["state"] == State.shut
         is_quiet = (links["odds"] <= -DEAD_ODDS) | ((links["odds"] < -1) & (now - links["died_at"] > ACTIVE_S))
@@ -193,6 +195,14 @@ class Links:
         self._lost_by_port *= fade
         self._fresh.clear()
         tallies[:, [ROUTED, REPLIED]] = 0
+
+    def _take_back_unseen(self, ports: np.ndarray, links: np.ndarray, now: float) -> None:
+        """That the mirrors have gone dark is known a few reviews after the first runs that they missed."""
+        is_dead = links["state"] == State.dead
+        self._dead_since = {port: self._dead_since.get(port, now) for port in ports[is_dead].tolist()}
+        is_new = np.isin(ports, [port for port, since in self._dead_since.items() if now - since < 2 * RECENT_S])
+        is_void = is_new & (links["unseen"] > links["dying"] / 2)
+        links["odds"][is_void] = links["dead_at"][is_void] = 0
 
     def take_over(self, were_off: list[int]) -> None:
         """Beside a dead link, one is known to be shut only because it stopped first. To a new localizer both stopped

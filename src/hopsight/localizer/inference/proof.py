@@ -336,7 +336,7 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     )
     # If most may be one neighbour's, so may the few that lack this switch's egress copy, though those seem the surest.
     if step > 0 and not is_spread and own_events @ (is_shared & ~unnamed) > FEW / 2 * (own_events @ ~is_shared):
-        is_located &= is_shared
+        is_located &= is_shared | (beside["node"] == own["node"]) | (beside["weights"][:, EATEN] == 0)
     # Some of a prober's own losses lack their last copy by chance, and then seem to be the top switch's alone.
     by_chance = beside["weights"][:, :HOST].max(axis=1)
     if not is_spread and (alone := at_prober & ~is_shared & (events > 0)).any():
