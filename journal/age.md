@@ -1,7 +1,7 @@
 # Age costs nothing
 
 Resolved alerts move from the stores to files of 500 events, and the feed reads through to them. Open ones never leave.
-While the archive is away, the last gigabyte of the backlog is filled with brief seals, which tell only of the network's losses.
+While the archive is away, the last two gigabytes of the backlog are filled with brief seals, which tell only of the network's losses.
 So probing and paging go on for hours, at the price of outcomes that read `insufficient_evidence`.
 
 ## Old alerts
@@ -35,6 +35,15 @@ That is 0.1 MB/s. Full size has over ten times the baseline's probes and about f
 | compress better | zstd at level 9 saves 7% of the plans, and laying their rows out by column 9%. Their keys are random. The gaps between exceptions take under a byte each |
 | a quota of 16 GB or more | each minute the guards hash every store, and a store that is replaced copies it all. That endangers pages to save outcomes |
 | spool the files on the api nodes' disks | keeps every outcome, but is a second archive with its own copies, holes and reads between nodes. Not built; it is the next step if the outcomes matter that much |
-| **brief seals** | before, these outcomes did not exist at all, since probing had stopped. Every outcome that used to be kept whole still is |
+| **brief seals** | before, these outcomes did not exist at all, since probing had stopped. Under the defaults, every outcome that used to be kept whole still is |
 
-BRIEF
+Those seals were then written to a real etcd, each after its intent, with 100 shut links in each baseline plan:
+
+| | the value | in the store, after compaction |
+| --- | --- | --- |
+| whole | 14,800 bytes | 18,300 |
+| brief | 760 | 2,340 |
+
+Full size seals about 28 batches a second, so brief ones take 65 kB/s. We first gave them one gigabyte, going by their values, which would have been
+14 hours. The store's pages are left mostly empty by the deleted intents, which made it 4.6. So they get two, or about nine hours.
+No cluster has been run for that long, nor with stores of 3 GB.

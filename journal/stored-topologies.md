@@ -35,4 +35,4 @@ Only the last of each was built. Measured once, at 12,000 switches on three shar
 | the first trace of an old probe; the next | 0.68 s; 0.06 s |
 | `hopsight query` for its host | 2.6 s |
 
-**Not done.** The archive's topologies are never deleted. A prober or analyzer that restarts during a change still starts on its own file, though the ledger has the running one.
+Later the archive's topologies came to [expire](age.md), and nodes to [take the running one from the ledger](held-topology.md).

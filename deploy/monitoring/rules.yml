@@ -69,7 +69,7 @@ groups:
           summary: "The ledger is out of room, so no probes are being sent."
       # At 12,000 switches that is about ten minutes after the archive has gone, and hours before probing stops.
       - alert: HopsightArchiveBacklog
-        expr: max(hopsight_ledger_fullness_ratio) > 0.25 and max(hopsight_archive_up) == 0
+        expr: max(hopsight_ledger_fullness_ratio) > 0.15 and max(hopsight_archive_up) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -51,6 +51,8 @@ def joining(small_scenario, tmp_path, monkeypatch) -> Iterator[Joining]:
             "etcd": [1],
             "apis": {"api": {"http": 1}},
         }
+        for reading in ("read_applied", "applied_topology"):
+            monkeypatch.setattr(Ledger, reading, lambda *_: None)
         old = Node(Config.model_validate(settings | {"analyzers": {OLD: analyzers[OLD]}}), ANALYZER, OLD)
         stack.callback(old.transport.close)
         new = Node(Config.model_validate(settings | {"analyzers": analyzers}), ANALYZER, NEW)

@@ -43,7 +43,7 @@ def test_alerts_do_not_stop_probing_but_a_backlog_beside_them_does(start_stores)
 
 @pytest.mark.cluster
 def test_before_probing_stops_seals_keep_only_the_networks_losses(start_stores, monkeypatch):
-    monkeypatch.setattr(ledger_room, "BRIEF_BYTES", 2 << 20)
+    monkeypatch.setattr(ledger_room, "WHOLE_BYTES", 2 << 20)
     stores = start_stores(how_many=1, backlog_mb=4)
     lost, outcomes = np.array([3, 5], np.uint32), np.array([Outcome.host_timeout, Outcome.network_timeout], np.uint8)
     intents = [replace(seal.intent, plan=b"with its rounds") for seal in stores.open_batches(2)]

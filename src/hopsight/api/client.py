@@ -28,6 +28,7 @@ from hopsight.api.schema import (
     Status,
     SwitchCoverage,
     SwitchReport,
+    TopologyReport,
     WentBackReport,
 )
 from hopsight.base.config import Config, is_loopback_host
@@ -42,6 +43,7 @@ ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
 PATIENCE_S, BULK_PATIENCE_S = 0.5, 1.0
 MAX_PATIENCE_S = 8.0
 SLOW_PATH_PATIENCE_S = 4.0  # chosen: for a connection, TLS and the answer, over a bad VPN
+CHECK_S = 300.0  # chosen: checking a topology of 12,000 switches takes over a minute in YAML
 RETRY_PAUSE_S, DENIED_PAUSE_S = 0.1, 1.0
 NO_ALERT_SEQ = 2**62  # which leaves it to the API to say why nothing can be acknowledged
 # Seals never stop coming, so a follower that did not rest would cost the API a request for each.
@@ -173,6 +175,22 @@ class Client:
         as_of = {"as_of": self._ask("GET", "/probing", BULK_PATIENCE_S).headers[AS_OF_HEADER]}
         reply = self._ask("POST", "/probing", BULK_PATIENCE_S, CONFIRM_AFTER_S, params=as_of, json=asked.model_dump())
         return ProbingReport.model_validate(reply.json())
+
+    def topology(self) -> TopologyReport:
+        return TopologyReport.model_validate(self._freshest("/topology"))
+
+    def apply_topology(
+        self, text: bytes, is_json: bool, by: str, note: str = "", allow_removals: bool = False
+    ) -> TopologyReport:
+        """Returns once the ledger has it, before the nodes have changed to it. Safe to repeat."""
+        as_of = self._ask("GET", "/topology", BULK_PATIENCE_S).headers[AS_OF_HEADER]
+        query = {"as_of": as_of, "by": by, "note": note, "allow_removals": allow_removals}
+        request: dict[str, Any] = {
+            "params": query,
+            "content": text,
+            "headers": {"content-type": f"application/{'json' if is_json else 'yaml'}"},
+        }
+        return TopologyReport.model_validate(self._ask("PUT", "/topology", BULK_PATIENCE_S, CHECK_S, **request).json())
 
     def alert_page(self, cursor: str = "", wait_s: float = 0) -> AlertPage:
         query = {"cursor": cursor, "wait_s": wait_s}

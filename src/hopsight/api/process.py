@@ -16,14 +16,16 @@ from hopsight.api.probing import with_probing
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.protocol import BoundedProtocol
 from hopsight.api.routes import ApiNode, create_app, served
+from hopsight.api.topology import with_topology
 from hopsight.api.tracker import Tracker
 from hopsight.api.web.routes import with_console
 from hopsight.base.config import Config, split_address
+from hopsight.cluster.topology_cache import CachedTopology
 from hopsight.ledger.archive import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
 from hopsight.security import tls
-from hopsight.topology.reload import TopologyWatch, start_over
+from hopsight.topology.reload import start_over
 
 THREAD_SWITCH_S = 0.001  # a notification takes the interpreter back from busy readers some dozens of times
 UNREAD_MS = 30_000  # the kernel drops a connection whose reader takes nothing for this long
@@ -62,7 +64,7 @@ class _Server(uvicorn.Server):
 
 def run(config: Config, name: str) -> None:
     """Blocks until SIGTERM."""
-    topology = TopologyWatch(config)
+    topology = CachedTopology(config)
     config_as_loaded = config.path.read_bytes()
     host, port = split_address(str(config.apis[name].http.listen))
     https = config.security.https
@@ -85,7 +87,7 @@ def run(config: Config, name: str) -> None:
         for notifier in notifiers:
             stack.callback(notifier.stop)
             notifier.start()
-        app = served(with_console(with_probing(create_app(node))), node)
+        app = served(with_console(with_topology(with_probing(create_app(node)))), node)
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
             app,

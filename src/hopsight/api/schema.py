@@ -5,7 +5,7 @@ from typing import Annotated, Literal, Self
 from pydantic import BaseModel, Field, model_validator
 
 from hopsight.base.config import MOST_RATE
-from hopsight.base.controls import LEAST_LIMIT, MOST_RULES, Action, Change, Place, Rule, Signed
+from hopsight.base.controls import LEAST_LIMIT, MOST_RULES, Action, Applied, Change, Place, Rule, Signed
 from hopsight.base.inputs import Strict
 from hopsight.base.records import LONGEST_MAINTENANCE_S, MAINTENANCE_S, AlertEvent, Notice, Suspect
 
@@ -72,6 +72,14 @@ class ProbingReport(BaseModel):
     paused: Signed | None
     rules: list[Rule]
     changes: list[Change] = Field(description="the latest ones, the newest first")
+
+
+class TopologyReport(BaseModel):
+    stale: Stale
+    fingerprint: int = Field(description="of the topology that is being watched, as `hopsight check` prints it")
+    switches: int
+    nics: int
+    applied: Applied | None = Field(description="the last that was applied")
 
 
 class CoverageReport(BaseModel):

@@ -105,6 +105,11 @@ class Tracker:
         return pictures.of(self.fabric, reading, alerts.open, *known), alerts
 
     @property
+    def filed(self) -> int:
+        """The fingerprint of this node's own topology file."""
+        return self._fabrics.filed if self._fabrics else self.fabric.fingerprint
+
+    @property
     def saw_at(self) -> float:
         """When this node was last not blind."""
         return min(self._sees_until, time.monotonic())
@@ -186,7 +191,8 @@ class Tracker:
         if (view := reading.coverage) and now - reading.made_after <= STALE_AFTER_S:
             wanted, self._viewed_at = view.topology, reading.made_after
         elif now - max(self._viewed_at, self._interrupted_at, self._refused_at) > RECOVERY_S:
-            wanted = self._fabrics.filed
+            applied, filed = self._ledger.read_applied(), self._fabrics.filed
+            wanted = applied.in_place_of(filed) if applied else filed
         return None if wanted in (0, self.fabric.fingerprint) else self._fabrics.in_use(wanted)
 
     def _look(self) -> None:

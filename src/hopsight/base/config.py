@@ -190,7 +190,7 @@ class Archive(Strict):
     retention_days: float = Field(7, gt=0)
     file_seconds: float = Field(30, gt=0, le=3600, description="outcomes move to the archive this often")
     # At most half of the stores' quota, at which etcd refuses every write for good.
-    backlog_mb: int = Field(2048, gt=0, le=4096, description="probing stops while the ledger holds this much")
+    backlog_mb: int = Field(3072, gt=0, le=4096, description="probing stops while the ledger holds this much")
     backlog_seals: int = Field(1_000_000, gt=0, description="or while this many batches wait to be archived")
     min_free_mb: int = Field(256, ge=0, description="or while a store has less free disk than this")
 

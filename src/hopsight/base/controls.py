@@ -1,4 +1,4 @@
-"""What operators have asked of the probing: a pause, and rules for pods, racks and hosts. No I/O."""
+"""What operators have asked for: a pause of the probing, rules for pods, racks and hosts, and a topology. No I/O."""
 
 from typing import Literal
 
@@ -76,3 +76,15 @@ class Controls(BaseModel, frozen=True):
         if len(rules) > MOST_RULES:
             raise TooManyRules(f"there can be at most {MOST_RULES} rules: name pods instead")
         return self.model_copy(update={"rules": tuple(rules.values())})
+
+
+class Applied(Signed, frozen=True):
+    """A topology that was given to the whole cluster."""
+
+    number: int = Field(description="counts them, from 1")
+    fingerprint: int
+    supersedes: tuple[int, ...] = Field((), description="a machine whose file has one of these fingerprints runs this")
+
+    def in_place_of(self, filed: int) -> int:
+        """Any other file was changed since, and counts as it does where nothing was ever applied."""
+        return self.fingerprint if filed in self.supersedes else filed

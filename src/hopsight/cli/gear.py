@@ -36,8 +36,16 @@ def check(
     from hopsight.topology.load import fabric_of
     from hopsight.topology.outline import Outline
 
+    keep = None
+    if running and config_file and not topology:  # the node that asked is about to start over with it
+        from hopsight.cluster import topology_cache
+
+        keep = topology_cache.keeper(load_config(config_file))
     path, described = check_files(topology, config_file, running)
-    outline = Outline.of(fabric_of(described))
+    fabric = fabric_of(described)
+    if keep:
+        keep(fabric)
+    outline = Outline.of(fabric)
     if as_json:
         print(outline.model_dump_json())
         return

@@ -11,6 +11,8 @@ import typer
 
 from hopsight.base.inputs import BadInput
 from hopsight.cli.gear import PANEL
+from hopsight.cli.queries import LOCAL_CONFIG, Apis, ConfigFile
+from hopsight.cli.topology import apply_file
 
 app = typer.Typer()
 
@@ -39,6 +41,11 @@ def import_netbox(
     # NetBox would silently leave switches unwatched: unchecked, 32 hosts fell to 18 in seven rounds. Turn it on for one
     # import, once a person has seen that the gear is really gone. journal/bugs/I23.md
     allow_removals: Annotated[bool, typer.Option("--allow-removals", help="Even over a tenth of the fleet.")] = False,
+    # Gains a cluster that follows NetBox with no file to copy about; there is no figure to measure. Off because it
+    # needs an operator's token. Turn it on once the imported file is right. journal/held-topology.md
+    apply: Annotated[bool, typer.Option("--apply", help="Also apply it, as `topology apply` does.")] = False,
+    apis: Apis = None,
+    config_file: ConfigFile = LOCAL_CONFIG,
 ) -> None:
     """Write a topology from NetBox's devices, cables and addresses. A file that would be invalid is never written."""
     from hopsight.topology import netbox
@@ -52,6 +59,7 @@ def import_netbox(
         raise BadInput("--allow-removals: is for one import that a person has looked at, not with --every")
     mirror = Mirror.model_validate({"erspan": erspan, "egress": egress.value})
     selection, told = Selection(site, switch_role, loopback, mirror), set[str]()
+    is_due = apply
     while True:
         try:
             described, notes = netbox.import_netbox(url, token, selection)
@@ -60,10 +68,17 @@ def import_netbox(
             told = set(notes)
             if replace_topology(out, described, allow_removals):
                 print(f"{out}: now has {len(described.switches)} switches and {len(described.hosts)} hosts", flush=True)
+                is_due = apply
+            if is_due:  # until it has succeeded
+                report, is_due = apply_file(out, None, "from NetBox", allow_removals, apis, config_file), False
+                print(f"{out}: applied, as number {report.applied and report.applied.number}", flush=True)
         except BadInput as error:
             if not every:
                 raise
             print(error, file=sys.stderr)
+        except typer.Exit:  # no api node answers, which has been said
+            if not every:
+                raise
         if not every:
             return
         time.sleep(every)

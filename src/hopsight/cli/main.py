@@ -25,6 +25,7 @@ from hopsight.cli import (
     stores,
     sweep,
     switches,
+    topology,
 )
 
 app = typer.Typer(
@@ -37,6 +38,7 @@ app.add_typer(queries.app)
 app.add_typer(maintenance.app, name="maintenance", rich_help_panel=queries.PANEL)
 app.add_typer(probing.app, name="probing", rich_help_panel=queries.PANEL)
 app.add_typer(gear.app)
+app.add_typer(topology.app, name="topology", rich_help_panel=gear.PANEL)
 app.add_typer(inventory.app)
 app.add_typer(switches.app)
 app.add_typer(local.app)

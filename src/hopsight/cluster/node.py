@@ -18,12 +18,13 @@ import zmq
 from hopsight.base.config import Config
 from hopsight.cluster.liveness import LedgerContact
 from hopsight.cluster.messages import PROBER
+from hopsight.cluster.running_topology import RunningTopology
 from hopsight.cluster.split import Split
 from hopsight.cluster.transport import Transport
 from hopsight.ledger import epochs
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.plan.site import Site
-from hopsight.topology.reload import TopologyWatch, start_over
+from hopsight.topology.reload import start_over
 
 log = structlog.get_logger()
 
@@ -45,8 +46,9 @@ def keep_freed_memory() -> None:
 class ThreadLedgerClient:
     """Makes ledger calls in order, on a thread of its own, so that a slow store never holds up packets."""
 
-    def __init__(self, ledger: Ledger, wake: int, contact: LedgerContact) -> None:
-        self._ledger, self._wake, self._contact = ledger, wake, contact
+    def __init__(self, ledger: Ledger, wake: int, contact: LedgerContact, confirm: Callable[[], object] = int) -> None:
+        """`confirm` comes before each call, and raises LedgerUnavailable if none may be made."""
+        self._ledger, self._wake, self._contact, self._confirm = ledger, wake, contact, confirm
         self._calls: queue.SimpleQueue = queue.SimpleQueue()
         self._answers: deque[object] = deque()
         self._waiting: deque[Callable[[Any], None]] = deque()  # for each call not yet delivered, who wants its answer
@@ -61,6 +63,7 @@ class ThreadLedgerClient:
         while True:
             method, args, by = self._calls.get()
             try:
+                self._confirm()
                 if time.monotonic() > by:
                     raise LedgerUnavailable(f"{method} was held up for too long to be sent")
                 answer = getattr(self._ledger, method)(*args)
@@ -82,13 +85,16 @@ class ThreadLedgerClient:
 
 class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
-        self._config, self._role, self.topology = config, role, TopologyWatch(config)
+        self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
+        self._config, self._role, self.topology = config, role, RunningTopology(config, self._ledger)
         self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
         self.transport, self.running = Transport(config, role, name, self.site.fingerprint, self.topology.dated), True
-        self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
+        self.transport.fabric, self._has_met_prober = self.site.fabric.fingerprint, False
         self._ledger_clients: list[ThreadLedgerClient] = []
         self._awaited: list[str] = []  # the nodes that a change of topology waits for
         self._registrar, self._members_at = self.ledger_client(), 0.0
+        # Its calls need no quorum, so they say nothing of whether this node is in touch with the ledger.
+        self._lookout = ThreadLedgerClient(self._ledger, self._wake, LedgerContact())
         self._served, self._split = False, Split(config, self.transport, self._registrar)
         self._poller = zmq.Poller()
         self._poller.register(self.transport.inbox, zmq.POLLIN)
@@ -112,7 +118,9 @@ class Node:
         return not awaited
 
     def ledger_client(self) -> ThreadLedgerClient:
-        self._ledger_clients.append(ThreadLedgerClient(self._ledger, self._wake, self.transport.ledger))
+        self._ledger_clients.append(
+            ThreadLedgerClient(self._ledger, self._wake, self.transport.ledger, self.topology.confirm)
+        )
         return self._ledger_clients[-1]
 
     def serve(
@@ -155,6 +163,19 @@ class Node:
             ledger_client.ask("members", then=answers.append)
         while len(answers) < len(self._ledger_clients) and time.monotonic() < deadline:
             self._wait(deadline, True)
+        self.topology.hand_over()
+
+    def _look_at_topology(self) -> None:
+        """A node that has just started follows any probers. A running one does not if their file is older."""
+        self._lookout.deliver()
+        self.topology.poll(self._lookout, time.monotonic())
+        if self.topology.began_wrongly:
+            start_over(self._config)
+        if self._role != PROBER:
+            is_alone = not self.transport.live(PROBER)
+            self._has_met_prober |= not is_alone
+            dated_after = self.topology.dated if self._has_met_prober else -math.inf
+            self.topology.follow(self.transport.probers_elsewhere(dated_after) if is_alone else 0)
 
     def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:
         until = min(until, time.monotonic() + LONGEST_SLEEP_S)
@@ -165,6 +186,7 @@ class Node:
             received = self.transport.collect()
         for ledger_client in self._ledger_clients:
             ledger_client.deliver()
+        self._look_at_topology()
         # Until all know of a newcomer, they differ on who takes which racks and copies. It may not have registered yet.
         now, transport = time.monotonic(), self.transport
         is_meeting = now - transport.stranger_at < MEMBERS_S and transport.has_strangers

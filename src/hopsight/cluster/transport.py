@@ -54,6 +54,7 @@ class Heard(NamedTuple):
     dated: float
     at: float
     filed: int = 0
+    fabric: int = 0
 
 
 class Rank(NamedTuple):
@@ -78,6 +79,7 @@ class Transport:
         `dated` is when its file was written."""
         self.name, self.label, self._topology, self._dated = name, f"{role}/{name}", topology, dated
         self.filed = 0  # the fingerprint of the topology in this node's file, which may be newer
+        self.fabric = 0  # the fingerprint of the topology that it runs. `topology` also covers some settings
         self.counters: Counter[str] = Counter()
         self._liveness, self._interpreter = Liveness(self.label), Interpreter(DIALECT)
         self.ledger = self._liveness.ledger
@@ -149,6 +151,15 @@ class Transport:
         ours = ranks.pop(self._topology)
         return any(theirs.is_at_work and (theirs > ours or not self.live(PROBER)) for theirs in ranks.values())
 
+    def probers_elsewhere(self, dated_after: float) -> int:
+        """The other topology that most of all probers run, if it is dated after then; or 0. Fewer may be strays."""
+        probers = [label for label in self._peers if label.startswith(f"{PROBER}/")]
+        heard = (
+            each for label in probers if (each := self._heard.get(label)) and self._collected_at - each.at < LIVE_S
+        )
+        counts = Counter(each.fabric for each in heard if each.dated > dated_after and each.fabric != self.fabric)
+        return next((fabric for fabric, count in counts.items() if 2 * count > len(probers)), 0)
+
     def lacking(self, filed: int) -> list[str]:
         """The nodes for which a prober waits before it changes to that file: the probers that it works with, and at
         least half of the analyzers and of the localizers. Those follow the probers at once, and any others stand aside.
@@ -174,7 +185,7 @@ class Transport:
     def _write(self, label: str, body: bytes = b"") -> None:
         fields = self._liveness.header_for(label, time.monotonic())
         dialects, description = self._interpreter.about(label)
-        header = msgpack.packb([WIRE_VERSION, *dialects, self._topology, self._dated, self.filed, fields])
+        header = msgpack.packb([WIRE_VERSION, *dialects, self._topology, self._dated, self.filed, fields, self.fabric])
         try:
             _send_in_parts(self._peers[label].socket, b"".join((bytes([len(header)]), header, description, body)))
             self._liveness.note_sent(label, accepted=True)
@@ -202,13 +213,13 @@ class Transport:
         if version != WIRE_VERSION:
             self.counters["letters_of_another_version"] += 1
             return None
-        dialect, learnt, described, topology, dated, filed, fields, *_ = listed
+        dialect, learnt, described, topology, dated, filed, fields, *newer = listed
         header, rest, now = Header(*fields[: len(Header._fields)]), memoryview(letter)[end:], time.monotonic()
         readers, body = self._interpreter.hear(header.label, dialect, learnt, rest[:described]), rest[described:]
         if header.label not in self._peers and header.label not in self._strangers:
             self._strangers, self.stranger_at = self._strangers | {header.label}, now
         if header.label in self._peers and not header.stranded:
-            self._heard[header.label] = Heard(int(topology), float(dated), now, int(filed))
+            self._heard[header.label] = Heard(int(topology), float(dated), now, int(filed), *newer[:1])
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
             self._foreign_at = now

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 import structlog
 
 from hopsight.base.config import Config
-from hopsight.base.controls import Change, Controls
+from hopsight.base.controls import Applied, Change, Controls
 from hopsight.base.records import (
     AlertEvent,
     Coverage,
@@ -39,6 +39,7 @@ from hopsight.ledger.etcd.calls import (
     get_under,
     holds_less_than,
     put,
+    rpc,
     times_written,
     unchanged_since,
     written,
@@ -135,9 +136,25 @@ class Ledger:
 
     def change_controls(self, change: Change, as_of: int) -> Controls:
         """Raises TooManyRules; or Overtaken, if another change to the same thing came after the moment `as_of`."""
-        if after := self.controls.change(change, _revision_at(as_of, self.rollbacks.check().current)):
+        if after := self.controls.change(change, self.revision_at(as_of)):
             return after
         raise Overtaken("somebody has changed the same thing meanwhile: see `hopsight probing show`, and ask again")
+
+    def read_applied(self) -> Applied | None:
+        (stored,) = self.etcd.read(get(keys.APPLIED))
+        return codec.decode_model(Applied, stored[0].value) if stored else None
+
+    def applied_topology(self, known: Applied | None) -> Applied | None:
+        """As `read_applied`, but it costs the stores no commit while one of them still has what is `known`."""
+        stored = self.etcd.call("KV/Range", rpc.RangeRequest(key=keys.APPLIED, serializable=True)).kvs
+        return (
+            known
+            if known == (codec.decode_model(Applied, stored[0].value) if stored else None)
+            else self.read_applied()
+        )
+
+    def has_topology(self, fingerprint: int) -> bool:
+        return bool(self.etcd.read(get(keys.numbered(keys.TOPOLOGY, fingerprint), keys_only=True))[0])
 
     def is_fenced(self, epoch: int) -> bool:
         """Whether the epoch can commit no more intents."""
@@ -263,6 +280,10 @@ class Ledger:
         reply = self.etcd.txn((), [get(keys.GENERATION)])
         return moment(keys.number_held(found(reply)[0]), reply.header.revision)
 
+    def revision_at(self, as_of: int) -> int:
+        """The last of etcd's present revisions that can have been known at that moment."""
+        return _revision_at(as_of, self.rollbacks.check().current)
+
     def last_seen(self) -> int:
         """As `revision`, but from memory: no earlier than any write that was confirmed to this client."""
         generation = self.rollbacks.lineage.current.id
@@ -272,7 +293,7 @@ class Ledger:
         """Only if there was no change after the moment `as_of`, by default the present. Returns what is in force."""
         deadline, changed = self.etcd.deadline(), keys.named(keys.MAINTENANCE_CHANGED, switch)
         as_of = self.revision() if as_of is None else as_of
-        untouched = unchanged_since(changed, _revision_at(as_of, self.rollbacks.check().current))
+        untouched = unchanged_since(changed, self.revision_at(as_of))
         result = get(keys.named(keys.MAINTENANCE, switch))
         return _in_force(found(self.etcd.txn([untouched], [change, put(changed), deadline, result], [result]))[-1])
 

@@ -37,6 +37,7 @@ ALERTS_MOVED = CHECKED + b"alerts-moved"  # the position up to which only the al
 CURVE = b"hopsight/curve/"  # switch -> its last alert's loss over time
 
 TOPOLOGY = b"hopsight/topology/"  # fingerprint -> the keys of its parts: see topologies.py
+APPLIED = b"hopsight/applied-topology"  # Applied: see applied.py
 TOPOLOGY_RETIRED = CHECKED + b"topology-retired/"  # fingerprint -> the last seal's position, as it left the ledger
 TOPOLOGY_PART = b"hopsight/topology-part/"  # fingerprint/checksum/offset -> bytes
 

@@ -16,9 +16,8 @@ from hopsight.ledger.etcd.calls import Etcd, get, rpc, times_written
 from hopsight.ledger.etcd.channels import CallFailed
 
 MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
-# Derived: the last so much of `backlog_mb` is for brief seals, which at 12,000 switches takes over four hours to fill.
-# But as much is first given to whole ones.
-BRIEF_BYTES = 2**30
+WHOLE_BYTES = 2**30  # chosen: seals are whole while the backlog is smaller
+BRIEF_BYTES = 2 * 2**30  # derived: of `backlog_mb`, for brief seals; twice what four hours take at 12,000 switches
 BRIEF_LOSSES = 128  # chosen: as many as a whole seal keeps paths for in a round
 ALERTS_SAMPLED = 32
 ENTRY_BYTES = 100  # that etcd adds to a value: its key, revisions and place in a page
@@ -61,7 +60,7 @@ def measure_room(etcd: Etcd, limits: Archive) -> Room:
     elif used_bytes >= MOST_BYTES:
         refusal = f"probing is stopped: with its alerts the ledger holds {used_bytes >> 20} MB, which is near its quota"
     shortage = None
-    if backlog_bytes >= max(BRIEF_BYTES, (limits.backlog_mb << 20) - BRIEF_BYTES):
+    if backlog_bytes >= max(WHOLE_BYTES, (limits.backlog_mb << 20) - BRIEF_BYTES):
         shortage = (
             f"most outcomes are being saved as insufficient_evidence, to keep probing: the ledger holds "
             f"{used_bytes >> 20} MB; check that an api node is running and can write to {limits.url or limits.path}"

@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
+from hopsight.base.controls import Applied
 from hopsight.ledger import codec, keys
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex, as_read
@@ -106,10 +107,14 @@ class TopologyArchiver:
 
     def step(self) -> None:
         """A topology leaves the ledger only just after its file has been read back. Raises LedgerUnavailable."""
-        listed, seals = self._etcd.read(get_under(keys.TOPOLOGY, keys_only=True), get(keys.SEAL_COUNTER))
+        listed, seals, applied = self._etcd.read(
+            get_under(keys.TOPOLOGY, keys_only=True), get(keys.SEAL_COUNTER), get(keys.APPLIED)
+        )
+        needed = [codec.decode_model(Applied, entry.value).fingerprint for entry in applied]  # by nodes that start
         identity = self._index.prove().value.decode() if listed else ""
         for age, entry in enumerate(sorted(listed, key=lambda entry: -entry.mod_revision)):
-            fingerprint, is_old = keys.number_in(entry.key), age >= KEPT_IN_LEDGER
+            fingerprint = keys.number_in(entry.key)
+            is_old = age >= KEPT_IN_LEDGER and fingerprint not in needed
             if (is_old or (identity, entry.mod_revision) not in self._copied) and self._copy(identity, fingerprint):
                 self._copied.add((identity, entry.mod_revision))
                 if is_old:

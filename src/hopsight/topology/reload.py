@@ -15,6 +15,7 @@ from typing import NoReturn
 import structlog
 
 from hopsight.base.config import HOME_VARIABLE, Config
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import load_fabric
 from hopsight.topology.outline import Outline
 
@@ -30,8 +31,11 @@ class TopologyWatch:
         self._config = config
         self._checked = self._stamp()  # before loading, so that no change slips in between
         self._found: int | None = None  # the fingerprint that the last check gave, if the files passed it
-        self.fabric, self.dated = load_fabric(config.topology), config.topology.stat().st_mtime
+        self.fabric, self.dated = self._load()
         threading.Thread(target=self._watch, name="topology", daemon=True).start()
+
+    def _load(self) -> tuple[Fabric, float]:
+        return load_fabric(self._config.topology), self._config.topology.stat().st_mtime
 
     @property
     def outdated(self) -> bool:

@@ -89,7 +89,7 @@ tests:
   - name: a backlog pages while no api node can archive, long before the ledger is full
     interval: 1m
     input_series:
-      - {series: 'hopsight_ledger_fullness_ratio{instance="a"}', values: 0.2 0.2 0.3 0.3 0.3 0.3 0.3}
+      - {series: 'hopsight_ledger_fullness_ratio{instance="a"}', values: 0.1 0.1 0.3 0.3 0.3 0.3 0.3}
       - {series: 'hopsight_archive_up{instance="a"}', values: 0 0 0 0 0 0 0}
       - {series: 'hopsight_archive_up{instance="b"}', values: 0 0 0 0 0 1 1}
     alert_rule_test:

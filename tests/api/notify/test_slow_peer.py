@@ -78,7 +78,9 @@ class World:
             loss, saw_at = None, property(lambda _: min(sees_until, world.now))
 
             def picture(self) -> SimpleNamespace:
-                return SimpleNamespace(blind=(blind := world.now > sees_until), blindness=["no ledger"] * blind)
+                return SimpleNamespace(
+                    blind=(blind := world.now > sees_until), pause=None, blindness=["no ledger"] * blind
+                )
 
             def confirmed_alerts(self) -> AlertState:
                 if world.now > sees_until:

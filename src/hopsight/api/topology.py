@@ -1,0 +1,121 @@
+"""The routes by which a topology is applied to the whole cluster."""
+
+import subprocess
+import sys
+import time
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Annotated
+
+from anyio.to_thread import run_sync
+from fastapi import APIRouter, Depends, FastAPI, HTTPException, Query, Request, Response
+
+from hopsight.api.auth import Caller
+from hopsight.api.readers.turns import LISTS, Queue
+from hopsight.api.routes import ApiNode, AsOf, Node, problems
+from hopsight.api.schema import AS_OF_HEADER, TopologyReport
+from hopsight.base.controls import Applied, Signed
+from hopsight.ledger import applied, topologies
+from hopsight.ledger.client import Overtaken
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.replace import MOST_REMOVED
+
+router = APIRouter()
+ONE_AT_A_TIME = Queue(1)
+FILE_AS_BODY = {"requestBody": {"required": True, "content": {"application/json": {}, "application/yaml": {}}}}
+
+
+def with_topology(app: FastAPI) -> FastAPI:
+    app.include_router(router)
+    return app
+
+
+@router.get("/topology", responses=problems(503), dependencies=LISTS.for_route)
+def topology(node: Node, response: Response) -> TopologyReport:
+    """Which topology is being watched, and which was last applied. The header `Hopsight-As-Of` has the `as_of`."""
+    response.headers[AS_OF_HEADER] = str(node.ledger.revision())
+    return _report(node, node.ledger.read_applied())
+
+
+async def _body(request: Request) -> bytes:
+    return await request.body()
+
+
+Body = Annotated[bytes, Depends(_body)]  # read before `AsOf`, whose look for a client that has hung up would eat it
+
+
+@router.put("/topology", responses=problems(409, 503), openapi_extra=FILE_AS_BODY)
+async def apply_topology(
+    node: Node,
+    request: Request,
+    caller: Caller,
+    body: Body,
+    as_of: AsOf,
+    by: Annotated[str, Query(min_length=1, max_length=100, description="with a token, its holder is recorded instead")],
+    note: Annotated[str, Query(max_length=2000)] = "",
+    allow_removals: Annotated[bool, Query(description="even of over a tenth of the switches or hosts")] = False,
+) -> TopologyReport:
+    """Checks a topology file, and answers once the ledger has it. The nodes then change to it. Safe to repeat.
+
+    If the file has mistakes, the answer is 422, with a line for each.
+    """
+    suffix = ".json" if "json" in request.headers.get("content-type", "") else ".yaml"
+    signed = Signed(by=caller.name if caller else by, note=note, at=time.time())
+    async with ONE_AT_A_TIME.turn(request):
+        encoded = await run_sync(_prepared, node, body, suffix)
+        return await run_sync(_apply, node, encoded, signed, allow_removals, as_of)
+
+
+def _prepared(node: ApiNode, text: bytes, suffix: str) -> bytes:
+    """In a process of its own: parsing a large file would hold up this one's pages for seconds."""
+    with TemporaryDirectory() as folder:
+        (file := Path(folder, f"topology{suffix}")).write_bytes(text)
+        command = [
+            sys.executable,
+            "-m",
+            "hopsight",
+            "topology",
+            "prepare",
+            str(file),
+            "--config",
+            str(node.config.path),
+        ]
+        check = subprocess.run(["nice", *command], capture_output=True)
+    mistakes = check.stderr.decode(errors="replace").strip().replace(str(file), "topology")
+    if check.returncode:
+        is_files_fault = check.returncode == 2
+        raise HTTPException(422 if is_files_fault else 503, mistakes if is_files_fault else "the check could not run")
+    return check.stdout
+
+
+def _apply(node: ApiNode, encoded: bytes, signed: Signed, allow_removals: bool, as_of: int) -> TopologyReport:
+    new, running, filed = topologies.decode(encoded), node.fabric, node.tracker.filed
+    if not allow_removals:
+        _refuse_large_removals(running, new)
+    since, replaced = node.ledger.revision_at(as_of), [running.fingerprint, filed]
+    if last := applied.apply(node.ledger.etcd, new.fingerprint, encoded, signed, replaced, since):
+        return _report(node, last)
+    raise Overtaken("somebody has applied another topology meanwhile: see `hopsight topology show`, and ask again")
+
+
+def _refuse_large_removals(old: Fabric, new: Fabric) -> None:
+    """The alerts of the switches that go are resolved, so a file that was cut short must not pass."""
+    for what, before, after in (
+        ("switches", {*old.names, *old.left_out}, new.names + new.left_out),
+        ("hosts", set(old.nic_host), new.nic_host),
+    ):
+        if len(gone := before.difference(after)) > max(1, MOST_REMOVED * len(before)):
+            count = f"{len(gone)} of {len(before)} {what} would go, such as {min(gone)}"
+            raise HTTPException(409, f"nothing was applied, since {count}. If that is right, give --allow-removals")
+
+
+def _report(node: ApiNode, last: Applied | None) -> TopologyReport:
+    picture = node.tracker.picture()
+    fabric = picture.fabric
+    return TopologyReport(
+        stale=picture.stale,
+        fingerprint=fabric.fingerprint,
+        switches=len(fabric) + len(fabric.left_out),
+        nics=len(fabric.nic_host),
+        applied=last,
+    )

@@ -1,0 +1,36 @@
+"""Applying a topology to the cluster: storing it, and noting which of the machines' own files it stands in for."""
+
+from collections.abc import Iterable
+
+from hopsight.base.controls import Applied, Signed
+from hopsight.ledger import codec, keys, topologies
+from hopsight.ledger.etcd.calls import Etcd, get, holds, put, unchanged_since
+
+MOST_SUPERSEDED = 1000  # chosen: the file of the api node that applies is always among the newest
+
+
+def apply(
+    etcd: Etcd, fingerprint: int, encoded: bytes, signed: Signed, replaced: Iterable[int], since: int
+) -> Applied | None:
+    """None if another was applied after the revision `since`. A repeat returns the first. Raises LedgerUnavailable."""
+    while True:
+        topologies.store(etcd, fingerprint, encoded)
+        (stored,) = etcd.read(get(keys.APPLIED))
+        last = codec.decode_model(Applied, stored[0].value) if stored else None
+        older = [*(last.supersedes if last else ()), *([last.fingerprint] if last else ()), *replaced]
+        supersedes = tuple(dict.fromkeys(each for each in reversed(older) if each != fingerprint))[:MOST_SUPERSEDED][
+            ::-1
+        ]
+        if last and (last.fingerprint, set(last.supersedes)) == (fingerprint, set(supersedes)):
+            return last
+        if stored and stored[0].mod_revision > since:
+            return None
+        number = last.number + 1 if last else 1
+        applied = Applied(number=number, fingerprint=fingerprint, supersedes=supersedes, **dict(signed))
+        # It is listed again, or an archiver that has just taken it for old could still drop it.
+        key = keys.numbered(keys.TOPOLOGY, fingerprint)
+        if listed := etcd.read(get(key))[0]:
+            unchanged = [unchanged_since(keys.APPLIED, since), holds(key, listed[0].value)]
+            writes = [put(key, listed[0].value), put(keys.APPLIED, codec.encode_model(applied)), etcd.deadline()]
+            if etcd.txn(unchanged, writes).succeeded:
+                return applied
