@@ -28,4 +28,15 @@ A route that must go down and finds no open link takes any link, so such orders 
 **Why the localizers are not told.** They judge by probes that were sent, so a switch that gets none can be neither accused nor cleared.
 What they would get wrong is the wording: a silent mirror, or blindness. And a prober would call an excluded host silent, so it leaves those out.
 
-Only the last of each was built.
+Only the last of each was built. At 12,000 switches, for one of eight probers, with two classes, on a busy machine:
+
+| rules | to take them in | for each baseline plan | its rows | its intent |
+| --- | --- | --- | --- | --- |
+| none, or a pause | 3 ms | 1.4 ms | 22 | 0.5 kB |
+| one pod only | 32 ms | 1.3 ms | 22 | 3.6 kB |
+| 100 racks at random | 33 ms | 3.6 ms | 184 | 2.6 kB |
+| 500 hosts at random | 30 ms | 13 ms | 662 | 7 kB |
+| those and 1,500 racks | 57 ms | 48 ms | 1,947 | 23 kB |
+
+We first allowed 2,000 rules. The last row is over the 40 ms of delay at which a prober sheds probes, so the cap is 1,000.
+Large intents also shorten [the hours without the archive](age.md), to about three with 500 hosts.

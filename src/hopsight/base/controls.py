@@ -8,7 +8,7 @@ RuleKind = Literal["exclude", "limit", "only"]
 Action = Literal["pause", "resume", "lift", RuleKind]
 
 LEAST_LIMIT = 20  # derived: probes a second; the census, which is never cut, can send a NIC 16 in one second
-MOST_RULES = 2000  # chosen: each adds rows to every plan of the baseline, which the ledger stores twice a second
+MOST_RULES = 1000  # measured: each adds rows to the plans; with 2,000 a prober spent 48 ms on each, and would shed
 MOST_HOST_RULES = 500  # chosen: likewise, and one for a host adds about twice as many rows as one for a rack
 
 

@@ -7,7 +7,8 @@ import httpx
 import pytest
 
 from hopsight.api.client import Client
-from hopsight.api.notify.alertmanager import HEARTBEAT_LIFE_S, REPEAT_S
+from hopsight.api.notify.alertmanager import BLIND_FOR_S, HEARTBEAT_LIFE_S, REPEAT_S
+from hopsight.api.schema import ProbingRequest
 from hopsight.base.records import Notice
 
 pytestmark = pytest.mark.cluster
@@ -113,6 +114,27 @@ def test_blindness_pages_but_not_while_another_node_sees(desk, tools, notify):
     desk.view = desk.healthy_view()
     desk.until(lambda: pager.pages(None) == ["firing", "resolved"])
     assert unpaged.pages(None) == []
+
+
+def test_a_pause_is_a_warning_that_neither_pages_nor_ends_a_page(desk, client, tools, notify):
+    def ask(action: str) -> None:
+        client.change_probing(ProbingRequest(action=action, by="ada"))
+
+    peer = tools.alertmanager(tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    ask("pause")
+    desk.view = replace(desk.view, notices=[Notice(kind="blind", switch="", text="no prober is sending")])
+    time.sleep(BLIND_FOR_S + 3)
+    assert "paused by ada" in peer.alerts("HopsightPaused")[None]["annotations"]["summary"]
+    assert peer.alerts("HopsightHeartbeat") and not peer.alerts("HopsightBlind") and not client.coverage().notices
+    ask("resume")
+    desk.until(lambda: peer.alerts("HopsightBlind") and not peer.alerts("HopsightPaused"), 30)
+    ask("pause")
+    desk.until(lambda: peer.alerts("HopsightPaused"))
+    assert peer.alerts("HopsightBlind")
+    desk.view = desk.healthy_view()
+    ask("resume")
+    desk.until(lambda: not peer.alerts("HopsightBlind"))
 
 
 def test_without_a_quorum_it_pages_too(desk, tools, notify):

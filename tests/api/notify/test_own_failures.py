@@ -90,23 +90,3 @@ def test_it_pages_when_every_copy_of_confirmed_writes_is_gone(cluster, peer, unt
     cluster.nodes.start()
     until(lambda: "confirmed writes" in critical(peer, "HopsightLostWrites"), 30)
     until(lambda: (status := cluster.client.status()).ready and "have lost" in " ".join(status.troubles), 30)
-
-
-def test_a_pause_is_a_warning_and_neither_it_nor_its_end_pages(cluster, peer, until):
-    def hold(seconds: float) -> None:
-        for _ in range(round(4 * seconds)):
-            assert not peer.alerts("HopsightBlind") and peer.alerts("HopsightHeartbeat")
-            assert not cluster.client.coverage().notices and not cluster.client.alerts().events
-            time.sleep(0.25)
-
-    def probes_sent() -> float:
-        return sum(counters.get("probes_sent", 0) for counters in cluster.client.status().nodes.values())
-
-    command(cluster, "probing", "pause", "--by", "ada")
-    cluster.nodes.restart(*cluster.config.probers)
-    hold(20)
-    assert probes_sent() == 0 and set(cluster.config.probers) <= cluster.client.status().nodes.keys()
-    assert "paused by ada" in peer.alerts("HopsightPaused")[None]["annotations"]["summary"]
-    command(cluster, "probing", "resume")
-    hold(12)
-    assert cluster.client.status().ready and not peer.alerts("HopsightPaused")

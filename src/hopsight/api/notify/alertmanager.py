@@ -248,7 +248,7 @@ class AlertmanagerNotifier(Notifier):
         exact_now = peer_now + self._rounded_off_s
         if not blindness:
             self._saw_at, self._expects_beat = now, True
-            over = (_resolved(alert, peer_now) for alert in _named(BLIND, held))
+            over = (_resolved(alert, peer_now) for alert in _named(BLIND, held) if not picture.pause)
             next_is_late_s = max(0.0, REQUESTS_FOR_A_BEAT * self._request_s + 1 - BLIND_FOR_S)
             self._beat_due_at, self._peer_ahead_s = now + next_is_late_s + BEAT_OVERDUE_S, exact_now - now
             return [self._heartbeat(peer_now, exact_now + next_is_late_s), *over]
