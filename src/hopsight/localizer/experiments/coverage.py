@@ -87,7 +87,11 @@ class Surveyor:
             ),
             (
                 Reason.masked,
-                [node for node in np.flatnonzero(nodes["has_chips"]).tolist() if self._has_hidden_chip(node)],
+                [
+                    node
+                    for node in self._beside_loud_faults()
+                    if nodes["has_chips"][node] and self._has_hidden_chip(node)
+                ],
             ),
             (Reason.last_hop_loss, is_short[:, ROUTED] & watch.hosts.has_last_hop_loss()),
             (Reason.congested, [fault.node for fault in faults if fault.finding.sort is Sort.queue]),
@@ -105,6 +109,11 @@ class Surveyor:
         ):
             reasons[which] = reason
         return reasons
+
+    def _beside_loud_faults(self) -> list[int]:
+        graph, loud = self._site.graph, np.flatnonzero(self._gear.nodes["loss"] > LOUD).tolist()
+        peers = {peer for node in loud for peer in graph.peer[ports_of(graph, node)].tolist()}
+        return [peer for peer in peers if peer < self._gear.switches]
 
     def _has_hidden_chip(self, node: int) -> bool:
         """Whether all of one chip's links on one side lead to loud faults, which probes go round."""

@@ -163,9 +163,10 @@ def fade_deaths(gear, seconds):
 
 
 @hot
-def suspect_blocked(gear, scores, new_s, score, now):
-    """Gives that score to both ends of each link that has just been blocked, or is dead with no fault known."""
-    for port, link in enumerate(gear.links):
+def suspect_blocked(gear, ports, scores, new_s, score, now):
+    """Gives that score to both ends of those links that have just been blocked, or are dead with no fault known."""
+    for port in ports:
+        link = gear.links[port]
         if link["blocked_at"] == np.inf or not (now - link["blocked_at"] < new_s or link["is_dead"]):
             continue
         near, far = gear.graph.owner[port], gear.graph.peer[port]

@@ -51,7 +51,7 @@ LINK_SHARE = 0.4  # given: a link is due an alert from this share of the promise
 HOP_LOSS = 1e-5  # chosen: what a probe is taken to lose at each hop of a sound path
 GAP_LOSS = 5e-5  # chosen: the same between two mirror points, with the losses that a missing copy puts there
 STRAY_SHARE = 0.1  # measured: of copies, those that are lost or have not come by the first look
-PRIOR = 6.0  # chosen: the score at which an entry is as likely faulty as not
+PRIOR = 2.0  # chosen: an entry is as likely faulty as not at a score so far above that which opens a trial
 HEADROOM = 4.0  # chosen: a score rises only so far above that which opens a trial, so that it soon falls again
 DRIFT = 0.5  # chosen: a second, for what no probe passes
 LOSING_S = 0.5  # chosen: over which an entry's losses are counted, to tell a loud fault from a quiet one
@@ -196,7 +196,8 @@ def _raise(gear, screen, loss, usual, weight):
 @inner
 def _likely_loss(screen, entry, traffic):
     rate = max(screen.sought[entry], screen.losing[entry, traffic] / (screen.paces[entry, traffic] + 500))
-    return rate / (1 + math.exp(PRIOR - score_of(screen, entry, traffic))) * (screen.scores[entry, traffic] > 0)
+    against = math.exp(screen.opens_at + PRIOR - score_of(screen, entry, traffic))
+    return rate / (1 + against) * (screen.scores[entry, traffic] > 0)
 
 
 @hot

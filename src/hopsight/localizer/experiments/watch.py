@@ -45,7 +45,7 @@ class Watch:
         self.health = odds_of_health(self.gear, self.screen, site.promise.loss, now)
         self.scores = self.screen.sites.copy()  # the screen's, each moved to a site that can be tested
         self.is_unpinnable = np.zeros((site.nodes, BELOW + 1), bool)  # by node and sending
-        self.avoided = Avoided()
+        self.avoided, self._troubled = Avoided(), np.zeros(0, np.int64)  # the ports that are blocked or lossy
         self._watched, self._pods = np.zeros_like(self.scores), np.zeros((len(self.screen.racks), 4))
         self._spared = np.zeros(site.nodes, bool)  # for their policers
         self._known: dict[tuple[int, int], float] = {}
@@ -135,7 +135,7 @@ class Watch:
             self._avoid()
         screen.advance(gear, self.screen, self._pods, seconds)
         self.scores = scores = self.screen.sites.copy()
-        links.suspect_blocked(gear, scores, NEW_BLOCK_S, self.screen.opens_at + 1, now)
+        links.suspect_blocked(gear, self._troubled, scores, NEW_BLOCK_S, self.screen.opens_at + 1, now)
         if self.is_unpinnable.any():
             moved = scores[:, : BELOW + 1] * self.is_unpinnable[..., None]
             scores[:, ROUTED] = np.maximum(scores[:, ROUTED], moved.max(axis=1))
@@ -163,7 +163,7 @@ class Watch:
     def _avoid(self) -> None:
         """What the baseline's loopbacks go round. Quiet loss is left in where that is a switch's last way."""
         gear, graph = self.gear, self.site.graph
-        ports = np.flatnonzero(np.isfinite(gear.links["blocked_at"]) | (gear.links["loss"] > 0))
+        self._troubled = ports = np.flatnonzero(np.isfinite(gear.links["blocked_at"]) | (gear.links["loss"] > 0))
         ends = np.array([graph.owner[ports], graph.peer[ports]])
         to_probers = ports[(ends.max(axis=0) >= gear.switches) & (ends.max(axis=0) < self.site.nodes)]
         closed = {*np.minimum(graph.owner[to_probers], graph.peer[to_probers]).tolist()}
