@@ -286,6 +286,7 @@ class Config(Strict):
     # no lab. `hopsight demo` and `up` set it, and nobody else needs to. No journal entry weighs it; the console's is
     # journal/console.md
     lab: Path | None = Field(None, description="a running lab's folder; the console can then inject faults into it")
+    xdp: bool = Field(True, description="use AF_XDP on real interfaces where it can be had; otherwise packet sockets")
     # Gains probes at a third of their cost over UDP (journal/packet-rings.md). Off because it needs a lab on the same
     # machine. Every drill sets it, as `demo` and `up` do.
     rings: Path | None = Field(None, description="that lab's folder; its packets then pass in shared memory, not UDP")

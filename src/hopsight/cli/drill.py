@@ -5,7 +5,7 @@ import signal
 import sys
 import traceback
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, NoReturn
+from typing import TYPE_CHECKING, Annotated, Literal, NoReturn
 
 import typer
 
@@ -39,6 +39,10 @@ def drill(
     upgrade_from: Annotated[
         Path | None, typer.Option(help="A compiled checkout. Each node runs that until the scenario restarts it.")
     ] = None,
+    wire: Annotated[
+        Literal["rings", "udp", "veth"] | None,
+        typer.Option(help="To the lab: shared memory; UDP, as with --upgrade-from; or, as root, real interfaces."),
+    ] = None,
 ) -> None:
     """Run a scenario on a whole cluster against the lab, record it, and check every promise."""
     from rich import progress
@@ -47,6 +51,7 @@ def drill(
     from hopsight.base.lab_socket import LabError
     from hopsight_lab.cluster.local import NotReady
     from hopsight_lab.drill.runner import length_s, run_drill
+    from hopsight_lab.linux.namespaces import Unavailable
     from hopsight_lab.scenario.schema import load_scenario
 
     scenario = load_scenario(scenario_file)
@@ -72,10 +77,11 @@ def drill(
                 lambda doing, at: bar.update(task, description=doing, completed=at),
                 secure,
                 upgrade_from and upgrade_from.absolute(),
+                wire or ("udp" if upgrade_from else "rings"),  # an older release may have no rings
             )
     except BadInput:
         raise
-    except (NotReady, LabError, OSError) as error:
+    except (NotReady, LabError, Unavailable, OSError) as error:
         give_up(f"the drill could not run: {error}")
     except Exception:  # left alone it would exit 1, which says that a promise was broken
         give_up(traceback.format_exc())

@@ -44,6 +44,7 @@ from hopsight.topology.folding import Folding
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.wire import shared_rings, tap, trains, uplinks
+from hopsight.wire.xdp import opening
 
 PROBES, TOR = 4, 1
 PLAN = Plan(0, Plan.of(0, [segment(NICS, 0, PROBES)]).segments, SLICE_STEPS)
@@ -90,6 +91,7 @@ def warm_up_prober() -> None:
     tap.warm_up()
     uplinks.warm_up()
     shared_rings.warm_up()
+    opening.warm_up()
     trains.warm_up()
 
 
@@ -113,6 +115,7 @@ def warm_up_analyzer() -> None:
     trains.warm_up()
     tap.warm_up()
     shared_rings.warm_up()
+    opening.warm_up()
 
 
 def warm_up_localizer() -> None:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.base.jit import hot, signed
+from hopsight.base.jit import hot, signed, step
 from hopsight.wire.erspan import IPV4
 from hopsight.wire.octets import get8, get32, mix
 from hopsight.wire.pacing import send_on_time
@@ -32,6 +32,16 @@ class Uplink(NamedTuple):
     switch_mac: int
 
 
+@step
+def choose_uplink(data, at, neighbours, by_bucket):
+    destination, layered = get32(data, at + 16), get8(data, at + 9) == IP_IN_IP
+    uplink = by_bucket[mix(destination << 31 ^ (0 if layered else get32(data, at + 20))) % len(by_bucket)]
+    for candidate in range(len(neighbours) if layered else 0):
+        if neighbours[candidate] == destination:
+            uplink = candidate
+    return uplink
+
+
 @hot
 def _address(data, trains, train, done, base, neighbours, by_bucket, link_addresses, messages, vectors, times):
     """Fills a message for each packet from number `done` of `train` on. Returns how many, and where to go on."""
@@ -42,11 +52,7 @@ def _address(data, trains, train, done, base, neighbours, by_bucket, link_addres
             continue
         size = signed(trains[train]["size"])
         at = trains[train]["offset"] + done * size
-        destination, layered = get32(data, at + 16), get8(data, at + 9) == IP_IN_IP
-        uplink = by_bucket[mix(destination << 31 ^ (0 if layered else get32(data, at + 20))) % len(by_bucket)]
-        for candidate in range(len(neighbours) if layered else 0):
-            if neighbours[candidate] == destination:
-                uplink = candidate
+        uplink = choose_uplink(data, at, neighbours, by_bucket)
         messages[filled, 0], vectors[filled, 0], vectors[filled, 1] = link_addresses[uplink], base + at, size
         times[filled], filled, done = trains[train]["arrived_at"], filled + 1, done + 1
     return filled, train, done
@@ -69,12 +75,10 @@ class UplinkSender:
 
     def send(self, packets: Packets) -> bool | Refused:
         """Whether the kernel took them all. It blocks until each train's time."""
-        if time.monotonic() - self._checked_at > LINK_CHECK_S:
-            self._check_links()
-        train, done, refused = 0, 0, list[int]()
+        choices, train, done, refused = self.choices(), 0, 0, list[int]()
         while train < len(packets.trains):
             filled, train, done = _address(
-                *packets, train, done, packets.data.ctypes.data, self._neighbours, self._by_bucket,
+                *packets, train, done, packets.data.ctypes.data, *choices,
                 self._link_addresses, self._messages, self._vectors, self._times,
             )  # fmt: skip
             sent = 0
@@ -84,6 +88,12 @@ class UplinkSender:
                     refused.append(self._vectors.item(sent, 0) - packets.data.ctypes.data)
                 sent += 1
         return Refused(refused) if refused else True
+
+    def choices(self) -> tuple[np.ndarray, np.ndarray]:
+        """For `choose_uplink`."""
+        if time.monotonic() - self._checked_at > LINK_CHECK_S:
+            self._check_links()
+        return self._neighbours, self._by_bucket
 
     def _check_links(self) -> None:
         """Only the flows of a link that went down move."""

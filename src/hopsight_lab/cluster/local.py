@@ -2,11 +2,11 @@
 
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 import yaml
 
@@ -14,16 +14,19 @@ from hopsight.api.client import ApiUnavailable, Client
 from hopsight.base.config import load_config
 from hopsight.cluster.supervisor import Supervisor
 from hopsight.ledger.store.founding import allow_first_start
+from hopsight.topology.schema import TopologyFile
 from hopsight_lab.cluster.lockdown import Lockdown
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.cluster.relay import Relay
 from hopsight_lab.network.clos import topology_as_told
 from hopsight_lab.network.control import Lab
+from hopsight_lab.network.veths import lay_cables
 from hopsight_lab.scenario.schema import Scenario
 
 CONFIG, TOPOLOGY, SECRET = "hopsight.yaml", "topology.json", "secret"
 READY_TIMEOUT_S = 240.0  # a first start may have to compile
 POLL_S = 0.1
+Wire = Literal["rings", "udp", "veth"]  # between the nodes and the lab
 
 # For each section of the configuration: a node's TCP services, and its UDP ports.
 PORTS = {
@@ -63,6 +66,14 @@ def wait_until_ready(
         time.sleep(POLL_S)
 
 
+def _on_veth(node: str, ports: Mapping[str, object], told: TopologyFile) -> dict[str, object]:
+    """A prober's one interface stands for all of its uplinks."""
+    kept = {name: port for name, port in ports.items() if name not in ("replies", "gateway", "capture")}
+    if "capture" in ports:
+        return kept | {"interface": node}
+    return kept | {"uplinks": {switch.name: node for switch in told.switches if node in switch.ports}}
+
+
 class Cluster:
     """Entering starts the lab and every node; `wait_until_ready` says when they are of use.
 
@@ -76,15 +87,19 @@ class Cluster:
         log_dir: Path | None = None,
         secure: bool = False,
         controls: bool = False,
+        wire: Wire = "rings",
     ) -> None:
-        """With `controls` the console can reach the lab. In a drill nothing of the system may."""
+        """With `controls` the console can reach the lab. In a drill nothing of the system may.
+        On veths, this thread is moved to a network of its own for good."""
+        if wire == "veth":
+            lay_cables(node for node in scenario.cluster.names() if node.startswith(("prober", "analyzer")))
         self.scenario, self.folder = scenario, folder.resolve()
         self.config_path = self.folder / CONFIG
         self._ports, self._running = Ports(), ExitStack()
         self._relayed: list[tuple[str, int, int]] = []
         self._log_dir = log_dir or self.folder / "logs"
         self.lockdown = Lockdown(self.folder, self._ports.take) if secure else None
-        self._write_files(controls)
+        self._write_files(controls, wire)
         self.config = load_config(self.config_path)
         allow_first_start(self.config, self.config.stores)
         self.addresses = [api.http.reach for api in self.config.apis.values()]
@@ -128,12 +143,14 @@ class Cluster:
         self._relay.heal(node)
         self.lab.reconnect(node)
 
-    def _write_files(self, controls: bool) -> None:
+    def _write_files(self, controls: bool, wire: Wire) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
-        (self.folder / TOPOLOGY).write_text(topology_as_told(self.scenario).model_dump_json())
+        (self.folder / TOPOLOGY).write_text((told := topology_as_told(self.scenario)).model_dump_json())
         (self.folder / SECRET).touch(mode=0o600)
         (self.folder / SECRET).write_text(secrets.token_hex(32))
-        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET, "rings": str(self.folder)}
+        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET}
+        if wire == "rings":
+            config["rings"] = str(self.folder)
         config |= self.scenario.settings
         if controls:
             config["lab"] = "."
@@ -143,7 +160,7 @@ class Cluster:
             services, udp = PORTS[section]
             ports: dict[str, object] = {name: self._service(node) for name in services}
             ports |= {name: self._ports.take() for name in udp}
-            config.setdefault(section, {})[node] = ports
+            config.setdefault(section, {})[node] = _on_veth(node, ports, told) if wire == "veth" and udp else ports
             if section == "analyzers" and self.scenario.lists_localizers:
                 ports["more_localizers"] = [self._service(node) for _ in range(self.scenario.localizers_each - 1)]
         if self.lockdown:

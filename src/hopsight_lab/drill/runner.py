@@ -17,7 +17,7 @@ import yaml
 from hopsight.base.inputs import BadInput
 from hopsight.cluster.supervisor import cpu_seconds, peak_rss_mb
 from hopsight_lab.checks.limits import OUTCOME_S, RECOVERY_S
-from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.cluster.local import Cluster, Wire
 from hopsight_lab.drill.failures import Failures
 from hopsight_lab.drill.planned_work import work_on
 from hopsight_lab.drill.watchers import Watchers, read_again
@@ -48,6 +48,7 @@ def run_drill(
     progress: Progress,
     secure: bool = False,
     old: Path | None = None,
+    wire: Wire = "rings",
 ) -> None:
     """`scenario` is that of the file, but maybe with another seed. Nodes run the checkout `old` until they restart."""
     for index, event in enumerate(scenario.events):
@@ -70,7 +71,7 @@ def run_drill(
         stale.unlink(missing_ok=True)
     (out / files.SCENARIO).write_text(given)
     with TemporaryDirectory(prefix="cluster-", dir=out) as folder:
-        cluster = Cluster(scenario, Path(folder), out / files.LOGS, secure)
+        cluster = Cluster(scenario, Path(folder), out / files.LOGS, secure, wire=wire)
         cluster.nodes.checkout = old
         _Drill(cluster, out, progress).run()
 

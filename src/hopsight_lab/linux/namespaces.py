@@ -4,7 +4,8 @@ import ctypes
 import os
 import shutil
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 CLONE_NEWNS, CLONE_NEWNET = 0x0002_0000, 0x4000_0000
@@ -12,7 +13,7 @@ NAMES = Path("/run/netns")
 
 
 class Unavailable(Exception):
-    """This machine, or this user, cannot build the Linux Clos. The message says why."""
+    """This machine, or this user, cannot build a network. The message says why."""
 
 
 def missing(programs: Iterable[str]) -> str | None:
@@ -31,6 +32,28 @@ def isolate() -> None:
         raise Unavailable(f"unshare: {os.strerror(ctypes.get_errno())}")
     NAMES.mkdir(exist_ok=True)
     shell(None, ["mount --make-rprivate /", f"mount -t tmpfs names {NAMES}", "ip link set lo up"])
+
+
+def _set(namespace: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).setns(namespace, CLONE_NEWNET):
+        raise Unavailable(f"setns: {os.strerror(ctypes.get_errno())}")
+
+
+def enter(namespace: Path) -> None:
+    """Moves this thread to that network."""
+    with namespace.open() as file:
+        _set(file.fileno())
+
+
+@contextmanager
+def visiting(namespace: str) -> Iterator[None]:
+    """Sockets that are opened meanwhile stay there."""
+    with Path("/proc/thread-self/ns/net").open() as home:
+        enter(NAMES / namespace)
+        try:
+            yield
+        finally:
+            _set(home.fileno())
 
 
 def inside(namespace: str | None) -> list[str]:

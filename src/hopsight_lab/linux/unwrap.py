@@ -1,16 +1,14 @@
 """Ends IP-in-IP inside the kernel, with a dozen eBPF instructions: many kernels are built without `ipip`."""
 
-import ctypes
 import os
-import platform
 import struct
 from pathlib import Path
 
+from hopsight.wire.bpf import bpf
 from hopsight.wire.erspan import ETHERNET_BYTES
 from hopsight.wire.probe import IP_BYTES, IP_IN_IP
 from hopsight_lab.linux.namespaces import Unavailable
 
-SYS_BPF = {"x86_64": 321, "aarch64": 280}
 PROG_LOAD, OBJ_PIN, TC_CLASSIFIER = 5, 6, 3
 COPY, SET, LOAD_BYTE, LOAD_WORD, SKIP_UNLESS, CALL, EXIT = 0xBF, 0xB7, 0x30, 0x20, 0x56, 0x85, 0x95
 SKB_ADJUST_ROOM, AFTER_THE_MACS = 50, 1
@@ -40,18 +38,11 @@ def pin_unwrapper(address: int, path: Path) -> None:
         struct.pack("<BBhI", operation, source << 4 | target, skip, operand & 0xFFFFFFFF)
         for operation, target, source, skip, operand in _program(address)
     ]
-    code, licence, name = map(ctypes.create_string_buffer, (b"".join(steps), b"", bytes(path)))
-    loaded = _bpf(PROG_LOAD, struct.pack("IIQQ", TC_CLASSIFIER, len(steps), *map(ctypes.addressof, (code, licence))))
     try:
-        _bpf(OBJ_PIN, struct.pack("QI", ctypes.addressof(name), loaded))
-    finally:
-        os.close(loaded)
-
-
-def _bpf(command: int, attributes: bytes) -> int:
-    result = ctypes.CDLL(None, use_errno=True).syscall(
-        SYS_BPF[platform.machine()], command, attributes, len(attributes)
-    )
-    if result < 0:
-        raise Unavailable(f"bpf: {os.strerror(ctypes.get_errno())}")
-    return result
+        loaded = bpf(PROG_LOAD, "IIQQ", TC_CLASSIFIER, len(steps), b"".join(steps), b"")
+        try:
+            bpf(OBJ_PIN, "QI", bytes(path), loaded)
+        finally:
+            os.close(loaded)
+    except OSError as error:
+        raise Unavailable(error.strerror) from error

@@ -17,7 +17,7 @@ class HealthCheck:
         self._network, self._healthy = network, list(config.analyzers)
         self._heard_at = dict.fromkeys(config.analyzers, now)
         self._addresses = {name: split_address(str(config.analyzers[name].health)) for name in config.analyzers}
-        own = {split_address(str(prober.gateway))[0] for prober in config.probers.values()}
+        own = {split_address(str(prober.gateway))[0] for prober in config.probers.values() if prober.gateway}
         self._nearby = {name for name, (host, _) in self._addresses.items() if host in own}
         self._steer()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)

@@ -23,7 +23,8 @@ from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.control import EventReport, Recording
 from hopsight_lab.network.dataplane.tables import TRUTH
 from hopsight_lab.network.model import Network
-from hopsight_lab.network.ports import RingPorts, UdpPorts
+from hopsight_lab.network.ports import Ports, RingPorts, UdpPorts
+from hopsight_lab.network.veths import VethPorts
 from hopsight_lab.network.worker import Turns, fork_worker
 from hopsight_lab.scenario.schema import Event, ProcessFailure, Scenario, parse_event
 
@@ -47,6 +48,8 @@ class Director:
         if nics_each > NICS_PER_WORKER / 2:
             spare = min(BUSY_WORKERS, 2 * len(os.sched_getaffinity(0)) // (3 * len(probers)))
         each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
+        on_veths = any(prober.uplinks for prober in config.probers.values())
+        each = 1 if on_veths else each
         self._scenario, self._nics = scenario, len(fabric.nic_host)
         self._network = Network(scenario, fabric, config.probing.marks, time.monotonic(), each * len(probers))
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
@@ -54,7 +57,11 @@ class Director:
         self._network.steer(config.analyzers)
         self._network.copy_gap_s = COPY_GAP_S * max(1, len(config.analyzers) / 3)  # each one's trains are shorter
         is_busy = nics_each > NICS_PER_WORKER / 2
-        self._ports = RingPorts(config, config.rings, each) if config.rings else UdpPorts(config, each, is_busy)
+        self._ports: Ports
+        if on_veths:
+            self._ports = VethPorts(config)
+        else:
+            self._ports = RingPorts(config, config.rings, each) if config.rings else UdpPorts(config, each, is_busy)
         turns = [Turns(each) for _ in probers]
         self.workers = [
             fork_worker(self._network, self._ports, at * each + place, prober, turns[at])

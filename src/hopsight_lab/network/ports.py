@@ -43,6 +43,13 @@ class Gateway(Protocol):
     def overflows(self) -> int: ...
 
 
+class Ports(Protocol):
+    gateways: dict[str, Gateway]
+
+    def senders(self, worker: int) -> dict[str, Send]: ...
+    def open(self) -> None: ...
+
+
 def _destinations(config: Config) -> dict[str, str]:
     replies = {name: str(each.replies) for name, each in config.probers.items()}
     return replies | {name: str(each.capture) for name, each in config.analyzers.items()}

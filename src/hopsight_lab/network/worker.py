@@ -9,7 +9,7 @@ import time
 import traceback
 
 from hopsight_lab.network.model import Network
-from hopsight_lab.network.ports import Gateway, RingPorts, Send, UdpPorts
+from hopsight_lab.network.ports import Gateway, Ports, Send
 from hopsight_lab.network.wiring import zeros
 
 PR_SET_PDEATHSIG = 1
@@ -30,7 +30,7 @@ class Turns:
         self.last_signal, self.read_at = zeros(1, int, shared=True), zeros(1, float, shared=True)
 
 
-def fork_worker(network: Network, ports: RingPorts | UdpPorts, number: int, prober: str, turns: Turns) -> int:
+def fork_worker(network: Network, ports: Ports, number: int, prober: str, turns: Turns) -> int:
     """Starts a worker that lives no longer than this process, and returns its process ID."""
     parent = os.getpid()
     if pid := os.fork():

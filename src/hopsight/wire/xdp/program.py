@@ -1,0 +1,88 @@
+"""The few eBPF instructions that turn our packets aside to a socket, and leave all others to the kernel.
+
+They are loaded by `bpf()` itself, so no compiler or library is needed.
+"""
+
+import os
+import socket
+import struct
+from contextlib import ExitStack
+
+from hopsight.wire.bpf import bpf
+from hopsight.wire.erspan import ERSPAN_1_OR_2, ERSPAN_3, ETHERNET_BYTES, IPV4, SPECTRUM
+from hopsight.wire.probe import GRE, IP_BYTES, TCP
+from hopsight.wire.rings import CHUNK_BYTES
+
+MAP_CREATE, MAP_UPDATE, PROG_LOAD, LINK_CREATE = 0, 2, 5, 28
+SOCKET_MAP, XDP_PROGRAM, XDP_HOOK, HAS_FRAGS = 17, 6, 37, 32
+COPY, SET, ADD, AND, SHIFT_RIGHT, TO_BIG_ENDIAN = 0xBF, 0xB7, 0x07, 0x57, 0x77, 0xDC
+LOAD_8, LOAD_16, LOAD_32, STORE_32, LOAD_MAP = 0x71, 0x69, 0x61, 0x63, 0x18
+IF_PAST, IF_OVER, IF_IS, IF_NOT, GO, CALL, EXIT = 0x2D, 0x26, 0x16, 0x56, 0x05, 0x85, 0x95
+CLOCK, REDIRECT, XDP_PASS, XDP_REDIRECT = 5, 51, 2, 4
+RESULT, VALUE, CONTEXT, FRAME = 0, 2, 6, 7  # registers
+LONGEST_PACKET = CHUNK_BYTES - 256 - ETHERNET_BYTES  # the kernel keeps so much of each chunk
+STAMP_BITS = 10  # a frame's first word becomes the time of its arrival, in units of so many bits of nanoseconds
+IP, AFTER_IP = ETHERNET_BYTES, ETHERNET_BYTES + IP_BYTES
+
+# An operation, a target register, a source register, an offset or a label to jump to, and an operand. Or else a label.
+Step = tuple[int, int, int, int | str, int] | str
+
+
+def _test(load: int, at: int, jump: int, value: int, label: str = "leave") -> list[Step]:
+    to_number = [(TO_BIG_ENDIAN, VALUE, 0, 0, 16 if load == LOAD_16 else 32)] * (load != LOAD_8)
+    return [(load, VALUE, FRAME, at, 0), *to_number, (jump, VALUE, 0, label, value)]
+
+
+def replies_to(address: int, port: int) -> list[Step]:
+    """Resets, and loopbacks that have come home."""
+    return [
+        *_test(LOAD_8, IP + 9, IF_NOT, TCP),
+        *_test(LOAD_32, IP + 16, IF_NOT, address),
+        *_test(LOAD_16, AFTER_IP, IF_IS, port, "take"),
+        *_test(LOAD_16, AFTER_IP + 2, IF_NOT, port),
+    ]
+
+
+def mirror_copies() -> list[Step]:
+    """Not plain bridged GRE, which may be somebody's tunnel."""
+    kinds = (_test(LOAD_16, AFTER_IP + 2, IF_IS, kind, "take") for kind in (ERSPAN_1_OR_2, ERSPAN_3, SPECTRUM))
+    return [*_test(LOAD_8, IP + 9, IF_NOT, GRE), *(step for test in kinds for step in test), (GO, 0, 0, "leave", 0)]
+
+
+def _assemble(wanted: list[Step], sockets: int) -> bytes:
+    steps: list[Step] = [
+        (COPY, CONTEXT, 1, 0, 0), (LOAD_32, FRAME, CONTEXT, 0, 0), (LOAD_32, 3, CONTEXT, 4, 0),  # its start and end
+        (COPY, VALUE, FRAME, 0, 0), (ADD, VALUE, 0, 0, AFTER_IP + 4), (IF_PAST, VALUE, 3, "leave", 0),
+        *_test(LOAD_16, IP - 2, IF_NOT, IPV4), *_test(LOAD_8, IP, IF_NOT, 0x45),
+        *_test(LOAD_16, IP + 2, IF_OVER, LONGEST_PACKET),
+        (LOAD_16, VALUE, FRAME, IP + 6, 0), (AND, VALUE, 0, 0, socket.htons(0x3FFF)),
+        (IF_NOT, VALUE, 0, "leave", 0),  # a fragment
+        *wanted,
+        "take", (LOAD_MAP, 1, 1, 0, sockets), (0, 0, 0, 0, 0), (LOAD_32, 2, CONTEXT, 16, 0), (SET, 3, 0, 0, XDP_PASS),
+        (CALL, 0, 0, 0, REDIRECT), (IF_NOT, RESULT, 0, "leave", XDP_REDIRECT),  # its queue has no socket
+        (CALL, 0, 0, 0, CLOCK), (SHIFT_RIGHT, RESULT, 0, 0, STAMP_BITS), (STORE_32, FRAME, RESULT, 0, 0),
+        (SET, RESULT, 0, 0, XDP_REDIRECT), (EXIT, 0, 0, 0, 0),
+        "leave", (SET, RESULT, 0, 0, XDP_PASS), (EXIT, 0, 0, 0, 0),
+    ]  # fmt: skip
+    labels, instructions = {}, list[tuple[int, int, int, int | str, int]]()
+    for step in steps:
+        if isinstance(step, str):
+            labels[step] = len(instructions)
+        else:
+            instructions.append(step)
+    return b"".join(
+        struct.pack("<BBhI", code, source << 4 | target, labels[to] - at - 1 if isinstance(to, str) else to, operand)
+        for at, (code, target, source, to, operand) in enumerate(instructions)
+    )
+
+
+def attach(interface_index: int, wanted: list[Step], queues: list[socket.socket]) -> int:
+    """Returns a file. The program is taken off when that is closed, however this process ends."""
+    with ExitStack() as files:
+        files.callback(os.close, sockets := bpf(MAP_CREATE, "IIII", SOCKET_MAP, 4, 4, len(queues)))
+        for number, queue in enumerate(queues):
+            bpf(MAP_UPDATE, "IQQQ", sockets, struct.pack("I", number), struct.pack("I", queue.fileno()), 0)
+        code = _assemble(wanted, sockets)
+        program = bpf(PROG_LOAD, "IIQQIIQII", XDP_PROGRAM, len(code) // 8, code, b"", 0, 0, 0, 0, HAS_FRAGS)
+        files.callback(os.close, program)
+        return bpf(LINK_CREATE, "IIII", program, interface_index, XDP_HOOK, 0)
