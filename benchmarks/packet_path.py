@@ -207,7 +207,7 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", default=[None], choices=["small", "large", "loopback", "marked"])
     parser.add_argument("--drill", type=Path, default=Path(__file__).parents[1] / "drills/larkfield-production.yaml")
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--rounds", type=int, default=4, help="of half a second each")
+    parser.add_argument("--rounds", type=int, default=4, choices=range(1, 9), help="of half a second each")
     parser.add_argument("--slower", type=float, default=2, help="than real time")
     parser.add_argument("--check", action="store_true")
     options = parser.parse_args()

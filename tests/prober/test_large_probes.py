@@ -75,7 +75,7 @@ def test_frames_arrive_as_whole_packets_would_and_in_order_however_late_they_are
             writer = Writer(site, 0, next_room=sender.room)
         for lot, _ in writer.slice([sent], number, flights.ring.rows, 0.0):
             assert sender.send(lot)
-    receiver = Receiver(bank, 1000)
+    receiver = Receiver(bank, 1000, takes_tails=True)
     arrived = [packet for lot in iter(receiver.receive, None) for packet in whole(lot, receiver.tails)]
     assert arrived == expected[: len(arrived)] and len(arrived) == pytest.approx(
         len(expected) * (earlier or 8) / 8, abs=9

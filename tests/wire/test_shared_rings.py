@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from hopsight.wire.rings import DESCRIPTOR
-from hopsight.wire.shared_rings import CONSUMER, PRODUCER, TAKEN, Bank, CopyingSender, Receiver, Shape
+from hopsight.wire.shared_rings import BLOCK_BYTES, CONSUMER, PRODUCER, TAKEN, Bank, CopyingSender, Receiver, Shape
 from hopsight.wire.trains import offsets_of, pack, unpack
 
 
@@ -32,17 +32,15 @@ def test_the_packets_of_several_senders_come_in_the_order_in_which_they_were_sen
     assert all_heard(Receiver(bank, 7)) == sent
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_each_packet_arrives_whole_or_is_counted_whatever_the_readers_pauses(seed):
-    """The indexes wrap on the way, and the pool and the ring both fill."""
-    bank, chance = bank_of(1, 64, 16 << 10), Random(seed)
+@pytest.mark.parametrize(("slots", "sizes"), [(64, [40] * 9 + [1500]), (1024, [40, 1500, 4000])], ids=["ring", "pool"])
+def test_each_packet_arrives_whole_or_is_counted_whichever_fills_in_the_readers_pauses(slots, sizes):
+    """The indexes wrap on the way."""
+    bank, chance = bank_of(1, slots, 2 * BLOCK_BYTES), Random(slots)
     bank.words[0, [PRODUCER, TAKEN, CONSUMER]] = 2**32 - 100
     sender, receiver, sent, heard, lent = CopyingSender(bank, 0), Receiver(bank, 10), [], [], None
     for _ in range(2000):
         if chance.random() < 0.55:
-            sent += (
-                lot := [chance.randbytes(chance.choice([40] * 9 + [1500])) for _ in range(1 + chance.randrange(15))]
-            )
+            sent += (lot := [chance.randbytes(chance.choice(sizes)) for _ in range(1 + chance.randrange(15))])
             sender.send(pack(lot))
         else:
             heard += unpack(lent) if lent else []  # what it holds must not have been written over meanwhile
@@ -55,8 +53,8 @@ def test_each_packet_arrives_whole_or_is_counted_whatever_the_readers_pauses(see
 
 @pytest.mark.parametrize("seed", range(5))
 def test_spoilt_descriptors_and_indexes_reach_nothing_outside_their_pool_and_wedge_nothing(seed):
-    bank, chance = bank_of(2, 64, 16 << 10), np.random.default_rng(seed)
-    sender, receiver, pool = CopyingSender(bank, 1), Receiver(bank, 100), bank.pool(1)
+    bank, chance = bank_of(2, 64, BLOCK_BYTES), np.random.default_rng(seed)
+    sender, receiver, pool = CopyingSender(bank, 1), Receiver(bank, 100, takes_tails=True), bank.pool(1)
     odd = [0, 1, 13, -1, pool.start - 1, pool.start, pool.stop - 20, pool.stop, 2**31, 2**62, -(2**63)]
     for _ in range(1000):
         sender.send(pack([bytes(100)] * 9))
@@ -74,7 +72,7 @@ def test_spoilt_descriptors_and_indexes_reach_nothing_outside_their_pool_and_wed
 
 
 def test_packets_whose_sender_was_paused_as_it_handed_them_over_have_not_arrived_in_the_past():
-    bank = bank_of(1, 64, 16 << 10)
+    bank = bank_of(1, 64, BLOCK_BYTES)
     receiver = Receiver(bank, 10)
     CopyingSender(bank, 0).send(pack([b"held back"]))
     bank.words[0, PRODUCER] = 0
@@ -83,3 +81,12 @@ def test_packets_whose_sender_was_paused_as_it_handed_them_over_have_not_arrived
     assert not receiver.has_any()
     bank.words[0, PRODUCER] = 1
     assert receiver.receive().trains["arrived_at"][0] > looked_at - 0.05
+
+
+def test_a_reader_that_is_always_a_little_behind_keeps_the_sender_to_the_start_of_its_pool():
+    bank = bank_of(1, 1024, 64 * BLOCK_BYTES)
+    sender, receiver, lot = CopyingSender(bank, 0), Receiver(bank, 100), pack([b"x" * 1500] * 100)
+    for _ in range(200):
+        sender.send(lot)
+        assert len(unpack(receiver.receive())) == 100
+    assert not bank.data[3 * BLOCK_BYTES : bank.pool(0).stop].any()

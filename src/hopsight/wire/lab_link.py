@@ -77,11 +77,7 @@ class LabReceiver:
             if self._receiver:
                 self._receiver.skip_all()
                 self._seen = self._receiver.overflows()
-        packets = self._receiver.receive() if self._receiver else None
-        if packets and packets.trains["tail"].any():  # only the lab takes frames in two parts
-            packets.trains["size"] -= packets.trains["tail"]
-            packets.trains["tail"] = 0
-        return packets
+        return self._receiver.receive() if self._receiver else None
 
     def overflows(self) -> int:
         if self._receiver:

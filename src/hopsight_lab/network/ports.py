@@ -24,9 +24,9 @@ from hopsight_lab.network.gateway import with_shared_room
 TRAINS_AT_ONCE, FRAMES_AT_ONCE = 48, 8192  # measured: about a millisecond of a worker's time
 SOCKET_BYTES = 512 << 20  # more than the large probes that a busy prober may have unanswered
 PROBES = Shape(SENDING_RINGS, 1 << 20, 128 << 20)  # derived: over twice what a prober may have unanswered
-# Derived: for one prober or analyzer, from all the workers that send to it. An analyzer's last for a second's pause.
-REPLY_BYTES, COPY_BYTES, BYTES_PER_SLOT = 256 << 20, 512 << 20, 128
-LEAST_COPY_BYTES = 64 << 20  # measured: from one worker; with half, the copies of a few trials of large probes overflow
+# Derived: frames for one prober or analyzer, from all the workers that send to it, of which some send twice their share.
+# An analyzer's last for a second's pause. A pool takes memory only as far as it is used; slots take 16 bytes each.
+REPLY_SLOTS, COPY_SLOTS, MOST_IN_A_RING, BYTES_PER_SLOT = 1 << 20, 1 << 23, 1 << 21, 512
 
 Send = Callable[[Packets], object]
 
@@ -88,7 +88,7 @@ class UdpPorts:
 
 class RingGateway(Receiver):
     def __init__(self, bank: Bank, bell: int) -> None:
-        super().__init__(bank, FRAMES_AT_ONCE)
+        super().__init__(bank, FRAMES_AT_ONCE, takes_tails=True)
         self._bell = bell
 
     def wait(self, seconds: float) -> bool:
@@ -113,9 +113,8 @@ class RingPorts:
         own = {split_address(str(each.gateway))[0] for each in config.probers.values()}
         self._far = {name: at for name, at in _destinations(config).items() if split_address(at)[0] not in own}
         for name, address in _destinations(config).items() - self._far.items():
-            pool_bytes = REPLY_BYTES // workers_each if name in config.probers else COPY_BYTES // workers
-            pool_bytes = max(pool_bytes, LEAST_COPY_BYTES * (name in config.analyzers))
-            slots = 1 << (pool_bytes // BYTES_PER_SLOT - 1).bit_length()
+            share = REPLY_SLOTS // workers_each if name in config.probers else COPY_SLOTS // workers
+            slots = min(1 << (share - 1).bit_length(), MOST_IN_A_RING)
             self._banks[name] = self._offer(address, Shape(workers, slots, slots * BYTES_PER_SLOT))[0]
         shared_rings.warm_up()
         trains.warm_up()
