@@ -1,4 +1,5 @@
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -6,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from hopsight_lab.drill.runner import copies_received
+from hopsight_lab.linux import namespaces
 from hopsight_lab.record import files
 from hopsight_lab.scenario.schema import load_scenario
 
@@ -35,6 +37,26 @@ def test_a_drill_runs_on_a_topology_file_and_keeps_a_copy_of_it(tmp_path):
     assert finished.returncode == 0, finished.stdout + finished.stderr
     assert "2 of 2 faults alerted, 0 false" in finished.stdout.splitlines()[-1]
     assert load_scenario(tmp_path / files.SCENARIO).fabric.file == tmp_path / files.TOPOLOGY
+
+
+ON_VETHS = """
+duration: 12
+fabric: {pods: 1, tors_per_pod: 3, leaves_per_pod: 2, spines_per_plane: 2, borders: 2, hosts_per_tor: 20}
+cluster: {probers: 2, analyzers: 2, stores: 1, apis: 1}
+events: [{at: 1, for: 11, kind: loss, switch: tor-0-1, rate: 0.001, direction: down, stage: egress}]
+"""
+
+
+@pytest.mark.cluster
+@pytest.mark.cores(8)
+@pytest.mark.skipif(bool(namespaces.missing([])), reason="no network namespaces here")
+def test_a_drill_on_veths_keeps_every_promise_through_the_kernel(tmp_path):
+    (scenario := tmp_path / "small.yaml").write_text(ON_VETHS)
+    finished = drill(scenario, "--out", tmp_path / "out", "--wire", "veth")
+    assert finished.returncode == 0, finished.stdout + finished.stderr
+    assert "1 of 1 faults alerted, 0 false" in finished.stdout.splitlines()[-1]
+    for node in ("prober-0", "analyzer-1"):
+        assert re.search("using (AF_XDP|packet sockets)", (tmp_path / "out" / files.LOGS / f"{node}.log").read_text())
 
 
 def test_a_bad_scenario_gets_one_line_and_exit_code_2(tmp_path):
