@@ -112,9 +112,8 @@ class XdpPort:
         self._sockets.append(line := opened.enter_context(socket.socket(AF_XDP, socket.SOCK_RAW)))
         if not number:
             pool_bytes = len(self.data) - CHUNK_BYTES  # parsers may read a little beyond a packet
-            line.setsockopt(
-                SOL_XDP, UMEM, struct.pack("QQIIII", self.data.ctypes.data, pool_bytes, CHUNK_BYTES, 0, 0, 0)
-            )
+            pool = struct.pack("QQIIII", self.data.ctypes.data, pool_bytes, CHUNK_BYTES, 0, 0, 0)
+            checked(libc.setsockopt(line.fileno(), SOL_XDP, UMEM, pool, len(pool)), "locking its frames in memory")
         for rings in (self._received, self._empty, self.completed):
             rings.add(number, line)
             opened.callback(rings.remove, number)
