@@ -7,7 +7,6 @@ import time
 from hopsight.base.config import Config
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.cluster.node import Node
-from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.machine import take_unlisted_port
 from hopsight.localizer.node import LocalizerNode
 
@@ -24,8 +23,7 @@ def run(config: Config, name: str) -> None:
         node.transport,
         node.ledger_client(),
         node.ledger_client(),
-        Localizer,
-        time.monotonic,
+        stopwatch=time.monotonic,
         survives_errors=True,
     )
 
