@@ -20,3 +20,5 @@ loud fault's weighing counts do not make that up. Counting more would also magni
 
 **An attempt that failed.** To count up to 160 losses where the only other cause is one alike on the whole layer, and the leaves' mirrors are sound. On one seed both leaves were paged, after 7.6 and 8.1 s;
 on the other neither was, in 8 s. No leaf was paged in two runs with lossy ToRs. That was too little gain for the risk, and it was not kept.
+
+**The notice at equal rates** came from trials that keep beginning again, and on other draws it took 12 s. The pod's own measure of its loss now gives it, from a quarter of the share at which such losses stop counting as proof: after 4 s in that run.

@@ -39,6 +39,7 @@ TOLD_S = 2 * RECENT_S  # derived: the census is told of once a round, up to a ro
 SAME_ROUND_S = RECENT_S / 16  # chosen: two looks at one round date it alike, but for their time in transit
 FADE_S = SILENT_S / 2  # chosen: a share of loss is measured over so long
 HEAVY = 1 / FEW**2  # chosen: from this share up, the census and a few runs measure each ToR's loss
+NOTICED = HEAVY / 4  # measured: loss of 5% reads as about 3%. A notice must also last, so a rough measure will do
 
 
 class Kind(NamedTuple):
@@ -68,6 +69,7 @@ class Outage:
     since: float
     until: float
     tors: list[int]  # but for those that had stopped before it
+    voids_losses: bool = True  # or else it is only worth a notice
 
 
 @dataclass
@@ -190,9 +192,13 @@ class Pods:
         if (self._known.faults["rate"][in_use] > of_leaves / FEW).all():
             return  # their other losses have proved them
         is_alike = of_leaves.min(initial=1) > of_leaves.max(initial=0) / FEW
-        if is_alike and np.sort(shares[: len(tors)][is_sound])[(len(sound) - 1) // 2] > HEAVY:
-            since = traffic.heavy.since if traffic.heavy and at.max() < traffic.heavy.until + ACTIVE_S else at.max()
-            traffic.heavy = Outage(float(since), float(at.max()), sorted(sound))
+        share = np.sort(shares[: len(tors)][is_sound])[(len(sound) - 1) // 2]
+        last = traffic.heavy if traffic.heavy and at.max() < traffic.heavy.until + ACTIVE_S else None
+        if is_alike and share > NOTICED:
+            voids_losses = bool(share > HEAVY or (last and last.voids_losses))
+            traffic.heavy = Outage(
+                last.since if last else float(at.max()), float(at.max()), sorted(sound), voids_losses
+            )
 
     def _routed_down(self, nodes: np.ndarray, kind: Kind, now: float) -> np.ndarray:
         """A second, through each."""
@@ -207,7 +213,9 @@ class Pods:
         much of them. One that has lately been so may be so again, until it has had the time to show that it was not."""
         is_so, hop = np.zeros(len(rows), bool), rows["path"][np.arange(len(rows)), hops]
         for (_, kind), traffic in self._traffic.items():
-            for outage in [*traffic.outages, traffic.heavy] if traffic.heavy else traffic.outages:
+            for outage in (
+                [*traffic.outages, traffic.heavy] if traffic.heavy and traffic.heavy.voids_losses else traffic.outages
+            ):
                 shown_at = self._reviewed_at if outage is traffic.heavy else max(traffic.passes, default=-math.inf)
                 is_then = (rows["sent_by"] > shown_at - TOLD_S) | (rows["sent_by"] < outage.until + TOLD_S)
                 is_so |= kind.has(hop["cell"]) & is_then & np.isin(hop["node"], outage.tors)
