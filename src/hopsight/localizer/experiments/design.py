@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from hopsight.base.jit import hot, inner
-from hopsight.cluster.experiments import LONG
+from hopsight.cluster.experiments import DAMAGED, LONG
 from hopsight.localizer.experiments.gear import DECAP, first_port, is_blocked, is_heard
 from hopsight.localizer.experiments.parts import EAST_WEST, FROM_ABOVE, PARTS, link_entry
 from hopsight.localizer.experiments.screen import score_of
@@ -19,7 +19,7 @@ from hopsight.localizer.experiments.stems import (
     sibling_of,
     tor_below,
 )
-from hopsight.localizer.experiments.table import ENTRY, EXIT
+from hopsight.localizer.experiments.table import ENTRY, EXIT, OUT, events_in
 from hopsight.localizer.experiments.tags import ABOVE, OWN, OWN_PORT, ROUTED, SURVEY, TWIN, UPLINK, tag_of
 from hopsight.plan.arms import LONGEST_RUN
 from hopsight.plan.rounds import RACKS
@@ -27,6 +27,7 @@ from hopsight.topology.graph import LOWER, NONE, UPPER
 
 SHORT_RUN = 3  # derived: the fewest that a queue which drops 30% takes whole in under 5% of the runs that it hits
 HOST_RUN = 24  # chosen: a host that is policed to 300 replies a second still answers so many together
+FOCUS = 1.0  # chosen: a port that has had all of a trial's losses gets so many times the draws that are spread evenly
 PORT_RATE = 1200.0  # chosen: for one NIC; about what the usual `nic_cap` leaves
 NEW_BLOCK_S = 2.5  # chosen: for so long a blocked link is tested hard, in case it is dead
 SETTLED_S = 0.3  # derived: news that comes later than this after a link stopped is of probes sent since
@@ -85,19 +86,32 @@ def _usefulness(gear, wish, port, now):
     return 1.0 if worst < QUIET else 0.005 if worst >= SPOILT else 0.3 if wish["is_marked"] else 0.02
 
 
+@inner
+def _lost_by(gear, tables, wish, port, end):
+    """The runs that the site's trial has lost on their way in or out by that port."""
+    slot, events = tables.slot_of[wish["node"], wish["sending"], wish["traffic"]], 0.0
+    for gap in range(2 if slot != NONE else 0):
+        counts = tables.counts[slot, OUT, gap, end, port - first_port(gear, wish["node"], UPPER)]
+        events += events_in(counts) + counts[DAMAGED]
+    return events
+
+
 @hot
-def _draw_port(gear, screen, wish, side, end, now, dice):
-    """Up to half of the draws go by the links' scores. Returns NONE if no port is of use."""
+def _draw_port(gear, screen, tables, wish, side, end, now, dice):
+    """More of the draws go by the links that are suspected. Returns NONE if no port is of use."""
     node, traffic = np.int64(wish["node"]), wish["traffic"]
     first, stop = first_port(gear, node, side), first_port(gear, node, side + 1)
     if first <= wish["port"] < stop and (wish["end"] == end or wish["sending"] == ROUTED):
         return np.int64(wish["port"])
     suspected = 30 + math.exp(screen.scores[node * PARTS + (FROM_ABOVE if side == UPPER else EAST_WEST), traffic])
+    lost = 6.0
     for port in range(first, stop):
+        lost += _lost_by(gear, tables, wish, port, end) ** 2
         suspected += math.exp(score_of(screen, link_entry(gear, port), traffic))
     chosen, total = np.int64(NONE), 0.0
     for port in range(first, stop):
         weight = 1 / (stop - first) + math.exp(score_of(screen, link_entry(gear, port), traffic)) / suspected
+        weight += FOCUS * _lost_by(gear, tables, wish, port, end) ** 2 / lost
         weight *= _usefulness(gear, wish, port, now)
         weight *= wish["chip"] == NONE or wish["end"] != end or gear.graph.chip[port] == wish["chip"]
         total += weight
@@ -127,11 +141,13 @@ def _add_runs(arms, count, wish, role, rate, is_large, long_run):
 
 
 @hot
-def _add_loop(gear, screen, wish, arms, count, now, dice):
+def _add_loop(gear, screen, tables, wish, arms, count, now, dice):
     node, side, peers = np.int64(wish["node"]), UPPER if wish["sending"] == ABOVE else LOWER, gear.graph.peer
     goes_down, goes_up = wish["through"] == GOES_DOWN, wish["through"] == GOES_UP
-    entry = _draw_port(gear, screen, wish, UPPER if goes_down else LOWER if goes_up else side, ENTRY, now, dice)
-    leaving = _draw_port(gear, screen, wish, LOWER if goes_down else UPPER if goes_up else side, EXIT, now, dice)
+    entry = _draw_port(gear, screen, tables, wish, UPPER if goes_down else LOWER if goes_up else side, ENTRY, now, dice)
+    leaving = _draw_port(
+        gear, screen, tables, wish, LOWER if goes_down else UPPER if goes_up else side, EXIT, now, dice
+    )
     if entry == NONE or leaving == NONE:
         return count
     behind, ahead = np.int64(peers[entry]), np.int64(peers[leaving])
@@ -156,10 +172,10 @@ def _add_loop(gear, screen, wish, arms, count, now, dice):
 
 
 @hot
-def _add_way_to_rack(gear, screen, wish, arms, count, nic, rate, now, dice):
+def _add_way_to_rack(gear, screen, tables, wish, arms, count, nic, rate, now, dice):
     tor = np.int64(wish["node"])
     port = (
-        _draw_port(gear, screen, wish, UPPER, ENTRY, now, dice)
+        _draw_port(gear, screen, tables, wish, UPPER, ENTRY, now, dice)
         if wish["is_marked"] and wish["role"] != SURVEY
         else NONE
     )
@@ -226,7 +242,7 @@ def _suspected_nic(gear, screen, wish):
 
 
 @hot
-def design(gear, screen, wishes, arms, owners, now, dice):
+def design(gear, screen, tables, wishes, arms, owners, now, dice):
     """Fills `arms`, and gives each its wish's number in `owners`. An arm and its twin are of one group. Returns how
     many there are."""
     count = group = 0
@@ -240,12 +256,12 @@ def design(gear, screen, wishes, arms, owners, now, dice):
             if not is_at_hosts and wish["sending"] == ROUTED:
                 count = _add_unpinned(gear, screen, wish, arms, count, now, dice)
             elif not is_at_hosts:
-                count = _add_loop(gear, screen, wish, arms, count, now, dice)
+                count = _add_loop(gear, screen, tables, wish, arms, count, now, dice)
             elif way == wish["ways"] + 1:
                 count = _add_uplinks(gear, wish, arms, count, dice) if wish["uplinks"] else count
             elif share > 0:
                 to = nic if way == wish["ways"] else np.int64(NONE)
-                count = _add_way_to_rack(gear, screen, wish, arms, count, to, wish["rate"] * share, now, dice)
+                count = _add_way_to_rack(gear, screen, tables, wish, arms, count, to, wish["rate"] * share, now, dice)
             for at in range(start, count):
                 arms[at]["group"], owners[at] = group, number
             group += 1

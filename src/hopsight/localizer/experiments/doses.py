@@ -12,9 +12,10 @@ from hopsight.localizer.experiments.tags import OWN, ROUTED, role_of, site_of
 from hopsight.plan.rounds import NICS, SWITCHES
 from hopsight.topology.graph import LOWER, UPPER
 
-MOST_SHARE = 0.75  # chosen: of what is left of a limit, the most that one wish takes, so that the next is not starved
+MOST_SHARE = 0.85  # chosen: of what is left of a limit, the most that one wish takes, so that the next is not starved
 LEAST_ROOM = 0.15  # chosen: of a limit, what arms may take even if the baseline takes it all
 LEAST_SHARE = 0.01  # chosen: an arm that would get less of its wish is left out
+FOREIGN_SHARE = 0.4  # chosen: of the limit of another cell's switch, which that cell and others use too
 LOAD_WEIGHT = 0.4  # chosen: of each order, in the running average of what a policer is offered
 MOST_LOADS = 64
 ROOM, WANTED, TAKEN, IS_NEEDED = range(4)  # the rows of the scratch array. Its last two columns are the allowances
@@ -97,9 +98,8 @@ def share_out(gear, arms, owners, promising, unmarked, marked, most_to_nic, scra
     for kind in (DECAP, COPIES):
         for node in range(nodes):
             policer = gear.policers[kind, node]
-            scratch[ROOM, kind * nodes + node] = max(
-                policer["limit"] - policer["steady"], LEAST_ROOM * policer["limit"]
-            )
+            room = max(policer["limit"] - policer["steady"], LEAST_ROOM * policer["limit"])
+            scratch[ROOM, kind * nodes + node] = room * (1.0 if gear.nodes[node]["is_tried"] else FOREIGN_SHARE)
     for at, arm in enumerate(arms):
         counts[at] = _loads_of(gear, arm, loads[at], weights[at], dice)
         is_trial = at < promising and arm["marked"] and role_of(arm["number"]) == OWN

@@ -31,7 +31,7 @@ LEAD_RATE, LEAD_S, MOST_LEADS = 10_000, 0.25, 16  # derived: the promised loss t
 FOLLOW_RATES, FOLLOW_LOSSES = (400, 3000), 2.5  # chosen: the least and most for a fault; the losses a second to aim for
 REPLAY_RATE, REPLAY_S = 60, 8.0
 LOOK_SCORE, PINNED_LOOK_MARGIN = 0.9, 4.5  # derived: one lost probe to a rack. A loopback has suspects at every hop
-LOUD_RUNS = 80  # chosen: a trial that has lately lost so many needs no more probes, only time
+LOUD_RUNS = 150  # chosen: a trial that has lately lost so many needs no more probes, only time
 LONG_SHARES = (
     0.1,
     0.65,
@@ -63,7 +63,9 @@ class Dispatcher:
         wishes = join([self._of_faults(now), self._of_trials(scores, now), self._of_sites(scores, watched, now)])
         wishes = join([wishes, self._extents.wishes(EXTENT_RANK)])
         wishes = wishes[np.argsort(-wishes["rank"], kind="stable")[:MOST_WISHES]]
-        count = design.design(gear, self._screen, wishes, self._arms, self._owners, now, self._dice)
+        count = design.design(
+            gear, self._screen, self._trials.tables, wishes, self._arms, self._owners, now, self._dice
+        )
         urgent, leads = join([self._replays(now), tests]), self._leads(now)
         looks_from = int(np.searchsorted(self._owners[:count], np.count_nonzero(wishes["rank"] >= TRIAL_RANK)))
         arms = join([urgent, self._arms[:looks_from], leads, self._arms[looks_from:count]])
@@ -175,6 +177,8 @@ class Dispatcher:
             LOOK_RANK + score.clip(max=TRIAL_RANK - LOOK_RANK - 1),
             WATCH_RANK + np.random.default_rng(int(self._dice[0])).random(len(sites)),
         )
+        is_only_test = wishes["is_marked"] & is_routed & (watched[node, sending, traffic] == MARKED_WATCH_RATE)
+        wishes["rank"][is_only_test] = TRIAL_RANK + 1 + wishes["rank"][is_only_test] / LOOK_RANK / 4
         wishes["long_share"] = is_routed & nodes["is_slow"][node]
         wishes["ways"], wishes["is_single"] = np.where(is_routed & ~wishes["is_marked"], 1, 2), True
         return wishes[(wishes["rate"] > 0) & ~(wishes["is_marked"] & (tables.slot_of[node, sending, traffic] != NONE))]

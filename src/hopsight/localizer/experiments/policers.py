@@ -33,7 +33,8 @@ BASELINE_SETTLE_S = 1.3  # derived: the same for the baseline, which is planned 
 KEPT_SHARE = 0.88  # chosen: of the rate that got through
 MOST_S = 1.5  # chosen: the most that got through is forgotten over so long
 COPIES_MOST_KEPT = 0.9  # chosen: the same for a mirror, at each report of an analyzer
-GROWTHS = 0.06, 0.015  # chosen: of a limit, a second, until it has been met twice and afterwards
+FIRST_GROWTHS = 0.06, 0.25, 0.06  # chosen: of each kind's limit, a second, until it has been met twice
+GROWTH = 0.015  # chosen: and afterwards
 LEAST = (60.0, 6000.0, 200.0)  # chosen: loopbacks, copies, and replies from one NIC
 FORGOTTEN = 200_000.0  # chosen: a limit that has grown so far binds nothing
 COPIES_KEPT = 300.0  # chosen: a mirror's loss is that of so many copies
@@ -107,15 +108,15 @@ def _presume_alike(gear, node):
     for other in range(gear.switches if met > 2 else 0):
         if level[other] == level[node] and limits[other]["limit"] == np.inf:
             limits[other]["limit"] = max(limits[node]["limit"], limits[other]["most"])
-            limits[other]["growth"] = GROWTHS[0]
+            limits[other]["growth"] = FIRST_GROWTHS[DECAP]
 
 
 @inner
-def _lower_limit(policer, least, now):
+def _lower_limit(policer, kind, now):
     """The first estimate is rough, so the limit then grows fast until it is met again."""
     if now - policer["met_at"] > BASELINE_SETTLE_S:
-        policer["growth"] = GROWTHS[0] if policer["met_at"] == -np.inf else GROWTHS[1]
-    policer["limit"], policer["met_at"] = max(KEPT_SHARE * policer["most"], least), now
+        policer["growth"] = FIRST_GROWTHS[kind] if policer["met_at"] == -np.inf else GROWTH
+    policer["limit"], policer["met_at"] = max(KEPT_SHARE * policer["most"], LEAST[kind]), now
 
 
 @inner
@@ -151,7 +152,7 @@ def review(gear, seconds, now):
             policer, state = gear.policers[kind, node], gear.nodes[node]
             if policer["limit"] < np.inf:
                 is_used = policer["load"] + policer["steady"] > policer["limit"] / 2
-                policer["limit"] *= 1 + seconds * (policer["growth"] if is_used else GROWTHS[1])
+                policer["limit"] *= 1 + seconds * (policer["growth"] if is_used else GROWTH)
                 policer["limit"] = policer["limit"] if policer["limit"] < FORGOTTEN else np.inf
             if not policer["tried"] + policer["passed"]:
                 continue
@@ -163,7 +164,7 @@ def review(gear, seconds, now):
                     settle_s = BASELINE_SETTLE_S if policer["steady"] > policer["load"] else SETTLE_S
                     state["overrun_until"] = max(state["overrun_until"], now + settle_s)
                 if now - policer["met_at"] > SETTLE_S:
-                    _lower_limit(policer, LEAST[kind], now)
+                    _lower_limit(policer, kind, now)
                     if kind == DECAP:
                         _presume_alike(gear, node)
                 policer["signs"] = 0

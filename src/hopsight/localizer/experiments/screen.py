@@ -52,6 +52,7 @@ HOP_LOSS = 1e-5  # chosen: what a probe is taken to lose at each hop of a sound 
 GAP_LOSS = 5e-5  # chosen: the same between two mirror points, with the losses that a missing copy puts there
 STRAY_SHARE = 0.1  # measured: of copies, those that are lost or have not come by the first look
 PRIOR = 2.0  # chosen: an entry is as likely faulty as not at a score so far above that which opens a trial
+KNOWN_MARGIN = 1.5  # chosen: what is known to be lost may be so many times its estimate
 HEADROOM = 4.0  # chosen: a score rises only so far above that which opens a trial, so that it soon falls again
 DRIFT = 0.5  # chosen: a second, for what no probe passes
 LOSING_S = 0.5  # chosen: over which an entry's losses are counted, to tell a loud fault from a quiet one
@@ -97,6 +98,8 @@ class Screen(NamedTuple):
     handicaps: np.ndarray  # what is taken off each one's score, since a switch has many links
     racks: np.ndarray  # by rack and class, fading: unmarked probes lost, and sent
     rack_floors: np.ndarray  # by rack and class: what the other racks of its pod lose
+    replies: np.ndarray  # the same two for marked replies, between their ToR and the next switch
+    reply_floors: np.ndarray
     pod_of: np.ndarray  # for each rack
     sites: np.ndarray  # the highest score at each: by node, sending and class
     log: np.ndarray  # LOSS, in a ring
@@ -117,6 +120,7 @@ class Screen(NamedTuple):
         return cls(
             scores, paces, reported, losing, np.zeros((PERIODS + 1, own, classes), np.float32), sought,
             np.append(np.zeros(own), np.log(widths)),
+            np.zeros((racks, classes, 2)), np.zeros((racks, classes)),
             np.zeros((racks, classes, 2)), np.zeros((racks, classes)), np.unique(first_leaves, return_inverse=True)[1],
             np.zeros((site.nodes, SENDINGS, classes), np.float32), np.zeros(LOG_ROWS, LOSS), np.zeros(1, np.int64),
             np.zeros(MOST_ENTRIES, np.int64), opens_at,
@@ -161,10 +165,11 @@ def suspects_of(gear, loss, entries):
         known += known_loss(gear, behind if hop >= 0 else NONE, node, loss["is_pinned"], loss["at"])
         if hop == loss["last"] and node == NONE and behind >= 0:
             known += gear.nodes[behind]["loss_above"]
-    for hop in range(loss["last"] + 1, loss["hops"] + 1):  # what is lost there seems lost here if copies are missing
-        behind, node = hop_of(gear, loss, hop - 1), hop_of(gear, loss, hop)
-        beyond = known_loss(gear, behind, node, loss["is_pinned"], loss["at"])
-        beyond += gear.nodes[behind]["loss_above"] if node == NONE and behind != NONE and hop >= turn else 0.0
+    if is_routed and loss["first"] == turn:  # the other racks of its pod show what its reply met above
+        return count, gear.nodes[loss["path"][turn]]["loss"] + gear.links[gear.graph.nic_port[loss["nic"]]]["loss"]
+    # What is lost further on seems lost here if its copies are missing.
+    for hop in range(loss["last"] + 1, turn - 1 if is_routed else loss["hops"] + 1):
+        beyond = known_loss(gear, hop_of(gear, loss, hop - 1), hop_of(gear, loss, hop), loss["is_pinned"], loss["at"])
         known += beyond * STRAY_SHARE ** (hop - loss["last"])
     return count, known
 
@@ -183,7 +188,7 @@ def _raise(gear, screen, loss, usual, weight):
         likely += _likely_loss(screen, entry, traffic)
         highest = max(highest, score_of(screen, entry, traffic))
     for entry in entries[:count]:
-        own, floor = _likely_loss(screen, entry, traffic), usual + loss["floor"]
+        own, floor = _likely_loss(screen, entry, traffic), usual + KNOWN_MARGIN * loss["floor"]
         gain = math.log1p(screen.sought[entry] / (floor + likely - own))
         screen.losing[entry, traffic] += loss["probes"] * loss["is_steady"] * own / (floor + likely) / LOSING_S
         screen.scores[entry, traffic] = min(
@@ -224,6 +229,10 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
             weight = 0.0 if is_by_host else 2.0 if row["shape"] == ENTIRE or row["shape"] == DAMAGED else 1.0
             if hops > 1 and row["shape"] != DAMAGED:  # on a stem, which other probes test far better
                 continue
+            if row["nic"] != NONE and row["last"] == 2 * row["outward_hops"]:
+                rack = row["path"][row["outward_hops"]] - gear.first_tor
+                screen.replies[rack, row["traffic"], 0] += 1
+                loss["floor"] = screen.reply_floors[rack, row["traffic"]]
         elif row["nic"] != NONE:
             tor = gear.graph.owner[gear.graph.nic_port[row["nic"]]]
             rack, traffic = tor - gear.first_tor, row["traffic"]
@@ -256,6 +265,8 @@ def add_passages(gear, screen, passages, now):
         count = add_passage(gear, row["behind"], row["node"], row["ahead"], is_large, screen.entries, 0)
         if row["nic"] != NONE and row["node"] >= gear.first_tor and not after[DIED]:
             count = add_rack(gear, row["node"], row["nic"], is_large, screen.entries, count)
+        if row["behind"] == HOST:
+            screen.replies[row["rack"], site_of(tag)[2], 1] += after[PROBES]
         probes = min(after[PROBES], 8 * after[RUNS]) / (2 if row["rack"] != NONE else 1)
         tests_all = is_large and not has_long_runs(tag) and (row["rack"] == NONE or is_to_host)
         if is_to_host and gear.nodes[row["node"]]["is_mute"]:
@@ -365,21 +376,29 @@ def _excuse(gear, screen, tor, traffic):
 
 
 @inner
-def _measure_racks(gear, screen, seconds, pods):
+def _sum_up_pods(screen, racks, traffic, kept, pods):
     """A rack's control is the other racks of its pod, whose probes take the same ways; less the worst of those."""
+    pods[:] = 0
+    for rack in range(len(racks)):
+        counts, pod = racks[rack, traffic], pods[screen.pod_of[rack]]
+        counts[0], counts[1] = counts[0] * kept, counts[1] * kept
+        pod[0], pod[1] = pod[0] + counts[0], pod[1] + counts[1]
+        if counts[0] > pod[2]:
+            pod[2], pod[3] = counts[0], counts[1]
+    for pod in pods:
+        pod[0] = (pod[0] - pod[2]) / (pod[1] - pod[3] + 2000)
+
+
+@inner
+def _measure_racks(gear, screen, seconds, pods):
     kept = math.exp(-seconds / RACK_S)
     for traffic in range(screen.scores.shape[1]):
-        pods[:] = 0
+        _sum_up_pods(screen, screen.replies, traffic, kept, pods)
         for rack in range(len(screen.racks)):
-            counts, pod = screen.racks[rack, traffic], pods[screen.pod_of[rack]]
-            counts[0], counts[1] = counts[0] * kept, counts[1] * kept
-            pod[0], pod[1] = pod[0] + counts[0], pod[1] + counts[1]
-            if counts[0] > pod[2]:
-                pod[2], pod[3] = counts[0], counts[1]
+            screen.reply_floors[rack, traffic] = pods[screen.pod_of[rack], 0]
+        _sum_up_pods(screen, screen.racks, traffic, kept, pods)
         for rack in range(len(screen.racks)):
-            pod = pods[screen.pod_of[rack]]
-            known = gear.nodes[gear.first_tor + rack]["loss_above"]
-            floor = max((pod[0] - pod[2]) / (pod[1] - pod[3] + 2000), known)
+            floor = max(pods[screen.pod_of[rack], 0], gear.nodes[gear.first_tor + rack]["loss_above"])
             if floor > NOISY >= screen.rack_floors[rack, traffic]:
                 _excuse(gear, screen, gear.first_tor + rack, traffic)
             screen.rack_floors[rack, traffic] = floor

@@ -69,6 +69,7 @@ UNKNOWN, UPLINKS, MIRROR = -1, -2, -3
 SPARED = 0.1  # chosen: of a faulty switch's loss, what its control is expected to show
 MOST_RATIO = 3.0  # chosen: a control counts as at most so many times its arm, since their news do not come together
 MOMENT_S = 0.12  # chosen: three rounds. Arms and controls are compared over about this long
+LATELY_S = 4.0  # chosen: over which a trial counts the runs that it has lost whole and in part
 PASS_ODDS = 2.0  # chosen: the most that one pass may say against a rival, so that no single moment decides
 TAINT_ODDS, TAINT_S = -3.5, 1.5  # chosen: a rival that loses its control's probes is left out until it has stopped
 MOST_MISSED = 0.4  # chosen: of a mirror's copies; a gap that ends at one that misses more is left out
@@ -79,7 +80,7 @@ SPELL_S = 0.07  # chosen: over a round, so that one moment is never two spells
 FULL_SHARE, STEADY_SHARE = 0.22, 0.55  # chosen: of runs, the most that a full queue hits; and what a loud fault does
 STEADY_PASS_ODDS = 5.0  # chosen: as PASS_ODDS
 TWIN_LOSSES = 3  # chosen: after so many, a trial's twins are marked, to learn where they are lost
-PROMISE_RATE, EVENT_PROMISE, MOST_PROMISE = 3e-4, 2.0, 12.0  # chosen: a running test of loss at that rate
+PROMISE_RATE, EVENT_PROMISE, MOST_PROMISE = 2e-4, 1.9, 12.0  # chosen: a running test of loss at that rate
 PROMISE_DRIFT = 0.5  # chosen: a second, so that a trial which gets no probes ends
 
 FREE, TRYING, REFINING = range(3)
@@ -397,7 +398,7 @@ def _close_gap(gear, tables, slot, leg, gap, kept, now):
 @hot
 def close_pass(gear, tables, seconds, now):
     """Compares what the arms and their controls have lost since the last pass."""
-    kept = math.exp(-seconds / MOMENT_S)
+    kept, lately = math.exp(-seconds / MOMENT_S), math.exp(-seconds / LATELY_S)
     for slot, trial in enumerate(tables.trials):
         if trial["stage"] == FREE:
             continue
@@ -409,7 +410,7 @@ def close_pass(gear, tables, seconds, now):
                     trial["promise"] = min(trial["promise"], EVENT_PROMISE)
         trial["lost_at"] = now if trial["has_news"] else trial["lost_at"]
         trial["promise"] = min(trial["promise"], MOST_PROMISE) - PROMISE_DRIFT * seconds
-        trial["whole_runs"], trial["cut_runs"] = trial["whole_runs"] * kept**0.1, trial["cut_runs"] * kept**0.1
+        trial["whole_runs"], trial["cut_runs"] = trial["whole_runs"] * lately, trial["cut_runs"] * lately
         is_outdated = gear.nodes[trial["node"]]["changed_at"] > trial["counted_from"]
         if is_outdated or trial["promise"] < 0:
             clear(gear, tables, slot, now)

@@ -144,7 +144,7 @@ class Trials:
     def _judge(self, slot: int, now: float) -> None:
         tables, waits = self.tables, []
         for leg, gap in np.argwhere(tables.gaps[slot]["spells"] >= SPELLS).tolist():
-            if (counts := self._gap(slot, leg, gap)) is None:
+            if (counts := self._gap(slot, leg, gap, now)) is None:
                 continue
             found = verdict(counts, self._site.alerting.critical)
             wait = self._accept(slot, leg, gap, counts, found, now) if isinstance(found, Finding) else found
@@ -155,7 +155,7 @@ class Trials:
         if waits and slot not in self.refined:
             self.waits[slot] = max(waits, key=lambda wait: wait is not Wait.losses)
 
-    def _gap(self, slot: int, leg: int, gap: int) -> Gap | None:
+    def _gap(self, slot: int, leg: int, gap: int, now: float) -> Gap | None:
         """None if nothing could be made of it."""
         tables, gear, graph = self.tables, self._gear, self._site.graph
         node, sending = tables.trials[slot][["node", "sending"]].item()
@@ -180,7 +180,9 @@ class Trials:
             graph.chip[ports.start : ports.stop],
             int(tables.gaps[slot, leg, gap]["spells"]),
             float(tables.gaps[slot, leg, gap]["steady"]),
-            controls[MIRROR] if needs_mirror or controls[MIRROR] < 0 else math.inf,
+            controls[MIRROR]
+            if needs_mirror or now < tables.controls[slot, leg, gap, MIRROR]["tainted_until"]
+            else math.inf,
             (min(controls[UNKNOWN], controls[UPLINKS]), is_blocked.mean()) if leg == POOLED else None,
         )
 
