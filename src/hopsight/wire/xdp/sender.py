@@ -60,7 +60,7 @@ class XdpSender:
         done = producers[self._queues, 0]
         self._finished = np.minimum(self._finished + (done - consumers[self._queues, 0]), self._sent)
         consumers[self._queues, 0] = done
-        return (self._lots.take(self._finished) if self._lots else None) or self._spare
+        return (self._lots.take(self._finished.tolist()) if self._lots else None) or self._spare
 
     def send(self, packets: Packets) -> bool | Refused:
         """It blocks until each train's time."""
@@ -71,7 +71,7 @@ class XdpSender:
             time.sleep(max(0.0, trains["arrived_at"][0] - time.monotonic()))
             refused += self._send_now(trains) if self._reopen() else offsets_of(trains)
         if self._lots:
-            self._lots.hold(self._sent)
+            self._lots.hold(self._sent.tolist())
         return Refused(refused) if refused else True
 
     def _reopen(self) -> bool:
