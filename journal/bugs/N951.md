@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_dead_or_shut.py::test_a_dead_tor_is_not_called_off_where_large_probes_are_not_copied`
+- **Test:** `tests/localizer/test_notices.py::test_probes_that_are_too_large_to_copy_do_not_make_a_dead_switch_seem_off`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `real-gear:7800003` a ToR died. It read `out_of_service` for 4 s, and was paged only after 8 s.

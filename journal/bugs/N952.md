@@ -9,4 +9,4 @@
 
 **Cause.** The check asks for one recent loss, and takes the count's mean for the rate.
 
-**Fix.** A trial remembers the most that its lead has surely lost. When the mean falls under half of that, and to where it would only warn, the count begins again.
+**Fix.** A trial remembers the most that its lead has surely lost. When the mean falls under half of that, and under 0.06%, the count begins again.

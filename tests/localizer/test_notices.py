@@ -264,3 +264,19 @@ def test_a_host_with_one_dead_port_is_not_called_off_after_a_pause_of_its_prober
     for _ in bench.rounds(2.5):
         assert noticed(bench) == {("host_port_silent", TOR)}
     assert of_a_silent_host(bench, 2) == {("host_port_silent", TOR)}
+
+
+@pytest.mark.parametrize("is_off", [True, False], ids=["off", "dead"])
+def test_probes_that_are_too_large_to_copy_do_not_make_a_dead_switch_seem_off(bench, is_off: bool) -> None:
+    spine, found = "spine-1-0", set()
+    routes = [route for route in bench.to_hosts("tor-1-1") if not (is_off and spine in route)]
+    bench.drop(spine, 1, eats_copy=True)
+    for _ in bench.rounds(7):
+        bench.missing = {"*": 1}
+        bench.send(bench.loopbacks("tor-1-1"), 20, run=2, large=True)
+        bench.send(routes, 200, run=2, large=True)
+        bench.missing = {spine: 1}
+        bench.send(bench.loopbacks("tor-1-1"), 100, run=2)
+        bench.send(routes, 100, run=2)
+        found |= noticed(bench)
+    assert (("out_of_service", spine) in found) == is_off

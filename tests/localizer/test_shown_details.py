@@ -50,7 +50,7 @@ def test_a_loss_that_ended_unproved_is_not_told_later_at_its_mean_with_a_few_str
     bench, tor = new_bench(searching=True), "tor-1-1"
     trials, proved = bench.watch.trials, []
     trials.count_afresh(Trial(bench.number[tor], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
-    for seconds, rate, checked in ((1, 1.2e-3, lambda *_: Wait.rival), (4, 0, None), (3, 5e-5, proof.check)):
+    for seconds, rate, checked in ((0.75, 1.2e-3, None), (2.5, 0, None), (2, 1e-4, proof.check)):
         monkeypatch.setattr("hopsight.localizer.search.trials.check", checked or (lambda *_: Wait.rival))
         bench.drops.clear()
         bench.drop(tor, rate, ahead="host")

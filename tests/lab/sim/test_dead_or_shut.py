@@ -7,7 +7,7 @@ from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 4, "hosts_per_tor": 20}
-TOR, NO_LARGE_COPIES = "tor-0-1", {"at": 0, "kind": "mirror_mtu", "switch": "*"}
+NO_LARGE_COPIES = {"at": 0, "kind": "mirror_mtu", "switch": "*"}
 
 
 def run(duration: float, *events: dict, **fabric: object) -> Record:
@@ -22,10 +22,3 @@ def test_a_top_switch_that_is_off_is_not_paged_for_what_hosts_lose_unseen(darkne
     off = {"at": 2.4, "kind": "switch_off", "switch": "border-1"}
     hosts = {"at": 0, "kind": "host_off", "rack": "tor-*", "share": 0.3}
     assert not [*map(str, run(7, off, hosts, darkness, erspan=1, mirror_egress=False).alerts)]
-
-
-def test_a_dead_tor_is_not_called_off_where_large_probes_are_not_copied() -> None:
-    firewall = {"at": 0, "kind": "host_firewall", "rack": TOR, "share": 0.3}
-    record = run(10, NO_LARGE_COPIES, firewall, {"at": 5, "kind": "switch_down", "switch": TOR})
-    assert [(alert.switch, alert.seen_at < 8) for alert in record.firing] == [(TOR, True)]
-    assert not any(("out_of_service", TOR) in reading.notices for reading in record.coverage)

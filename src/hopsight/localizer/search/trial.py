@@ -128,7 +128,7 @@ class Trial:
     def has_fallen(self, lead: np.void) -> bool:
         """Whether its count spans the end of a louder loss. The mean would pass for a quiet fault that goes on."""
         place, least = self.surest if self.surest[0] == lead["place"] else (int(lead["place"]), 0.0)
-        if lead["pattern"] == RANDOM and lead["rate"] < min(least, SOUGHT[0]) / 2:
+        if lead["pattern"] == RANDOM and lead["rate"] < min(least / 2, SOUGHT[0]):
             self.surest = NONE, 0.0
             return True
         if lead["pattern"] == RANDOM and lead["events"] > 2 * FEW:
