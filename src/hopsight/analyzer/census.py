@@ -13,11 +13,12 @@ from hopsight.topology.numbering import nic_in_cell
 def count_mirrors(look, row, run, gaps, mirrors):
     """Returns whether the run counts as `delivered`."""
     is_delivered = False
-    for gap in gaps[: run["gaps"]]:
+    for place in range(run["gaps"]):
+        gap, following = gaps[place], gaps[place + 1]
         far, is_loopback = gap["far"], run["nic"] < 0
-        if far == run["turn"] - 1 and not run["replied"] and _came_whole(run, gaps, far - 1):
+        if far == run["turn"] - 2 and not run["replied"] and gap["copied"] == run["fresh"]:
             tor = mirrors[run["path"][run["outward"]]]
-            is_delivered = gap["copied"] != 0
+            is_delivered = following["far"] == far + 1 and following["copied"] != 0
             tor["delivered"] += is_delivered
             tor["undelivered"] += not is_delivered
         is_planned = is_loopback or far == run["turn"] - 2
@@ -30,14 +31,6 @@ def count_mirrors(look, row, run, gaps, mirrors):
                 mirror["looped"] += is_loopback
                 mirror["routed"] += not is_loopback
     return is_delivered
-
-
-@inner
-def _came_whole(run, gaps, point):
-    for gap in gaps[: run["gaps"]]:
-        if gap["far"] == point:
-            return gap["copied"] == run["fresh"]
-    return False
 
 
 @kernel

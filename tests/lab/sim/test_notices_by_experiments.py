@@ -15,6 +15,7 @@ CASES = {
         ("hosts_overloaded", "tor-1-0"): {"kind": "host_stall", "rack": "tor-1-0", "delay_ms": [500, 900]},
         ("last_hop_loss", "tor-1-2"): CABLE | {"expect": "either"},
     },
+    "no egress copies": {("hosts_silent", "tor-0-0"): {"kind": "host_off", "host": "host-0-0-1"}},
     "gear": {
         ("link_shut", "leaf-0-0"): {"kind": "link_down", "switch": "leaf-0-0", "peer": "tor-0-1"},
         ("out_of_service", "spine-1-1"): {"kind": "switch_off", "switch": "spine-1-1"},
@@ -32,7 +33,8 @@ CASES = {
 
 @pytest.mark.parametrize("case", CASES)
 def test_each_gets_its_notice(case):
-    fields = {"seed": 1, "duration": 10, "fabric": FABRIC, "cluster": {"analyzers": 1}}
+    fabric = FABRIC | {"mirror_egress": case != "no egress copies"}
+    fields = {"seed": 1, "duration": 10, "fabric": fabric, "cluster": {"analyzers": 1}}
     fields |= {"probing": {"experiments": True, "headroom": 1}, "noise": {"loss": 2e-6, "mirror_loss": 0.01}}
     record = Simulation(
         Scenario.model_validate(fields | {"events": [{"at": 0} | it for it in CASES[case].values()]})
