@@ -48,7 +48,8 @@ from hopsight.topology.routes import MAX_HOPS
 
 SOUGHT_SHARE = 0.55  # chosen: of the promised loss; between it and a bad link's share of its switch's probes
 LINK_SHARE = 0.4  # given: a link is due an alert from this share of the promised loss, times its lower end's uplinks
-HOP_LOSS = 1e-5  # chosen: what a probe is taken to lose at each hop of a sound path
+HOP_LOSSES = 4e-6, 1.8e-5  # chosen: the least and most that a probe is taken to lose at each hop of a sound path
+RACK_HOP_LOSS = 9e-6  # measured: the least for a probe to a host, which also meets its rack's queues
 GAP_LOSS = 5e-5  # chosen: the same between two mirror points, with the losses that a missing copy puts there
 STRAY_SHARE = 0.1  # measured: of copies, those that are lost or have not come by the first look
 PRIOR = 2.0  # chosen: an entry is as likely faulty as not at a score so far above that which opens a trial
@@ -105,6 +106,7 @@ class Screen(NamedTuple):
     log: np.ndarray  # LOSS, in a ring
     logged: np.ndarray  # how many have ever been put there
     entries: np.ndarray  # scratch
+    hop_loss: np.ndarray  # one element: what steady loopbacks have lately lost at each hop, while they lost least
     opens_at: float  # the score that opens a trial
 
     @classmethod
@@ -123,7 +125,7 @@ class Screen(NamedTuple):
             np.zeros((racks, classes, 2)), np.zeros((racks, classes)),
             np.zeros((racks, classes, 2)), np.zeros((racks, classes)), np.unique(first_leaves, return_inverse=True)[1],
             np.zeros((site.nodes, SENDINGS, classes), np.float32), np.zeros(LOG_ROWS, LOSS), np.zeros(1, np.int64),
-            np.zeros(MOST_ENTRIES, np.int64), opens_at,
+            np.zeros(MOST_ENTRIES, np.int64), np.array([np.mean(HOP_LOSSES)]), opens_at,
         )  # fmt: skip
 
 
@@ -214,7 +216,7 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
         loss["nic"], loss["prober"], loss["traffic"] = row["nic"], row["prober"], row["traffic"]
         loss["large"], loss["outward_hops"], loss["hops"] = row["large"], row["outward_hops"], row["hops"]
         loss["is_pinned"], loss["is_steady"] = row["nic"] == NONE, not has_long_runs(row["arm"])
-        loss["first"], loss["last"], usual, weight = -1, row["hops"], HOP_LOSS * row["hops"], 1.0
+        loss["first"], loss["last"], usual, weight = -1, row["hops"], screen.hop_loss[0] * row["hops"], 1.0
         for hop in range(MAX_HOPS):
             loss["path"][hop] = row["path"][hop]
         if role == FOLLOW or role == REPLAY or row["shape"] == TAIL:  # noqa: SIM109
@@ -222,7 +224,7 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
         if is_marked:
             loss["first"], loss["last"] = row["last"] >> 1, row["limit"] >> 1
             hops = loss["last"] - loss["first"]
-            usual = GAP_LOSS + HOP_LOSS * hops
+            usual = GAP_LOSS + screen.hop_loss[0] * hops
             is_by_host = row["nic"] != NONE and row["limit"] == 2 * row["outward_hops"]
             if is_by_host and gear.nodes[row["path"][row["outward_hops"]]]["is_slow"]:
                 continue
@@ -239,7 +241,10 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
             screen.racks[rack, traffic, 0] += row["probes"]
             if _is_noisy(gear, screen, rack, traffic, now):
                 continue
-            usual, weight = 2 * gear.levels * HOP_LOSS, 1.0 * (slot_of[tor, ROUTED, traffic] == NONE)
+            usual, weight = (
+                2 * gear.levels * max(screen.hop_loss[0], RACK_HOP_LOSS),
+                1.0 * (slot_of[tor, ROUTED, traffic] == NONE),
+            )
             by_prober = gear.nodes[gear.switches + row["prober"]]["loss"]
             loss["floor"] = max(screen.rack_floors[rack, traffic] - usual, by_prober)
         screen.logged[0] += _raise(gear, screen, loss, usual, weight)

@@ -53,6 +53,7 @@ CLEARED_SCORE = 1.5  # chosen: a trial that has lost nothing ends once the scree
 PROMISING, DOUBTED = 2.5, 7.0  # derived: the promise of two losses close together, and of four
 NOISY_S = 5.0  # chosen: for so long after a trial has not found what a rack's unmarked probes lose
 LISTED, REPLAYS = 3, 5  # given: an alert rests on several probes. Chosen: flows that are sent again
+MOST_ROWS = 200
 LISTED_SHAPES = {
     Sort.damage: (DAMAGED,),
     Sort.random: (SINGLE, SEVERAL),
@@ -194,7 +195,7 @@ class Trials:
         port = NONE if found.place.column == NONE else first + found.place.column
         if port != NONE and (peer := int(graph.peer[port])) < self._site.nodes:
             # A link may be all that a line chip has, so one that is shared with its far end is tried from that chip.
-            if found.place.end == gap and gear.nodes["has_chips"][peer]:
+            if found.place.end == gap and found.sort is not Sort.damage and gear.nodes["has_chips"][peer]:
                 return Wait.far_end
             if any(other.port == graph.far_port[port] and other.is_active(now) for other in self._faults.at(peer)):
                 return Wait.far_end
@@ -250,7 +251,7 @@ class Trials:
         )
         if node >= gear.first_tor and sending == ROUTED and (fault.leg, fault.gap) == (OUT, AFTER):
             is_own &= rows["limit"] == 2 * hop + 1
-        rows = rows[is_own]
+        rows = rows[is_own][:MOST_ROWS]
         ends = [self._neighbours_at(rows, hop + step, hop) for step in (-1, 1)]
         if fault.port != NONE:
             rows, ends = (
@@ -260,7 +261,9 @@ class Trials:
         is_cleared = np.isin(ends[fault.gap], fault.cleared) & (
             gear.nodes["loss"][ends[fault.gap].clip(0, self._site.nodes - 1)] == 0
         )
-        return rows[np.argsort(2 * ~is_cleared + (rows["shape"] == DIED), kind="stable")]
+        # Each neighbour has its turn, since one of them may be losing probes too.
+        turns = (np.tril(ends[fault.gap][:, None] == ends[fault.gap])).sum(axis=1)
+        return rows[np.lexsort((turns, rows["shape"] == DIED, ~is_cleared))]
 
     def _neighbours_at(self, rows: np.ndarray, hop: int, beside: int) -> np.ndarray:
         """As in `Graph.peer`."""

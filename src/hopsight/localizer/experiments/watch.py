@@ -17,7 +17,7 @@ from hopsight.localizer.experiments.notices.host_watch import HostWatch
 from hopsight.localizer.experiments.orders import MARKED_WATCH_RATE, WATCH_RATE, Dispatcher
 from hopsight.localizer.experiments.parts import HOSTS, PARTS, sum_up_known_loss
 from hopsight.localizer.experiments.probers import Probers
-from hopsight.localizer.experiments.screen import NOISY, PERIOD_S, PERIODS, Screen
+from hopsight.localizer.experiments.screen import HOP_LOSSES, NOISY, PERIOD_S, PERIODS, Screen
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, ROUTED
 from hopsight.localizer.experiments.trials import Trials
 from hopsight.plan.rounds import Avoided, join
@@ -25,6 +25,7 @@ from hopsight.plan.site import Site
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
 from hopsight.topology.graph import LOWER, NONE, UPPER
 
+BACKGROUND_PERIODS = 4  # chosen: background is the least loss of any such spell among the last eight
 TAKEN_BACK_S = 4.0  # chosen: what is newly known to lose probes may have done so for this long
 SLOW_SHARE, PROMPT_SHARE, MUTE_SHARE = 0.15, 0.85, 0.5  # chosen: of a rack's probes, see `gear.NODE`
 WATCH_MARGINS = 1.3, 1.7  # chosen: times HEALTHY_ODDS, at which a watch begins and ends
@@ -52,6 +53,7 @@ class Watch:
         self._numbers: dict[str, int] = {}  # of each prober's last Unmarked
         self._is_overrun = False
         self._copies: dict[str, tuple[np.ndarray, float]] = {}  # each analyzer's last rates, and when
+        self._steady = np.zeros((8 * BACKGROUND_PERIODS, 2))  # by period, the latest first: loopbacks lost, and hops
         self._has_gap: set[str] = set()
         self._at, self._period, self._changed_at = now, int(now / PERIOD_S), -np.inf
         fabric = site.fabric
@@ -106,6 +108,9 @@ class Watch:
             if rows[kind] and len(losses := join([np.zeros(0, LOST_PROBE), *rows[kind]])):
                 screen.add_losses(gear, self.screen, losses, kind == "marked", self.trials.tables.slot_of, now)
                 self.hosts.add_losses(losses, kind == "marked")
+                self._steady[0, 0] += (
+                    losses["probes"] @ ((losses["arm"] == 0) & (losses["nic"] == NONE)) * (kind != "marked")
+                )
                 self.trials.note_losses(losses, now) if kind == "marked" else self.probers.note_lost(losses)
 
     def _read_baseline(self, prober: str, report: messages.Baseline, now: float) -> None:
@@ -115,6 +120,7 @@ class Watch:
             self._has_gap.remove(prober)
         else:
             screen.add_baseline(self.gear, self.screen, report.loopbacks, report.first_rack, report.racks, now)
+            self._steady[0, 1] += report.loopbacks["probes"].sum()
             self.probers.note_sent(self.site.fabric.prober_names.index(prober), report.loopbacks["probes"].sum() / 12)
         tors = self.gear.nodes[self.gear.first_tor + report.first_rack :][: len(report.hosts)]
         sent, prompt, slow = report.hosts[:, [SENT, ANSWERED, ANSWERED_SLOWLY]].T
@@ -185,6 +191,9 @@ class Watch:
             screen.begin_period(gear, self.screen, (period + 0.5) * PERIOD_S)
         self._period = int(now / PERIOD_S)
         self.hosts.review(now)
+        lost, hops = self._steady.reshape(-1, BACKGROUND_PERIODS, 2).sum(axis=1).T
+        self.screen.hop_loss[0] = np.clip(((lost + 2) / (hops + 1)).min(), *HOP_LOSSES)
+        self._steady = np.vstack([[0, 0], self._steady[:-1]])
         links.fade_deaths(gear, PERIOD_S)
         self.probers.review(PERIOD_S, now)
         self.health = odds_of_health(gear, self.screen, site.promise.loss, now)
