@@ -102,10 +102,10 @@ def lay_out_gaps(run, gaps, traces, unmarked_layers, egress):
 
 @inner
 def _note_damage(run, gaps, i, changed, intact):
-    """It was spoilt in the first gap at whose far point it is changed, if it was intact at the near one."""
+    """It was spoilt in the first gap by whose far point it is changed, if it was intact at the near one."""
     run["damaged"] |= 1 << i
     for gap in gaps[: run["gaps"]]:
-        if changed >> gap["far"] & 1:
+        if changed & (2 << gap["far"]) - 1:
             gap["spoilt"] |= (gap["near"] == START or intact >> gap["near"] & 1 != 0) << i
             return
 

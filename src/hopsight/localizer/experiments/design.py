@@ -32,8 +32,8 @@ PORT_RATE = 1200.0  # chosen: for one NIC; about what the usual `nic_cap` leaves
 NEW_BLOCK_S = 2.5  # chosen: for so long a blocked link is tested hard, in case it is dead
 SETTLED_S = 0.3  # derived: news that comes later than this after a link stopped is of probes sent since
 TEST_RATES = 400.0, 24.0  # chosen: over a link on which loopbacks die, at first and afterwards
-CHECK_RUNS = 40.0, 2.0  # chosen: routed runs a second that would take it, likewise
-MOST_TESTS, MOST_CHECK_RUNS = 48, 5000.0
+CHECK_RATES = 80.0, 4.0  # chosen: single routed probes a second that would take it, likewise
+MOST_TESTS, MOST_CHECK_RATE = 48, 15_000.0
 MOST_ARMS_OF_WISH = 160
 
 NO_CONTROL, UNMARKED, MARKED = range(3)
@@ -120,9 +120,11 @@ def _draw_port(gear, screen, tables, wish, side, end, now, dice):
 
 
 @inner
-def _is_large(gear, wish, one, two, three, now):
-    small_until = max(gear.nodes[one]["small_until"], gear.nodes[two]["small_until"], gear.nodes[three]["small_until"])
-    return not wish["is_small"] and not (wish["is_marked"] and now < small_until)
+def _is_large(gear, wish, one, two, three):
+    is_uncopied = False
+    for node in (np.int64(one), np.int64(two), np.int64(three)):
+        is_uncopied |= gear.nodes[node]["copies_only_small"]
+    return not wish["is_small"] and not (wish["is_marked"] and is_uncopied)
 
 
 @inner
@@ -156,7 +158,7 @@ def _add_loop(gear, screen, tables, wish, arms, count, now, dice):
     hop = lay_loop(gear, arms[count], behind, node, ahead, dice)
     if hop == NONE:
         return count
-    model, rate, is_large = count, wish["rate"] / wish["ways"], _is_large(gear, wish, behind, node, ahead, now)
+    model, rate, is_large = count, wish["rate"] / wish["ways"], _is_large(gear, wish, behind, node, ahead)
     count = _add_runs(arms, count, wish, wish["role"], rate, is_large, LONGEST_RUN)
     sibling = sibling_of(gear, behind, node, ahead, True, screen.opens_at, now, dice) if wish["twins"] else NONE
     if sibling == NONE:
@@ -182,7 +184,7 @@ def _add_way_to_rack(gear, screen, tables, wish, arms, count, nic, rate, now, di
     leaf = np.int64(gear.graph.peer[port]) if port != NONE else np.int64(NONE)
     lay_way_to_hosts(gear, arms[count], leaf, tor, nic, dice)
     any_leaf = leaf if leaf != NONE else np.int64(gear.graph.peer[first_port(gear, tor, UPPER)])
-    model, is_large = count, _is_large(gear, wish, any_leaf, tor, tor, now)
+    model, is_large = count, _is_large(gear, wish, any_leaf, tor, tor)
     role = OWN_PORT if nic != NONE and wish["role"] == OWN else wish["role"]
     count = _add_runs(arms, count, wish, role, rate, is_large, HOST_RUN)
     sibling = sibling_of(gear, any_leaf, tor, any_leaf, False, screen.opens_at, now, dice) if wish["twins"] else NONE
@@ -198,7 +200,7 @@ def _add_unpinned(gear, screen, wish, arms, count, now, dice):
     """For a switch above the racks that no loopback can test. Hashing deals the runs out to it and to its siblings,
     which are its twins, and the copies show which took each. A rack under a sibling gives the rest their twins."""
     node, above = np.int64(wish["node"]), np.int64(gear.graph.peer[first_port(gear, wish["node"], UPPER)])
-    is_large = _is_large(gear, wish, node, node, node, now)
+    is_large = _is_large(gear, wish, node, node, node)
     for role in (np.int64(wish["role"]), TWIN):
         under = node if role != TWIN else sibling_of(gear, above, node, above, False, screen.opens_at, now, dice)
         if under != NONE and (
@@ -310,7 +312,7 @@ def design_tests(gear, classes, arms, now, dice):
         if is_blocked(gear, port) and lower != checked and not is_routed_over:
             tor, checked = tor_below(gear, lower, dice), lower
             lay_way_to_hosts(gear, arms[count], np.int64(NONE), tor, np.int64(NONE), dice)
-            runs = min((CHECK_RUNS[0] if is_new else CHECK_RUNS[1]) * _ways_over(gear, upper, tor), MOST_CHECK_RUNS)
-            shape(arms[count], tag_of(tor, ROUTED, 0, SURVEY, True, False, 0), runs * SHORT_RUN, SHORT_RUN, True)
+            rate = min((CHECK_RATES[0] if is_new else CHECK_RATES[1]) * _ways_over(gear, upper, tor), MOST_CHECK_RATE)
+            shape(arms[count], tag_of(tor, ROUTED, 0, SURVEY, True, False, 0), rate, 1, True)
             arms[count]["group"], count = -1 - count, count + 1
     return count

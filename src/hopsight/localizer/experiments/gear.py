@@ -26,7 +26,8 @@ LINK = np.dtype(
         ("blocked_at", "f8"),  # when that had gone on for too long to be chance; else infinite
         ("routed_dying_at", "f8"),  # the same as `dying_at`, for routed probes
         ("deaths", "f4"),  # runs of loopbacks, since `dying_at`
-        ("routed_deaths", "f4"),  # routed runs; fading
+        ("routed_deaths", "f4"),  # single routed probes; fading
+        ("routed_share", "f4"),  # and how many it would have been given, if routing uses it
         ("loss", "f4"),  # that a fault on it is known to have, either way
         ("is_dead", "?"),  # routing still uses it, so it is not just shut
     ],
@@ -39,7 +40,7 @@ NODE = np.dtype(
         ("routed_at", "f8"),  # it passed on a routed probe or a reply
         ("changed_at", "f8"),  # one of its links was last blocked or opened
         ("overrun_until", "f8"),  # its policer of IP-in-IP is dropping loopbacks
-        ("small_until", "f8"),  # its copies of large probes do not arrive
+        ("muted_at", "f8"),  # when it last became `is_mute`
         ("noisy_until", "f8"),  # a ToR whose unmarked probes are lost for some other reason, and so show nothing
         ("due", "f4", 2),  # its copies of small and of large probes; fading
         ("missed", "f4", 2),
@@ -49,6 +50,7 @@ NODE = np.dtype(
         ("cost", "f4"),  # of the cleanest way to it from a prober; see `stems.py`
         ("is_slow", "?"),  # a ToR many of whose hosts answer late
         ("is_mute", "?"),  # and one most of whose hosts do not answer at once
+        ("copies_only_small", "?"),  # its copies of large probes do not arrive
         ("has_egress", "?"),
         ("has_chips", "?"),
         ("is_stand_in", "?"),

@@ -12,16 +12,19 @@ from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import AFTER, BEFORE, DIED, DUE, ENTIRE, HOST, LONG, NEXT, PARTIAL, PROBES, TAIL
 from hopsight.localizer.experiments.gear import (
     LOUD,
+    SILENT_S,
+    Gear,
     first_port,
     is_heard,
     missed_share,
     port_to,
 )
-from hopsight.localizer.experiments.tags import ABOVE, BELOW
-from hopsight.topology.graph import LOWER, NONE, UPPER, is_above
+from hopsight.localizer.experiments.tags import ABOVE, BELOW, SURVEY, role_of
+from hopsight.topology.graph import LOWER, NONE, UPPER, is_above, ports_of
 
 BLOCKING_RUNS, BLOCKING_S = 4, 0.12  # chosen: so many die, over three rounds, with none passing; an outage is shorter
-DEAD_RUNS, DEAD_S = 6, 0.5  # chosen: so many routed runs die, for longer than routing takes to go round a shut link
+DEAD_PROBES, DEAD_S = 10, 0.5  # chosen: so many routed ones die, for longer than routing takes to go round a shut link
+DEAD_SHARE = 0.5  # chosen: and at least this share of those that hashing would give the link
 DEATHS_FADE_S = 1.5  # chosen: strays must not add up
 REACHED_S = 0.3  # chosen: under DEAD_S. Probes for a rack that nothing reaches die anywhere, for want of a route
 CLEAR_SCORE = 4.0  # chosen: a switch with a higher score in the screen may be what is killing routed probes
@@ -83,7 +86,7 @@ def _would_show_life(gear, port):
 
 
 @inner
-def _note_routed_deaths(gear, node, side, tor, runs, now):
+def _note_routed_deaths(gear, node, side, tor, counts, now):
     """No copy shows which way they were sent. They count for a blocked link if it is the only one that they could have
     taken, and nothing else there could have killed them; or for all, if all are blocked."""
     ways = stopped = 0
@@ -100,9 +103,11 @@ def _note_routed_deaths(gear, node, side, tor, runs, now):
     for port in range(first_port(gear, node, side), first_port(gear, node, side + 1)):
         link = gear.links[port]
         if _leads_on(gear, port, side, tor) and _is_stopped(link, now) and _would_show_life(gear, port):
-            link["routed_deaths"] += runs
-            link["routed_dying_at"] = min(link["routed_dying_at"], now)
-            link["is_dead"] |= link["routed_deaths"] >= DEAD_RUNS and now - link["routed_dying_at"] >= DEAD_S
+            link["routed_deaths"] += counts[DIED] / stopped
+            link["routed_share"] += counts[PROBES] / ways
+            link["routed_dying_at"] = min(link["routed_dying_at"], now if counts[DIED] else np.inf)
+            is_enough = link["routed_deaths"] >= max(DEAD_PROBES, DEAD_SHARE * link["routed_share"])
+            link["is_dead"] |= is_enough and now - link["routed_dying_at"] >= DEAD_S
 
 
 @inner
@@ -112,18 +117,19 @@ def _note_routed(gear, row, now):
         port = port_to(gear, node, row["ahead"]) if gap == AFTER else port_to(gear, row["behind"], node)
         if port != NONE and row["counts"][gap, DUE] + row["counts"][gap, NEXT]:
             link = gear.links[port]
-            link["routed_at"], link["routed_deaths"], link["routed_dying_at"] = now, 0, np.inf
-            link["is_dead"] = False
+            link["routed_at"], link["routed_dying_at"], link["is_dead"] = now, np.inf, False
+            link["routed_deaths"] = link["routed_share"] = 0
     if node != NONE and after[PROBES] > after[DIED]:
         gear.nodes[node]["routed_at"] = now
-    has_route = now - gear.nodes[tor]["routed_at"] < REACHED_S
-    if row["hop"] == 0 and node == NONE and row["counts"][BEFORE, ENTIRE] and has_route:
-        _note_routed_deaths(gear, row["behind"], LOWER, tor, row["counts"][BEFORE, ENTIRE], now)
-    if node != NONE and row["ahead"] != HOST and row["behind"] != NONE and after[ENTIRE]:
-        is_outward = row["hop"] < gear.levels
-        # A switch below the top is sent only what it has a route for.
-        if has_route or not is_outward or row["hop"] > 0:
-            _note_routed_deaths(gear, node, LOWER if is_outward else UPPER, tor, after[ENTIRE], now)
+    if role_of(row["arm"]) != SURVEY:
+        return
+    has_route, is_outward = now - gear.nodes[tor]["routed_at"] < REACHED_S, row["hop"] < gear.levels
+    if row["hop"] == 0 and has_route and gear.nodes[row["behind"]]["changed_at"] > -np.inf:
+        _note_routed_deaths(gear, row["behind"], LOWER, tor, row["counts"][BEFORE], now)
+    is_beside_blocked = node != NONE and gear.nodes[node]["changed_at"] > -np.inf
+    # A switch below the top is sent only what it has a route for.
+    if is_beside_blocked and row["ahead"] != HOST and (has_route or row["hop"] > 0):
+        _note_routed_deaths(gear, node, LOWER if is_outward else UPPER, tor, after, now)
 
 
 @hot
@@ -156,10 +162,10 @@ def note_tallies(gear, tallies, now):
 def fade_deaths(gear, seconds):
     kept = math.exp(-seconds / DEATHS_FADE_S)
     for link in gear.links:
-        if link["routed_deaths"]:
-            link["routed_deaths"] *= kept
+        if link["routed_share"]:
+            link["routed_deaths"], link["routed_share"] = link["routed_deaths"] * kept, link["routed_share"] * kept
             if link["routed_deaths"] < 0.5:
-                link["routed_deaths"], link["routed_dying_at"] = 0, np.inf
+                link["routed_dying_at"] = np.inf
 
 
 @hot
@@ -174,3 +180,16 @@ def suspect_blocked(gear, ports, scores, new_s, score, now):
         if not (link["loss"] or gear.nodes[lower]["loss"] > LOUD or gear.nodes[upper]["loss"] > LOUD):
             scores[lower, ABOVE, 0] = max(scores[lower, ABOVE, 0], score)
             scores[upper, BELOW, 0] = max(scores[upper, BELOW, 0], score * link["is_dead"])
+
+
+def note_swallowing_tors(gear: Gear, now: float) -> None:
+    """A ToR that drops all that it is sent copies each probe first, so routed ones seem to reach hosts that are off.
+    The control is the moment: its loopbacks and all its hosts stopped together."""
+    tors = gear.nodes[gear.first_tor : gear.switches]
+    is_stopped = tors["is_mute"] & ~tors["is_slow"] & np.isinf(tors["cost"]) & (now - tors["copied_at"] < SILENT_S)
+    for rack in np.flatnonzero(is_stopped).tolist():
+        ports = ports_of(gear.graph, gear.first_tor + rack, UPPER)
+        uplinks = gear.links[ports.start : ports.stop]
+        stopped_at = uplinks["dying_at"][np.isfinite(uplinks["dying_at"])].max(initial=-np.inf)
+        if tors["looped_at"][rack] > -np.inf and abs(tors["muted_at"][rack] - stopped_at) < SILENT_S:
+            uplinks["is_dead"] = np.isfinite(uplinks["blocked_at"])

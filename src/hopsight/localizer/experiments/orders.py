@@ -158,7 +158,7 @@ class Dispatcher:
         is_scarce = np.isfinite(gear.policers["limit"][COPIES]).any()
         is_waiting = np.append(is_scarce & (tables.trials["promise"] < PROMISING), True)
         is_wanted &= is_waiting[tables.slot_of]
-        sites = np.argwhere(is_wanted & (nodes["is_tried"] & (nodes["loss"] == 0))[:, None, None])
+        sites = np.argwhere((is_wanted & (nodes["is_tried"] & (nodes["loss"] == 0))[:, None, None])[: gear.switches])
         wishes, (node, sending, traffic) = self._wishes(sites, OWN), sites.T
         score, is_routed = scores[node, sending, traffic], sending == ROUTED
         rack = (node - gear.first_tor).clip(0)

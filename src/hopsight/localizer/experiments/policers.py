@@ -38,7 +38,6 @@ GROWTH = 0.015  # chosen: and afterwards
 LEAST = (60.0, 6000.0, 200.0)  # chosen: loopbacks, copies, and replies from one NIC
 FORGOTTEN = 200_000.0  # chosen: a limit that has grown so far binds nothing
 COPIES_KEPT = 300.0  # chosen: a mirror's loss is that of so many copies
-SMALL_ONLY_S = 8.0  # chosen: for so long after its large copies were last all missing
 
 
 @inner
@@ -54,15 +53,15 @@ def _nics(gear, rack):
 
 
 @inner
-def note_copies(node, is_large, due, missed, now):
+def note_copies(node, is_large, due, missed):
     """A copy of a large probe may be too long for the management path."""
     size, kept = int(is_large), math.exp(-due / COPIES_KEPT)
     node["due"][size], node["missed"][size] = node["due"][size] * kept + due, node["missed"][size] * kept + missed
     copies_small = node["missed"][0] < 0.5 * node["due"][0]
     if is_large and due and copies_small and node["missed"][1] > max(0.99 * node["due"][1], 10):
-        node["small_until"] = now + SMALL_ONLY_S
+        node["copies_only_small"] = True
     elif is_large and missed < due:
-        node["small_until"] = -np.inf
+        node["copies_only_small"] = False
 
 
 @hot
@@ -86,7 +85,7 @@ def note_passages(gear, passages, now):
             if 0 <= mirror < gear.switches and (far != HOST or gear.nodes[node]["has_egress"]):
                 _note(gear.policers[COPIES, mirror], counts[DUE], counts[MISSED], counts[CUT])
                 if row["rack"] == NONE or gap == BEFORE:
-                    note_copies(gear.nodes[mirror], is_large, counts[DUE], counts[MISSED], now)
+                    note_copies(gear.nodes[mirror], is_large, counts[DUE], counts[MISSED])
 
 
 @hot
@@ -94,7 +93,7 @@ def note_census(gear, mirrors, now):
     for row in mirrors:
         node = gear.nodes[row["node"]]
         for size in range(2):
-            note_copies(node, size == 1, row["due"][size], row["missed"][size], now)
+            note_copies(node, size == 1, row["due"][size], row["missed"][size])
         node["routed_at"] = max(node["routed_at"], now - MEMORY_S) if row["routed"] else node["routed_at"]
         node["looped_at"] = max(node["looped_at"], now - MEMORY_S) if row["looped"] else node["looped_at"]
 

@@ -124,7 +124,8 @@ class Watch:
             self.probers.note_sent(self.site.fabric.prober_names.index(prober), report.loopbacks["probes"].sum() / 12)
         tors = self.gear.nodes[self.gear.first_tor + report.first_rack :][: len(report.hosts)]
         sent, prompt, slow = report.hosts[:, [SENT, ANSWERED, ANSWERED_SLOWLY]].T
-        tors["is_mute"] = is_mute = prompt < MUTE_SHARE * sent
+        is_mute = prompt < MUTE_SHARE * sent
+        tors["muted_at"][is_mute & ~tors["is_mute"]], tors["is_mute"] = now, is_mute
         tors["is_slow"] = ((slow > SLOW_SHARE * sent) & (prompt < PROMPT_SHARE * sent)) | (is_mute & (slow > 10))
 
     # Each pass
@@ -195,6 +196,7 @@ class Watch:
         self.screen.hop_loss[0] = np.clip(((lost + 2) / (hops + 1)).min(), *HOP_LOSSES)
         self._steady = np.vstack([[0, 0], self._steady[:-1]])
         links.fade_deaths(gear, PERIOD_S)
+        links.note_swallowing_tors(gear, now)
         self.probers.review(PERIOD_S, now)
         self.health = odds_of_health(gear, self.screen, site.promise.loss, now)
         tors, decap = slice(gear.first_tor, gear.switches), gear.policers[DECAP]
