@@ -42,8 +42,8 @@ def configure(folder: Path, stack: ExitStack) -> Config:
     settings = {
         "topology": "topology.json",
         "secret_file": "secret",
-        "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
-        "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
+        "probers": {"prober-0": {use: port() for use in ("mailbox", "replies", "gateway")}},
+        "analyzers": {"analyzer-0": {use: port() for use in ("mailbox", "localizer", "capture", "health")}},
         "etcd": [own_port := port()],
         "apis": {"api-0": {"http": port()}},
         "archive": {"file_seconds": 1},

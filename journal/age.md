@@ -17,7 +17,19 @@ The stores grew by every event for ever, and an api node that ran for long kept 
 A page is listed in the ledger before any of it is deleted, so readers need no floor: an event that etcd lacks is in its page's file.
 The index by switch and probe stays in etcd, since finding a switch's past would otherwise read every file.
 
-OLD_ALERTS
+`benchmarks/old_alerts.py`, at 12,000 switches, on one core of a busy machine. The two ledgers were then timed alternately, three times each:
+
+| | no past events | a million |
+| --- | --- | --- |
+| an api node's start, until it lists the open alerts | 1.7 to 2.1 s | 1.8 to 2.0 s |
+| its memory, after a switch's past was asked for | 256 MB | 311 MB |
+| from an alert's write until a follower has it: median; worst of 20 | 9 to 11 ms; 22 ms | 10 to 11 ms; 20 ms |
+| the first request for a switch's past | 0.01 s | 1.1 to 1.3 s |
+| the store | | 9 MB, from 656 MB; the files take 33 MB |
+
+We had expected the alerts to be what made a start slow. It was the topology: 10 s with no alert at all, until [a machine kept its built file](held-topology.md).
+A machine's first start with a new file still takes that long. And a ledger that was written without summaries must be read once: for the million that took 317 s
+at idle priority, in which the node told of no alert. Moving them then took 186 s.
 
 ## Four hours without the archive
 

@@ -28,6 +28,10 @@ A route that must go down and finds no open link takes any link, so such orders 
 **Why the localizers are not told.** They judge by probes that were sent, so a switch that gets none can be neither accused nor cleared.
 What they would get wrong is the wording: a silent mirror, or blindness. And a prober would call an excluded host silent, so it leaves those out.
 
+**What random changes found.** 26 simulations of a minute, each with a fault, noise, and about ten pauses, limits and exclusions: no packet went where it was barred,
+no sound switch was named, and no alert was resolved. Under the decider by experiments, two runs blamed the first prober to resume for a spine's loss, since the other
+already went round that spine; it now waits 2 s. In a third of the runs the view was stale for a moment after a long pause, while the localizers started afresh. That pages nobody.
+
 Only the last of each was built. At 12,000 switches, for one of eight probers, with two classes, on a busy machine:
 
 | rules | to take them in | for each baseline plan | its rows | its intent |

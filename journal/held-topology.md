@@ -29,6 +29,7 @@ call to the ledger waits for one reading of the record, and a node that began wr
 A running analyzer does not follow probers whose file is older, since those may have come back with an old disk. That case is still blind, and pages.
 
 Building the file of 12,000 switches took 8.6 s of CPU, at each start of each node. Loading the kept copy takes 0.07 s.
+`topology apply` of that file answers after 14.5 s on one busy core, nearly all of it the check. The gap of a change-over was not measured again at that size.
 
 ## Not built: numbers that stay
 

@@ -20,5 +20,9 @@ round trip anyway.
 Stored records cannot have a handshake, so they carry their names, which compression mostly removes. A plan's tables carry only the length of a row:
 a seal holds up to 32 plans, and nobody reorders stored columns.
 
+**The drill.** `rolling-upgrade` restarts all ten nodes in turn, beside six faults of 0.1% and a surge. It was run from a build that had been altered for the purpose:
+a column added and two swapped in the table of losses, a table of counts reordered and widened, a field added in the middle of one message and at the end of another,
+and a new kind of message. Every promise held: 6 of 6 alerted, none false, the slowest in 1.45 s. It has not been run at full size.
+
 **What the samples of old releases found.** Within a minute: renaming the code's `mailbox` had also renamed the setting, which made every site's
 configuration invalid. The routes of `89bdff4`'s loopbacks were never stored, and its rule for drawing them is gone, so their traces have hops but no `route`.
