@@ -7,6 +7,9 @@ import numpy as np
 MEMORY_S = 2.0  # chosen: over which each prober's losses are counted
 LOSSY_ODDS, SOUND_ODDS = 9.0, 2.0  # chosen: for a prober losing far more than the others, to begin and to go on
 MOST_SHARED = 10  # chosen: losses that all probers had, as on a link that was shut, are forgotten beyond so many
+# Chosen: after a spell of IDLE_S with no loopback, losses do not count for SETTLING_S. The probers begin again at
+# different moments, and the first may cross a faulty switch that the others then go round.
+IDLE_S, SETTLING_S = 1.5, 2.0
 LEAST_RATIO = 2.0  # chosen: and only loss beyond so many times theirs counts, since routes are not quite the same
 
 
@@ -15,16 +18,20 @@ class Probers:
         self._sent, self._lost = np.zeros((2, count))
         self.losses = np.zeros(count)  # the share that each is known to lose
         self.lossy_since = np.full(count, np.inf)
+        self._idle_s, self._sending_s = math.inf, 0.0
 
     def note_sent(self, prober: int, loopbacks: float) -> None:
         self._sent[prober] += loopbacks
+        self._idle_s = 0.0 if loopbacks else self._idle_s
 
     def note_lost(self, losses: np.ndarray) -> None:
         steady = losses[(losses["arm"] == 0) & (losses["nic"] < 0)]
         self._lost += np.bincount(steady["prober"], steady["probes"], len(self._lost))
 
     def review(self, seconds: float, now: float) -> None:
-        sent, lost = self._sent, self._lost
+        self._idle_s += seconds
+        self._sending_s = 0.0 if self._idle_s > IDLE_S else self._sending_s + seconds
+        sent, lost = self._sent, self._lost * (self._sending_s > SETTLING_S)
         others = (lost.sum() - lost + 1) / (sent.sum() - sent + 1)
         expected = LEAST_RATIO * others * (sent + sent.max() / 2) / 1.5 + 1e-9
         odds = np.where(lost > expected, lost * np.log((lost + 1e-9) / expected) - lost + expected, 0)
