@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_stutters.py::test_the_racks_of_a_prober_that_stutters_are_alerted_in_time`, `tests/lab/sim/test_stutters.py::test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_time`; what is left: `tests/lab/sim/test_stutters.py::test_and_so_they_are_on_other_seeds`
-- **Known issue:** While an analyzer is paused again and again and its `copies_overflowed` grows, 0.1% loss can take over 10 s to page; stop that analyzer, or raise `net.core.rmem_max`.
+- **Known issue:** While an analyzer's `copies_overflowed` grows, 0.1% loss can take over 10 s to page; give it more CPU, or raise `net.core.rmem_max`. One that keeps being paused stands aside, but only if half of the analyzers are left.
 
 **How it showed.** On real processes, 4 of 15 ToRs that lost 0.1% of their replies were late: two beside an analyzer that was paused for
 0.8 s of each second, and two beside a prober that was paused for 1.5 s of every 2.5 s.
@@ -28,5 +28,8 @@ leave no analyzer, and only real processes can test it.
 A mirror that has been dark and has copied again within 3 s now counts as having gaps. Their probes count a sixteenth, and a fault that the switch's own copies have shown may be named
 during one (`tests/localizer/test_mirror_gaps.py`). In two new seeds of the test's case, 3 of 6 faults paged in time and one late, against none at all. The test's own seed now passes, but not all others: a
 fifth of the probes show about four losses a second, and the rate still reads a third too low. See also [N463](N463.md).
+
+**Third fix, on real processes.** Such an analyzer now stands aside (`analyzer/stutter.py`): see [slow-analyzers.md](../slow-analyzers.md#standing-aside).
+What is left is a capture that overflows with no other to take its copies.
 
 A store leader that stutters is [O8](O8.md).

@@ -7,7 +7,7 @@ need only cope with messages that are lost or up to STALE_S late. And it tells h
 clock reading, against that of the quickest of its recent messages.
 
 A prober or a localizer is of no use without the ledger, so a node that can reach the ledger does not count one that
-says it cannot. Nor one that stands aside for a larger group.
+says it cannot. Nor one that stands aside for a larger group, or because it keeps being paused.
 """
 
 import math
@@ -41,6 +41,7 @@ class LedgerContact:
     answered_at: float = -math.inf
     failed_at: float = -math.inf
     is_outnumbered: bool = False  # the ledger shows another group at work: see cluster/split.py
+    is_resting: bool = False  # see analyzer/stutter.py
 
     def stranded(self, now: float) -> bool:
         return self.failed_at > self.answered_at and now - self.answered_at > STRANDED_S
@@ -90,7 +91,8 @@ class Liveness:
         peer, self._sent = self._peers[label], self._sent + 1
         peer.written_at = now
         stranded = self.ledger.stranded(now) and not self.label.startswith(ANALYZER)  # its batches have a standby
-        return Header(self.label, now, peer.stamp, self._sent, stranded or self.ledger.is_outnumbered)
+        stands_aside = self.ledger.is_outnumbered or self.ledger.is_resting
+        return Header(self.label, now, peer.stamp, self._sent, stranded or stands_aside)
 
     def note_sent(self, label: str, accepted: bool) -> None:
         peer = self._peers[label]
