@@ -1,12 +1,13 @@
 """Old alerts leave the stores for the archive, and read as they did."""
 
+import json
 import random
 import shutil
 import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import httpx
@@ -14,10 +15,12 @@ import pytest
 
 from hopsight.api.client import ApiUnavailable, Lost
 from hopsight.api.curves import Curves
-from hopsight.base.config import load_config
+from hopsight.api.notify.webhooks import WebhookNotifier
+from hopsight.base.config import Webhook, load_config
 from hopsight.base.records import AlertEvent, Coverage, Evidence, Tally
 from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts import reader
+from hopsight.ledger.alerts.deliveries import Deliveries
 from hopsight.ledger.alerts.mover import AlertMover
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.alerts.summaries import PAGE
@@ -138,6 +141,36 @@ def test_a_lost_file_is_a_hole_that_readers_are_told_of_and_can_pass(desk, clien
         query = ["query", "select count(*) as n from alert_events", "--json", "--config", desk.config_file]
         result = subprocess.run([sys.executable, "-m", "hopsight", *query], capture_output=True, text=True)
         assert result.returncode == 3 and str(EVENTS - PAGE) in result.stdout and "501 to 1000" in result.stderr
+
+
+def sent_to_a_webhook(desk, tmp_path: Path, position: int | None) -> tuple[list[float], str | None]:
+    """The times of the first events that it is sent, and its trouble. It is new, unless it has a `position`."""
+    (secret := tmp_path / "secret").write_text("whsec_" + "a" * 32)
+    hook, deliveries = Webhook(url="http://127.0.0.1/", secret_file=secret), Deliveries(desk.ledger.etcd)
+    if position is not None:
+        deliveries.begin(tmp_path.name, position)
+    with closing(History(load_config(desk.config_file), desk.ledger)) as history, suppress(LedgerUnavailable):
+        notifier, sent = WebhookNotifier(tmp_path.name, hook, history, deliveries), list[float]()
+        notifier._post = lambda _url, _headers, body: sent.append(json.loads(body)["data"]["at"])
+        for _ in range(12):
+            notifier._step()
+    return sent, notifier.trouble
+
+
+def test_a_new_webhook_gets_the_open_alerts_without_the_archive(desk, feed, tmp_path):
+    with without(desk, desk.config_file.with_name("archive")):
+        assert sent_to_a_webhook(desk, tmp_path, None)[0][:4] == [1, 3, 10, 12]
+
+
+def test_a_webhook_that_is_owed_archived_events_says_what_it_waits_for(desk, feed, tmp_path):
+    with without(desk, desk.config_file.with_name("archive")):
+        sent, trouble = sent_to_a_webhook(desk, tmp_path, 600)
+    assert not sent and "its next event is in the archive" in trouble
+
+
+def test_a_lost_file_does_not_stop_a_webhook(desk, feed, tmp_path):
+    with without(desk, *desk.config_file.parent.glob("archive/alerts/501-*")):
+        assert sent_to_a_webhook(desk, tmp_path, 600)[0][:2] == [1001, 1002]
 
 
 def test_a_node_that_runs_for_long_forgets_what_ended_and_can_still_show_it(desk, feed):

@@ -18,6 +18,7 @@ from hopsight.base.records import AlertEvent, Seal, batch_of
 from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts.reader import AlertReader
 from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.alerts.summaries import between
 from hopsight.ledger.archive import parquet
 from hopsight.ledger.archive.alert_files import AlertFiles
 from hopsight.ledger.archive.files import Hole
@@ -116,6 +117,11 @@ class History:
         if len(events) < min(limit, end - cursor):
             events = self.alert_reader.rest_of_page(lineage, cursor, limit)
         return events, end, lineage
+
+    def last_moved_alert(self, cursor: int, last: int) -> int:
+        """The end of the stretch after the cursor that has left the stores, up to `last`. Its alerts are all over."""
+        (kept,) = self._ledger.etcd.read(between(keys.ALERT, cursor, last, keys_only=True, limit=1))
+        return keys.number_in(kept[0].key) - 1 if kept else last
 
     def alert_state(self, known: AlertState = NO_ALERTS) -> AlertState:
         """Has every event confirmed before the call, but not every past alert: see `alert_reader`."""

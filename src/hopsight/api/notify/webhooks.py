@@ -37,6 +37,8 @@ from hopsight.base.config import Webhook, read_secret
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.deliveries import Deliveries, Progress, Rejected
+from hopsight.ledger.archive.alert_files import AlertHole
+from hopsight.ledger.archive.files import ArchiveUnavailable
 from hopsight.ledger.history import History
 from hopsight.ledger.lineage import Generation, Lineage
 
@@ -193,7 +195,9 @@ class WebhookNotifier(Notifier):
             each.id for each in lineage.generations if each.lost and self._clock.time() - each.id / 1000 < LOSS_TOLD_S
         ]
         told = max((each.id for each in lineage.generations if each.id < min(recent, default=math.inf)), default=0)
-        self._deliveries.begin(self.name, self._before_open_alerts(), lineage.current.id, told)
+        alerts = self._history.alert_state()  # it hears of every alert that is open, but not of all history
+        position = min((alerts.fired[switch] - 1 for switch in alerts.open), default=alerts.cursor)
+        self._deliveries.begin(self.name, position, lineage.current.id, told, alerts.cursor)
 
     def _tell_of(self, begun: list[Generation], progress: Progress) -> None:
         alerts = self._history.alert_reader.open_at(progress.position)
@@ -329,8 +333,26 @@ class WebhookNotifier(Notifier):
         if len(progress.held) + len(progress.rejected) >= MOST_ASIDE:
             self._pause(wait_s)
             return None
-        events = self._history.alerts(progress.position, wait_s, limit=1).events
+        try:
+            events = self._history.alerts(progress.position, wait_s, limit=1).events
+        except AlertHole as hole:
+            self._pass_moved(progress, hole.last, hole)
+            return None
+        except ArchiveUnavailable as trouble:
+            if progress.position < progress.began:
+                self._pass_moved(progress, progress.began, trouble)
+                return None
+            self._tried_after = _place(progress)
+            self._note_trouble(Undelivered(f"its next event is in the archive: {trouble}", was_sent=False))
+            raise
         return (progress.position + 1, events[0]) if events else None
+
+    def _pass_moved(self, progress: Progress, last: int, why: Exception) -> None:
+        """No page waits for archived events that are lost, or that are older than the webhook."""
+        position = self._history.last_moved_alert(progress.position, last)
+        if claim := self._deliveries.claim(self.name, progress):
+            log.warning(f"webhook {self.name} skips the events at {progress.position + 1} to {position}: {why}")
+            self._deliveries.release(self.name, claim, {"position": position})
 
     def _deliver(self, position: int, event: AlertEvent, claim: Progress, generation: int = 0) -> None:
         if self._tried_after != _place(claim):
@@ -425,11 +447,6 @@ class WebhookNotifier(Notifier):
 
     def _pause(self, seconds: float) -> None:
         self._clock.sleep(seconds)
-
-    def _before_open_alerts(self) -> int:
-        """Where a new webhook starts: it hears of every alert that is open, but not of all history."""
-        alerts = self._history.alert_state()
-        return min((alerts.fired[switch] - 1 for switch in alerts.open), default=alerts.cursor)
 
 
 def _place(progress: Progress) -> tuple[object, ...]:

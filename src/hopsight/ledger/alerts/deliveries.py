@@ -37,6 +37,7 @@ class Progress(BaseModel, frozen=True):
     held: tuple[tuple[int, str], ...] = ()  # the position and switch of those that wait, untried, behind one of these
     put_off: tuple[int, ...] = ()  # of the rejected, those that got 401, 429 or 503 while a later event was accepted
     accepted: int = 0  # of the event that it accepted last, if that may be repeated
+    began: int = 0  # where the feed ended when the webhook was new
     told: int = 0  # the last generation of the ledger that the receiver was told of
     closed: tuple[str, ...] = ()  # the switches whose lost alerts were resolved since
     claimed: str | None = None  # drawn anew for each attempt, so that a node knows its own claim
@@ -66,11 +67,14 @@ class Deliveries:
             for webhook, done in progress.items()
         }
 
-    def begin(self, webhook: str, position: int, generation: int | None = None, told: int | None = None) -> None:
+    def begin(
+        self, webhook: str, position: int, generation: int | None = None, told: int | None = None, began: int = 0
+    ) -> None:
         """Does nothing if the webhook has begun already, or the position's generation is over."""
         if generation is None:
             generation = keys.number_held(*self._etcd.read(get(keys.GENERATION)))
-        first = Progress(position=position, told=generation if told is None else told, writes=1, generation=generation)
+        told = generation if told is None else told
+        first = Progress(position=position, began=began, told=told, writes=1, generation=generation)
         self._write(webhook, first, self._etcd.deadline())
 
     def claim(self, webhook: str, seen: Progress) -> Progress | None:
