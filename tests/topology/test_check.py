@@ -148,3 +148,38 @@ def test_a_file_is_utf8_whatever_the_locale_and_any_other_encoding_is_named(tmp_
     file.write_text(text, "utf-16")
     with pytest.raises(BadInput, match="is not UTF-8"):
         check_files(file, None)
+
+
+def test_probers_may_be_under_different_switches_if_they_are_equally_far_from_the_racks(tmp_path: Path) -> None:
+    file = yaml.safe_load(SOUND)
+    spine, *_ = file["switches"]
+    file["probers"]["second"] = "10.0.0.2"
+    assert "probers.second: no switch links to it" in complaints(tmp_path, yaml.safe_dump(file))[0]
+    file["switches"].append(spine | {"name": "edge", "address": "10.1.0.4", "mac": "02:00:0a:01:00:04"})
+    file["switches"][-1]["ports"], spine["ports"] = ["second", "spine"], [*spine["ports"], "edge"]
+    (said,) = complaints(tmp_path, yaml.safe_dump(file))
+    assert "probers.second: it is farther from rack A than another prober is" in said
+
+
+def test_a_bond_to_one_switch_is_one_nic_and_is_not_called_after_one_member(tmp_path: Path) -> None:
+    file = yaml.safe_load(SOUND)
+    _, rack_a, rack_b = file["switches"]
+    rack_a.update(ports=["spine", "web-1", "web-2", "web-1"], interfaces=list("abcd"))
+    rack_b.update(interfaces=["a", "b"], bundles={"Po1": ["b", "c"]})  # as from NetBox, with its first member alone
+    (tmp_path / "topology.yaml").write_text(yaml.safe_dump(file))
+    fabric = fabric_of(check_files(tmp_path / "topology.yaml", None)[1])
+    assert (fabric.nic_host, fabric.untested) == (["web-1", "web-2", "db-1"], [])
+    assert fabric.port_name[3:] == ["a", "b or d", "c", "a", "Po1"]
+
+
+def test_racks_with_a_server_bonded_to_two_tors_are_left_out_whole_and_said_to_be(tmp_path: Path) -> None:
+    file = yaml.safe_load(SOUND)
+    spine, rack_a, _ = file["switches"]
+    spine["ports"].append("rack C")
+    file["switches"].append(rack_a | {"name": "rack C", "address": "10.1.0.4", "ports": ["spine", "web-2"]})
+    (tmp_path / "topology.yaml").write_text(yaml.safe_dump(file))
+    fabric = fabric_of(check_files(tmp_path / "topology.yaml", None)[1])
+    assert (fabric.nic_host, fabric.left_out) == (["db-1"], ["rack A", "rack C"])
+    assert ["bonded to two" in sentence and sentence.endswith("rack A, rack C") for sentence in fabric.untested] == [
+        True
+    ]

@@ -26,7 +26,7 @@ DEAF_CELL = "their localizer hears of no probes, replies or copies"
 CELLS_NAMED = 5
 # A view's floor is what the probes could have shown. Under any other reason, they may have shown more loss than that.
 WITHOUT_LOSS = Reason.watched, Reason.hosts_not_probed, Reason.too_few_probes
-LEFT_OUT, WHY_LEFT_OUT = "left_out", "it leads to no host at the racks' level, so it is not probed"  # no view has it
+LEFT_OUT, WHY_LEFT_OUT = "left_out", "it leads to no rack that is probed; see `hopsight check`"  # no view has it
 STATES: tuple[State, ...] = get_args(State)
 _REASONS = tuple(Reason)
 _STATE_OF_REASON = np.array([STATES.index(cast(State, reason.coverage)) for reason in Reason])

@@ -307,7 +307,7 @@ _REASONS = {
     Reason.loss_not_located: ("partial", "probes vanish near it, and the evidence names no switch"),
     Reason.blind: ("unobserved", "hopsight cannot reach its ledger, has no fresh analysis, or hears nothing back"),
     Reason.maintenance: ("unobserved", "it is in maintenance, so its loss raises no alert"),
-    Reason.out_of_service: ("unobserved", "all of its links are shut"),
+    Reason.out_of_service: ("unobserved", "all of its links towards the probers are shut"),
     Reason.congested: ("partial", "its full queues drop enough to hide a fault"),
     Reason.masked: ("partial", "a neighbour's fault or missing mirror would hide a fault of its own"),
     Reason.hosts_not_probed: ("partial", "it is above the racks, and the hosts on its own ports are not probed"),

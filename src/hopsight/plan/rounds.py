@@ -13,7 +13,8 @@ from hopsight.base.versions import VERSION, fields_of, read_rows
 from hopsight.plan.arms import ARM, LONGEST_RUN, NO_ARMS
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
-from hopsight.topology.routes import MAX_HOPS, bits_of, most_visits, open_ports, walk, walk_zigzags
+from hopsight.topology.reach import open_below_tops, reach_of
+from hopsight.topology.routes import BARRED, MAX_HOPS, bits_of, most_visits, open_ports, walk, walk_zigzags
 from hopsight.wire.octets import mix
 from hopsight.wire.probe import ID_BYTES, IP_BYTES, MAX_PAYLOAD
 
@@ -117,12 +118,16 @@ class Routing:
     def __init__(self, graph: Graph) -> None:
         self.graph = graph
         self.left = lru_cache(maxsize=8)(self._left)
+        self._is_whole = bool(reach_of(graph).all())
 
     def _left(self, avoided: Avoided) -> tuple[np.ndarray, np.ndarray]:
         ports, switches, spared = (np.array(numbers, np.int64) for numbers in avoided)
         to_orders = open_ports(self.graph, ports, switches)
         to_all = open_ports(self.graph, ports, np.append(switches, spared)) if len(spared) else to_orders
-        return to_orders[0].view(np.uint8) + to_all[0], to_orders[1].view(np.uint8) + to_all[1]
+        is_open = to_orders[0].view(np.int8) + to_all[0]
+        if not self._is_whole:  # a route with no open way takes a closed one, but never one to another prober's switch
+            is_open[~open_below_tops(self.graph, switches)[0]] = BARRED
+        return is_open, to_orders[1].view(np.uint8) + to_all[1]
 
 
 _routings: dict[int, Routing] = {}

@@ -21,7 +21,7 @@ from hopsight.plan.rounds import (
 from hopsight.plan.site import Site
 from hopsight.prober.orders import NO_SEGMENTS, ORDERS_LIFE_S, fair_share
 from hopsight.topology.folding import foldings_of
-from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
+from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards, width
 from hopsight.topology.numbering import Numbering, in_fleet, rack_of_nic
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.octets import mix
@@ -99,6 +99,8 @@ def _own_arms(graph, numbering, classes, cell, arms, number, position, probers, 
             left_out += 1
             continue
         marked += arm["rate"] * arm["marked"]
+        if not _starts_at_own_switch(graph, len(numbering.owner), arm, number):
+            continue
         if arm["kind"] == SWITCHES:
             filled += arm["prober"] == number or (arm["prober"] == ANY_PROBER and arm["group"] % probers == position)
         else:
@@ -107,6 +109,18 @@ def _own_arms(graph, numbering, classes, cell, arms, number, position, probers, 
             # The ToR's copies are what tells a silent host from a lost probe.
             arm["unmarked"] &= (1 << min(signed(arm["hops"]), graph.level[numbering.first_tor])) - 1
     return own[:filled], marked, left_out
+
+
+@inner
+def _starts_at_own_switch(graph, switches, arm, number):
+    """Where probers are under different switches, a loopback that names none goes to one of its first switch's."""
+    if not arm["hops"]:
+        return True
+    top = signed(arm["route"][0])
+    end, linked = signed(arm["route"][arm["hops"] - 1]) if arm["kind"] == SWITCHES else top, width(graph, top, UPPER)
+    if arm["kind"] == SWITCHES and arm["prober"] == ANY_PROBER and linked < len(graph.level) - switches:
+        arm["prober"] = graph.peer[graph.sides[2 * top + UPPER] + arm["group"] % linked] - switches
+    return _is_linked(graph, top, switches + number) and _is_linked(graph, end, switches + number)
 
 
 @inner

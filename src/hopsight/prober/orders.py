@@ -7,6 +7,7 @@ import numpy as np
 from hopsight.cluster.messages import Orders
 from hopsight.plan.rounds import BOOST, SEGMENT, Avoided, Plan, join
 from hopsight.plan.site import Site
+from hopsight.prober.reach import Reach
 
 ORDERS_LIFE_S = 1.5
 NO_SEGMENTS = np.zeros(0, SEGMENT)
@@ -20,7 +21,8 @@ class Standing:
 
 
 class OrderBook:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, prober: int = 0) -> None:
+        self._reach = Reach(site, prober)
         self._site, self._random = site, np.random.default_rng(0)
         self._standing: dict[int, Standing] = {}
         self._boosts: list[np.ndarray] = []
@@ -57,7 +59,7 @@ class OrderBook:
         lists = zip(*(orders.avoided for orders in every), strict=True)
         return Orders(
             join([NO_SEGMENTS, *(self._cut_to(most, orders) for orders in fresh)]),
-            Avoided(*(tuple(sorted(set().union(*numbers))) for numbers in lists)),
+            self._reach.avoiding_others(Avoided(*(tuple(sorted(set().union(*numbers))) for numbers in lists))),
             tuple(limit for orders in every for limit in orders.limited_racks),
             deaf=bool(fresh) and all(orders.deaf for orders in fresh),
             boosts=boosts,

@@ -10,7 +10,6 @@ from hopsight.base.jit import kernel, step
 
 EGRESS_NONE, EGRESS_EDGE, EGRESS_ALL = range(3)
 TO_SWITCH, TO_NIC, TO_PROBER = range(3)
-MAX_LEVELS = 4
 
 
 @dataclass

@@ -5,7 +5,8 @@ from pydantic import BaseModel
 
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
-from hopsight.topology.fabric import EGRESS_NONE, Fabric
+from hopsight.topology.fabric import EGRESS_NONE, TO_PROBER, Fabric
+from hopsight.wire.uplinks import Uplink
 
 
 class Outline(BaseModel):
@@ -43,9 +44,22 @@ def _tops_without_every_rack(fabric: Fabric) -> list[str]:
     return [fabric.names[top] for top in np.flatnonzero(fabric.level == 0).tolist() if top not in over_all]
 
 
+def tops_of(fabric: Fabric, prober: str) -> list[int]:
+    """The switches that it links to."""
+    rows = np.flatnonzero((fabric.port_kind == TO_PROBER) & (fabric.port_peer == fabric.prober_names.index(prober)))
+    return sorted(set((np.searchsorted(fabric.port_start, rows, side="right") - 1).tolist()))
+
+
+def uplinks_of(config: Config, prober: str, fabric: Fabric) -> list[Uplink]:
+    """The configuration may have more, to switches that have left the topology."""
+    named = config.probers[prober].uplinks
+    tops = tops_of(fabric, prober)
+    return [Uplink(named[fabric.names[top]], int(fabric.address[top]), int(fabric.mac[top])) for top in tops]
+
+
 def check_prober(config: Config, name: str, fabric: Fabric) -> None:
     if name not in fabric.prober_names:
         raise BadInput(f"{config.topology}: probers: has no {name}")
-    top, uplinks = fabric.names[: np.count_nonzero(fabric.level == 0)], config.probers[name].uplinks
+    top, uplinks = [fabric.names[switch] for switch in tops_of(fabric, name)], config.probers[name].uplinks
     if uplinks and not set(uplinks) >= set(top):
         raise BadInput(f"{config.path}: probers.{name}.uplinks: needs one for each of {', '.join(top)}")

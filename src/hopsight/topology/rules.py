@@ -6,10 +6,10 @@ from collections import Counter
 from collections.abc import Iterator
 
 from hopsight.base.mistakes import Mistake, Place, did_you_mean
-from hopsight.topology.fabric import MAX_LEVELS
 from hopsight.topology.schema import Switch, TopologyFile
 
 MOST_CHIPS = 64
+MOST_LEVELS = 5  # a prober in a rack of a three-tier Clos is so many switches from the other pods' hosts
 NO_MACHINE = re.compile(r"(0|127|22[4-9]|23[0-9])\.|255\.255\.255\.255")  # unspecified, loopback, multicast, broadcast
 GUESSES = 20  # each search for a like name goes through the whole fleet
 
@@ -37,10 +37,26 @@ def levels_of(described: TopologyFile) -> dict[str, int]:
     return level
 
 
-def rack_level(described: TopologyFile, level: dict[str, int]) -> int:
-    """The level that has the most switches with hosts."""
-    racks = (s.name for s in described.switches if s.name in level and not described.hosts.keys().isdisjoint(s.ports))
-    counts = Counter(map(level.__getitem__, racks)) or Counter(level.values())
+def bonded_hosts(described: TopologyFile) -> dict[str, set[str]]:
+    """The hosts that have one address on several switches, each with those switches."""
+    wired = Counter(peer for switch in described.switches for peer in switch.ports)
+    found = {host: set[str]() for host, own in described.hosts.items() if len(own) == 1 < wired[host]}
+    for switch in described.switches if found else ():
+        for host in found.keys() & switch.ports:
+            found[host].add(switch.name)
+    return {host: switches for host, switches in found.items() if len(switches) > 1}
+
+
+def racks_in(described: TopologyFile) -> set[str]:
+    """The switches whose hosts can be probed. A bonded host answers by either of its ToRs, and no reply shows which.
+    Those two announce one subnet, so a probe to any other host of theirs may come in by either too."""
+    paired = set[str]().union(*bonded_hosts(described).values())
+    return {s.name for s in described.switches if not described.hosts.keys().isdisjoint(s.ports)} - paired
+
+
+def rack_level(racks: set[str], level: dict[str, int]) -> int:
+    """The level that has the most racks."""
+    counts = Counter(level[name] for name in racks if name in level) or Counter(level.values())
     return max(counts, key=lambda depth: (counts[depth], depth))
 
 
@@ -128,14 +144,14 @@ def _hosts(described: TopologyFile) -> Iterator[Mistake]:
     if described.hosts and not any(described.hosts.values()) and not wired.keys() & described.hosts.keys():
         yield Mistake(("hosts",), "none has an address", "Give each its NICs' addresses")
     for host, addresses in described.hosts.items():
-        if (ports := wired[host]) == len(addresses):
+        if (ports := wired[host]) == len(addresses) or len(addresses) == 1 < ports:
             continue
         if not ports:
             cure = "Add it to its ToR's `ports`, or remove it"
         elif ports < len(addresses):
             cure = "Name it in `ports` once for each address, or remove an address"
         else:
-            cure = "Give an address for each port. A server bonded to two ToRs under one address cannot be watched yet"
+            cure = "Give an address for each port, or one for a bond of them all"
         yield Mistake(("hosts", host), f"has {len(addresses)} addresses but is on {ports} ports", cure)
 
 
@@ -143,19 +159,44 @@ def _shape(described: TopologyFile) -> Iterator[Mistake]:
     """It must hold a Clos, with the probers above its top level and most racks at its lowest."""
     level = levels_of(described)
     if not level:
-        yield Mistake(("probers",), "no switch links to a prober", "Add each to the `ports` of every top-level switch")
+        yield Mistake(
+            ("probers",), "no switch links to a prober", "Add each to the `ports` of the switches that it links to"
+        )
         return
-    lowest = rack_level(described, level)
-    if not 2 <= lowest + 1 <= MAX_LEVELS:
-        problem = f"{lowest + 1} levels from the probers to the hosts, where 2 to {MAX_LEVELS} are needed"
-        yield Mistake(("switches",), problem, "Link the probers to the top level, and to no other")
+    racks, bonded = racks_in(described), bonded_hosts(described)
+    if bonded and not racks:
+        problem = "it is bonded to two ToRs under one address. Such racks cannot be probed yet, and there is no other"
+        yield Mistake(("hosts", next(iter(bonded))), problem, "List only servers that have an address on each port")
+    lowest = rack_level(racks, level)
+    if not 2 <= lowest + 1 <= MOST_LEVELS:
+        problem = f"{lowest + 1} levels from the probers to the hosts, where 2 to {MOST_LEVELS} are needed"
+        yield Mistake(("switches",), problem, "Link the probers to switches above the racks")
     for number, switch in enumerate(described.switches):
         place: Place = ("switches", number, "ports")
-        if (own := level.get(switch.name)) is None:
+        if switch.name not in level:
             yield Mistake(place, "no path leads to it from a prober", "List its uplinks")
             continue
-        if own == 0 and (absent := described.probers.keys() - switch.ports):
-            problem = "a switch that links to one prober must link to all"
-            yield Mistake(place, problem, f"Cable {', '.join(sorted(absent))} to it too")
         if switch.name in switch.ports:
             yield Mistake((*place, switch.ports.index(switch.name)), "it is linked to itself", "Leave that port out")
+    yield from _reach(described, level, {name for name in racks if level.get(name) == lowest}, lowest)
+
+
+def _reach(described: TopologyFile, level: dict[str, int], racks: set[str], lowest: int) -> Iterator[Mistake]:
+    """A copy's hop is told from its switch's level, so every prober must be equally far from every rack."""
+    tops = {name: {s.name for s in described.switches if name in s.ports} for name in described.probers}
+    if len(set(map(frozenset, tops.values()))) == 1:
+        return
+    below: dict[str, set[str]] = {name: set() for name in level}
+    for switch in (switch for switch in described.switches if switch.name in level):
+        for peer in level.keys() & switch.ports:
+            upper, lower = sorted((switch.name, peer), key=level.__getitem__)
+            below[upper] |= {lower} if level[lower] > level[upper] else set()
+    for name, layer in tops.items():
+        if not layer:
+            yield Mistake(("probers", name), "no switch links to it", "Add it to its switches' `ports`")
+            continue
+        for _ in range(lowest):
+            layer = set().union(*map(below.__getitem__, layer))
+        if missed := racks - layer:
+            problem = f"it is farther from {min(missed)} than another prober is"
+            yield Mistake(("probers", name), problem, "Put all probers at one tier, and in racks of one depth")

@@ -21,7 +21,7 @@ def alerts_precise(record: Record) -> Iterator[str]:
         if not alerts:
             yield f"{fault} has no open alert, {NARROW_S:g} s after it was first named"
         for alert in alerts:
-            if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(alert, fault.spec):
+            if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(record, alert, fault.spec):
                 yield f"{alert} {mistake}, for {fault}"
 
 
@@ -32,7 +32,7 @@ def every_alert_precise(record: Record) -> Iterator[str]:
     for fault, alerts in judged_for_precision(record):
         for alert in alerts if fault.index not in settled else ():
             wrong_kind = _wrong_kind(record, alert, fault.spec)
-            if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(alert, fault.spec) or wrong_kind:
+            if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(record, alert, fault.spec) or wrong_kind:
                 yield f"{alert} {mistake}, for {fault}"
 
 
@@ -175,9 +175,11 @@ def _wrong_size(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
     return "says that the loss is mainly of large packets" if alert.large_packets and not spares_small else None
 
 
-def _wrong_rate(alert: Alert, fault: SwitchFault) -> str | None:
+def _wrong_rate(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
+    """On a bundle it lies between one member's own loss and the mean of them all."""
+    least = fault.rate / (1 if fault.member is None else record.scenario.fabric.members(fault.switch, str(fault.peer)))
     uneven = fault.every or fault.per_bytes or fault.burst_ms or fault.min_bytes or fault.chip is not None
-    if fault.kind != "loss" or uneven or fault.rate / RATE_FACTOR <= (alert.loss or 0) <= fault.rate * RATE_FACTOR:
+    if fault.kind != "loss" or uneven or least / RATE_FACTOR <= (alert.loss or 0) <= fault.rate * RATE_FACTOR:
         return None
     return "has the wrong rate"
 

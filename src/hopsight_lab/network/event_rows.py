@@ -98,6 +98,8 @@ def _fault(fault: SwitchFault, targets: Targets) -> dict[str, float]:
         "at_egress": fault.stage == "egress",
         "chip": t.NONE if fault.chip is None else fault.chip,
         "peer": t.NONE if fault.peer is None else targets.node_named(fault.peer, fault.switch),
+        "members": 0 if fault.member is None else targets.members(fault.switch, str(fault.peer)),
+        "member": fault.member or 0,
         "min_bytes": fault.min_bytes,
         "queues": QUEUES[fault.queue],
         "per_bytes": fault.per_bytes or 0,

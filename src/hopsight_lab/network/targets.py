@@ -44,6 +44,9 @@ class Targets:
         """The switch that each of these rows of `links` belongs to."""
         return self._owner[links]
 
+    def members(self, switch: str, peer: str) -> int:
+        return self._shape.members(switch, peer)
+
     def node_named(self, name: str, switch: str | None = None) -> int:
         """A host stands for the link to its first NIC, on that switch if it has one there."""
         fabric = self._fabric

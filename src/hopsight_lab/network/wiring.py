@@ -10,6 +10,7 @@ import numpy as np
 import numpy.typing as npt
 
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, Fabric, address_table
+from hopsight.topology.outline import tops_of
 from hopsight.wire.trains import TRAIN
 from hopsight_lab.network.clos import mac_of
 from hopsight_lab.network.dataplane import tables as t
@@ -191,12 +192,12 @@ def _place_in_clos(shape: Shape, fabric: Fabric, switches: np.ndarray, nics: np.
 
 
 def _listed(fabric: Fabric, nodes: np.ndarray) -> t.Listed:
-    (owner, peer), top = port_ends(fabric), np.flatnonzero(fabric.level == 0)
-    peers = np.concatenate([peer[np.lexsort((peer, owner))], top]).astype(np.int32)
-    port_start = np.append(fabric.port_start, len(peers)).astype(np.int32)
+    (owner, peer), tops = port_ends(fabric), [tops_of(fabric, prober) for prober in fabric.prober_names]
+    peers = np.concatenate([peer[np.lexsort((peer, owner))], *tops]).astype(np.int32)
+    port_start = np.append(fabric.port_start, len(peer) + np.cumsum([*map(len, tops)])).astype(np.int32)
     macs = np.array([*fabric.mac, *map(mac_of, nodes["address"][len(fabric) :].tolist())], np.int64)
     node_at = address_table(np.ascontiguousarray(nodes["address"]))
-    return t.Listed(port_start, peers, all_distances(port_start, peers), node_at, macs)
+    return t.Listed(port_start, peers, all_distances(port_start, peers, len(fabric)), node_at, macs)
 
 
 def port_ends(fabric: Fabric) -> tuple[np.ndarray, np.ndarray]:

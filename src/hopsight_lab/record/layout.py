@@ -24,6 +24,7 @@ class Layout:
         self.tiers = {tier: list(names) for tier, names in groupby(self.switches, self.tier_of)}
         self.unmirrored = frozenset(name for glob in shape.unmirrored for name in shape.matching(glob))
         self.never_healthy = frozenset(shape.never_healthy if isinstance(shape, FabricFile) else ())
+        self.only_switch_of = shape.only_switch_of if isinstance(shape, FabricFile) else {}
         self.smallest_rack_nics = shape.smallest_rack_nics
 
     def neighbours(self, switch: str) -> list[str]:

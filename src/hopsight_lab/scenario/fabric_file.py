@@ -15,6 +15,7 @@ from hopsight.topology.watchable import Watchable, watchable
 
 # The checks' words for the levels, whatever the file calls them.
 TIERS = {2: ("border", "tor"), 3: ("border", "leaf", "tor"), 4: ("border", "spine", "leaf", "tor")}
+TIERS[5] = ("border", "spine", "spine", "leaf", "tor")
 
 
 class FabricFile(Strict):
@@ -38,6 +39,15 @@ class FabricFile(Strict):
     @property
     def never_healthy(self) -> list[str]:
         return self._part.with_unprobed_hosts
+
+    @cached_property
+    def only_switch_of(self) -> dict[str, str]:
+        """The switches that are one prober's only way in and link to no other, each with that prober. There are none
+        if it is the only prober."""
+        probers = self._part.clos.probers.keys()
+        tops = {s.name: probers & s.ports for s in self._part.clos.switches if len(probers) > 1}
+        links = Counter(prober for linked in tops.values() for prober in linked)
+        return {top: min(linked) for top, linked in tops.items() if len(linked) == 1 == links[min(linked)]}
 
     @cached_property
     def _switches(self) -> dict[str, Switch]:
@@ -98,6 +108,9 @@ class FabricFile(Strict):
 
     def has_chip(self, switch: str, chip: int) -> bool:
         return chip in (self._switches[switch].chips or [0])
+
+    def members(self, switch: str, peer: str) -> int:
+        return self._switches[switch].ports.count(peer) * (peer in self._switches)
 
     def linked(self, switch: str) -> list[str]:
         return [peer for peer in dict.fromkeys(self._switches[switch].ports) if peer in self._switches]

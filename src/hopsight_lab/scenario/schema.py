@@ -126,6 +126,10 @@ class Shape(Strict):
         """Of a probe to a host and its reply."""
         return {"border": 1, "spine": 2, "leaf": 0, "tor": 1}[tier] * self.mirror_egress
 
+    def members(self, switch: str, peer: str) -> int:
+        """How many parallel links join two switches."""
+        return self.parallel_links * (peer in self.linked(switch))
+
     def has_chip(self, switch: str, chip: int) -> bool:
         return chip < (self.spine_chips if self.tier_of(switch) == "spine" else 1)
 
@@ -216,6 +220,7 @@ class SwitchFault(Timed):
     stage: Literal["ingress", "egress"] = "ingress"
     chip: int | None = Field(None, ge=0)
     peer: str | None = None
+    member: int | None = Field(None, ge=0, description="of the bundle to `peer`; `rate` is then that member's own")
     min_bytes: int = Field(0, ge=0, le=65535)
     queue: Queue = "any"
     per_bytes: int | None = Field(None, gt=0, description="bit errors: `rate` holds for IP packets this long")
@@ -230,6 +235,8 @@ class SwitchFault(Timed):
     def _complete(self) -> Self:
         if self.kind != "switch_down" and "rate" not in self.model_fields_set:
             raise ValueError(f"rate: {self.kind} needs one")
+        if self.member is not None and self.peer is None:
+            raise ValueError("member: needs the `peer` at the bundle's far end")
         if (self.every is None) != (self.active is None):
             raise ValueError("every: give both `every` and `active`, or neither")
         return self
@@ -397,6 +404,8 @@ class Scenario(Strict):
                 return f"peer: no switch, host or prober {peer}"
             case SwitchFault(chip=int(chip)) if not shape.has_chip(event.switch, chip):
                 return f"chip: {event.switch} has no chip {chip}"
+            case SwitchFault(member=int(member), peer=str(peer)) if member >= shape.members(event.switch, peer):
+                return f"member: {event.switch} has {shape.members(event.switch, peer)} links to {peer}, counted from 0"
             case LinkDown() if event.peer not in shape.linked(event.switch):
                 return f"peer: {event.switch} has no link to a switch {event.peer}"
             case ProberLoss() if event.prober not in processes[: self.cluster.probers]:

@@ -3,6 +3,7 @@
 import itertools
 import random
 from ipaddress import IPv4Address
+from pathlib import Path
 
 import pytest
 import yaml
@@ -128,3 +129,20 @@ def test_a_scenario_is_held_to_its_file(file_of, fields, complaint):
     scenario.write_text(yaml.safe_dump({"duration": 5, "fabric": {"file": "topology.yaml"}} | fields))
     with pytest.raises(BadInput, match=complaint):
         load_scenario(scenario)
+
+
+def test_a_fault_on_a_bundles_member_takes_that_members_flows_and_no_other(rig_of):
+    lost = []
+    for member in range(3):
+        rig = rig_of(levels=2, borders=1, parallel_links=3, spine_chips=1)
+        rig.begin(kind="loss", switch="border-0", peer="tor-0-0", member=member, stage="egress", rate=1)
+        rig.send([rig.probe("host-0-0-0") for _ in range(150)])
+        lost.append({number for number, fate in enumerate(rig.fates()) if fate[0] == "switch_dropped"})
+    assert sorted(itertools.chain(*lost)) == list(range(150)) and min(map(len, lost)) > 30
+
+
+def test_each_prober_has_its_own_way_in(rig_of):
+    rig = rig_of(file=Path(__file__).parents[3] / "drills" / "topologies" / "probers-in-racks.yaml")
+    replies, copies = rig.send([rig.probe("srv3-1-1") for _ in range(40)])
+    assert len(replies) == 40
+    assert {name for name in rig.sources(copies) if name[:3] == "tor"} == {"tor1-1", "tor3-1"}

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from hopsight.cli.sandbox import on_topology
+from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import CAMPAIGN_CHECKS, findings_of
 from hopsight_lab.sim.simulation import Simulation
@@ -37,3 +38,45 @@ def test_what_is_not_probed_is_reported_and_the_rest_is_healthy(name, unobserved
     reading = next(reading for reading in Simulation(scenario).run().coverage if reading.seen_at == 12)
     assert (reading.unobserved, reading.partial) == (unobserved, partial)
     assert any(caveat.endswith(untested) for caveat in reading.caveats)
+
+
+def run_on(name: str, duration: int, *events: dict, seed: int = 1) -> Record:
+    fields = on_topology(FILES[0].with_stem(name)).model_dump(exclude_unset=True)
+    return Simulation(Scenario.model_validate(fields | {"seed": seed, "duration": duration, "events": events})).run()
+
+
+def test_the_loss_of_a_prober_that_has_a_switch_to_itself_names_both_and_pages_neither() -> None:
+    loss = {"at": 2, "kind": "prober_loss", "prober": "prober-1", "rate": 0.02, "direction": "down"}
+    record = run_on("two-probers-each-under-own-leaf", 8, loss)
+    assert record.alerts == []
+    assert any("its NIC, its cable or svc2" in caveat for reading in record.coverage for caveat in reading.caveats)
+
+
+def test_a_dead_spine_is_named_though_no_loopback_may_take_another_probers_way_round_it() -> None:
+    record = run_on("two-probers-each-under-own-leaf", 6, {"at": 2, "kind": "switch_down", "switch": "spine1"})
+    assert {(alert.switch, alert.kind) for alert in record.alerts} == {("spine1", "down")}
+
+
+def test_the_death_of_a_probers_only_switch_is_paged() -> None:
+    record = run_on("two-probers-each-under-own-leaf", 12, {"at": 2, "kind": "switch_down", "switch": "svc1"})
+    assert {alert.switch for alert in record.alerts} == {"svc1"}
+
+
+@pytest.mark.parametrize(("stage", "rate"), [("ingress", 0.004), ("egress", 1)])
+def test_a_fault_on_one_member_of_a_bundle_is_put_on_that_bundle(stage: str, rate: float) -> None:
+    fault = {"at": 2, "kind": "loss", "switch": "spine1", "peer": "leaf2", "member": 0, "stage": stage, "rate": rate}
+    record = run_on("parallel-links", 12, fault, seed=100)
+    assert {frozenset((alert.switch, alert.peer)) for alert in record.alerts} == {frozenset(("spine1", "leaf2"))}
+
+
+def test_a_prober_with_a_switch_to_itself_does_not_get_it_paged_while_a_spine_loses_too() -> None:
+    spine = {"at": 6, "kind": "loss", "switch": "spine2", "rate": 0.003, "direction": "up"}
+    prober = {"at": 7, "kind": "prober_loss", "prober": "prober-1", "rate": 0.003}
+    record = run_on("two-probers-each-under-own-leaf", 19, spine, prober, seed=315)
+    assert {alert.switch for alert in record.alerts} == {"spine2"}
+
+
+def test_a_switch_whose_only_uplink_is_shut_is_not_said_to_have_all_its_links_shut() -> None:
+    record = run_on("probers-in-racks", 8, {"at": 1, "kind": "link_down", "switch": "tor1-1", "peer": "leaf1-2"})
+    said = {caveat for reading in record.coverage for caveat in reading.caveats if "all of its links" in caveat}
+    assert said and all("towards the probers" in caveat for caveat in said)

@@ -59,6 +59,7 @@ from hopsight.localizer.inference.neighbours import (
     policed_apart,
 )
 from hopsight.localizer.inference.onward import may_be_bound_for_bad_uplink
+from hopsight.localizer.inference.own_end import may_be_its_probers
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM, unit_of
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere, went_past_unseen
@@ -157,6 +158,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= ~_were_bound_for_the_dead(evidence, weighing) & ~lost_beside_known_way(evidence, weighing)
     is_sure &= ~_were_lost_with_their_pod(evidence, weighing) & ~may_be_bound_for_bad_uplink(evidence, weighing)
     is_sure &= ~went_past_unseen(evidence, weighing)
+    is_sure &= ~may_be_its_probers(site, int(fault["node"]), rows["loss"], weighing.shares)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival

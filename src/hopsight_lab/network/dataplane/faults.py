@@ -27,6 +27,12 @@ def _has_payload(net):
 
 
 @inner
+def _member_taken(net, here, start, members):
+    """A bundle hashes the outermost header, so all of one prober's loopbacks take the same member."""
+    return (mix(flow_hash(net.frame, start) ^ net.nodes[here].seed) >> 8 & 0xFFFFFFFF) * members >> 32
+
+
+@inner
 def _matches(net, fault, here, behind, ahead, start, now):
     """`ahead` is NONE for a packet that the switch will not send on, which only an ingress fault can hit."""
     current, neighbour = net.current[0], ahead if fault.at_egress else behind
@@ -35,6 +41,7 @@ def _matches(net, fault, here, behind, ahead, start, now):
         and (fault.every == 0 or (now - fault.started_at) % fault.every < fault.active)
         and _goes_that_way(net, fault, here, behind, ahead)
         and (fault.peer == NONE or fault.peer == neighbour)
+        and (fault.members == 0 or _member_taken(net, here, start, fault.members) == fault.member)
         and (fault.chip == NONE or fault.chip == net.links[link_to(net, here, neighbour)].chip)
         and current.end - start >= fault.min_bytes
         and fault.queues & queue_of(dscp(net.frame, start)) != 0

@@ -12,37 +12,44 @@ UNREACHABLE = 255
 
 
 @kernel
-def all_distances(port_start, peers):
-    """Links on the shortest path between each two switches, and the probers as one more. No path leads through a
-    prober or a host."""
-    probers = len(port_start) - 2
-    distances, queue = np.full((probers + 1, probers + 1), UNREACHABLE, np.uint8), np.empty(probers + 1, np.int64)
-    for goal in range(probers + 1):
+def all_distances(port_start, peers, switches):
+    """Links on the shortest path between each two switches or probers. No path leads through a prober or a host."""
+    count = len(port_start) - 1
+    distances, queue = np.full((count, count), UNREACHABLE, np.uint8), np.empty(count, np.int64)
+    for goal in range(count):
         row, done, found = distances[goal], 0, 1
         row[goal], queue[0] = 0, goal
         while done < found:
             here, done = queue[done], done + 1
             for peer in peers[port_start[here] : port_start[here + 1]]:
-                if peer >= probers:
+                if peer >= switches:
                     break
                 if row[peer] == UNREACHABLE and row[here] < UNREACHABLE - 1:
                     row[peer], queue[found], found = row[here] + 1, peer, found + 1
-    distances[:, probers] = distances[probers]
-    distances[probers, probers] = 2  # from one prober to another
+        for prober in range(switches, count):
+            for top in peers[port_start[prober] : port_start[prober + 1]]:
+                row[prober] = min(row[prober], row[top] + 1)
     return distances
+
+
+@inner
+def listed_row(net, node):
+    """Of a switch or a prober, in `distances` and `port_start`."""
+    shape = net.settings[0]
+    return np.int64(node) if node < shape.first_nic else node - shape.first_prober + shape.first_nic
 
 
 @inner
 def listed_way(net, here, goal, number):
     """That one of the next hops on a shortest path, or NONE; and how many there are. Each parallel link counts."""
-    listed, probers, target = net.listed, net.settings[0].first_nic, net.nodes[np.uint32(goal)]
-    row, column = min(np.int64(target.switch), probers), min(np.int64(here), probers)
+    listed, switches, target = net.listed, net.settings[0].first_nic, net.nodes[np.uint32(goal)]
+    row, column = listed_row(net, target.switch), listed_row(net, here)
     if here == target.switch or (target.tier == PROBER and listed.distances[row, column] == 1):
         return np.int64(goal if number == 0 else NONE), 1
     nearer, way, count = np.int64(listed.distances[row, column]) - 1, NONE, 0
     for port in range(listed.port_start[column], listed.port_start[column + 1]):
         peer = signed(listed.peers[port])
-        if peer >= probers:
+        if peer >= switches:
             break
         if listed.distances[row, peer] == nearer:
             way, count = peer if count == number else way, count + 1

@@ -3,10 +3,11 @@
 Only the flows of a way that is closed move, which is what lets the express way carry all the others.
 """
 
-from hopsight.base.jit import inner
+from hopsight.base.jit import inner, signed
 from hopsight.wire.octets import mix
 from hopsight_lab.network.dataplane.conditions import event_in
 from hopsight_lab.network.dataplane.dice import fraction, roll
+from hopsight_lab.network.dataplane.listed import listed_row
 from hopsight_lab.network.dataplane.routing import choose, equal_choices, link_to, nth_choice, way_to
 from hopsight_lab.network.dataplane.tables import (
     BORDER,
@@ -115,9 +116,14 @@ def default_border(net, prober, goal, flow):
     """Where a prober sends what has no way: to a border that is in service, unless it is addressed to another."""
     if goal != NONE and net.nodes[goal].tier == BORDER:
         return goal
-    borders = net.settings[0].borders
-    usual = choose(net.nodes[prober], flow, borders)
-    for further in range(borders):
-        if not net.nodes[(usual + further) % borders].traits & OFF:
-            return (usual + further) % borders
-    return usual
+    first, borders = 0, net.settings[0].borders
+    if net.settings[0].is_listed:
+        first = signed(net.listed.port_start[listed_row(net, prober)])
+        borders = net.listed.port_start[listed_row(net, prober) + 1] - first
+    usual, border = choose(net.nodes[prober], flow, borders), 0
+    for further in range(borders + 1):  # the last is the usual one again
+        border = first + (usual + further) % borders
+        border = signed(net.listed.peers[border]) if net.settings[0].is_listed else border
+        if not net.nodes[border].traits & OFF:
+            break
+    return border

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-PROBER, BORDER, SPINE, LEAF, TOR, NIC = range(6)
+PROBER, BORDER, SPINE, LEAF, TOR, FIFTH_LEVEL, NIC = range(7)  # only a topology file has a fifth level
 LOSS, BLACKHOLE, CORRUPTION, HOST_TROUBLE, MIRROR_OFF, MIRROR_LOSS, MIRROR_DELAY = range(7)
 MIRROR_LIMIT, DECAP_LIMIT, HOST_POLICER, CONGESTION, REBALANCE, PROBER_LOSS = range(7, 13)
 HOST_JITTER, HOST_FIREWALL, MIRROR_MTU, CHIP_DESIGN = range(13, 17)
@@ -88,6 +88,8 @@ EVENT = _record(
     seed="i8",
     peer="i4",
     chip="i4",
+    members="i4",  # of the bundle to `peer`, if the fault is on one of them; or else 0
+    member="i4",
     min_bytes="i4",
     per_bytes="i4",
     max_bytes="i4",
@@ -199,7 +201,7 @@ class Leaving(NamedTuple):
 class Listed(NamedTuple):
     """The wiring of a fabric from a file. For a generated Clos these are empty."""
 
-    port_start: np.ndarray  # int32; for each switch and then the probers as one, its first row of `peers` and `links`
+    port_start: np.ndarray  # int32; for each switch and then each prober, its first row of `peers` and `links`
     peers: np.ndarray  # int32; the node on each port, in rising order for each switch
     distances: np.ndarray  # uint8; between each two of those
     node_at: np.ndarray  # an `address_table` of the nodes

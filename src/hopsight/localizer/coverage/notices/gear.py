@@ -16,7 +16,7 @@ from hopsight.topology.graph import LOWER, NONE, ports_of
 
 LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests
 NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the smallest packets, and so no loopback
-OUT_OF_SERVICE = "all of its links are shut, and routing goes round it"
+OUT_OF_SERVICE = "all of its links towards the probers are shut, and routing goes round it"
 NO_DECAP = "it does not end IP-in-IP, so its east-west traffic is untested"
 SHUT = "its link to {} is shut, and routing goes round it"
 

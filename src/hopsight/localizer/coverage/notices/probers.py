@@ -13,7 +13,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S
-from hopsight.topology.graph import NONE, UPPER
+from hopsight.topology.graph import NONE, UPPER, Graph, ports_of
 
 TIMES_THE_OTHERS = 3  # chosen: a prober's losses count only beyond so many times the mean of the others'
 BEYOND_CHANCE = 4  # chosen: losses by way of one border
@@ -26,9 +26,15 @@ class Probers:
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
         self._at_top = np.zeros((self._bounced.shape[1], 2))  # from and until when each border seemed to lose theirs
         self.alone_at = np.full(self._site.nodes, -np.inf)  # when it last lost probes with no sound prober beside it
+        self._only_top = _unshared_tops(self._site.graph)
+        self._lost = np.zeros(
+            (len(self._bounced), 2)
+        )  # fading: each one's marked losses further on, and at its own end
 
     def add(self, rows: np.ndarray) -> None:
         _count_bounced(rows, self._bounced)
+        if self._only_top:
+            _count_by_end(rows, self._lost)
 
     def find(self, now: float) -> Iterator[Finding]:
         """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
@@ -36,6 +42,7 @@ class Probers:
         fabric, baselines, bounced = self._site.fabric, self._evidence.baselines.fresh(now), self._bounced
         fade, self._faded_at = math.exp(-min(now - self._faded_at, SILENT_S) / ACTIVE_S), now
         bounced *= min(fade, 2 * ENOUGH / (bounced.sum() + 1))  # or heavy loss would linger
+        self._lost *= min(fade, 4 * ENOUGH / (self._lost.sum() + 1))
         if self._do_all_top_switches_lose(now):
             self.alone_at[[len(fabric) + fabric.prober_names.index(name) for name in baselines]] = now
         for node, lost in enumerate(bounced, len(fabric)):
@@ -52,9 +59,19 @@ class Probers:
                 yield Finding("prober_loss", node, text)
             elif has_peers and excess.sum() > 2 * BEYOND_CHANCE and excess[:-1].sum() > BEYOND_CHANCE / 2:
                 yield Finding("prober_loss", node, "its own NIC or machine loses probes")
+            elif (top := self._only_top.get(node, NONE)) != NONE and self._loses_before(top, node - len(fabric)):
+                text = f"probes are lost by its NIC, its cable or {fabric.names[top]}, which no other prober tests"
+                yield Finding("prober_loss", node, text)
             elif self.alone_at[node] == now:
                 text = "probes are lost alike on all its links, likely by its own NIC or machine"
                 yield Finding("prober_loss", node, text)
+
+    def _loses_before(self, top: int, prober: int) -> bool:
+        """What a prober's only switch drops with its copies leaves the same trace as what the prober drops. So do a
+        few of the losses further on, whose first copy went missing."""
+        self._lost[prober] *= not self._evidence.known.faults["rate"][top]  # or they would outlast its alert
+        further_on, at_own_end = self._lost[prober]
+        return bool(at_own_end > 2 * BEYOND_CHANCE + further_on)
 
     def refutes(self, finding: Finding, now: float) -> bool:
         """A prober says in every report whether it is cut off."""
@@ -86,9 +103,27 @@ class Probers:
         return bool(len(self._evidence.baselines.fresh(now)) == 1 and is_stuck and is_alike and not is_explained)
 
 
+def _unshared_tops(graph: Graph) -> dict[int, int]:
+    """Of several probers, those that have one switch and have it to themselves."""
+    probers = np.flatnonzero(graph.level < 0).tolist()
+    tops = {node: graph.peer[ports_of(graph, node)].tolist() for node in probers if len(probers) > 1}
+    return {node: own[0] for node, own in tops.items() if len(own) == len(ports_of(graph, own[0], UPPER)) == 1}
+
+
 @hot
 def _count_bounced(rows, bounced):
     for row in rows:
         loss = row["loss"]
         if loss["hops"] == 1 and loss["flags"] & SCATTERED and not loss["flags"] & UNMARKED:
             bounced[loss["prober"], loss["path"][0]] += loss["events"]
+
+
+@hot
+def _count_by_end(rows, lost):
+    """A loss is at its prober's own end if it was last seen at its last switch; or at none, though the first copied
+    the rest of its run."""
+    for row in rows:
+        loss = row["loss"]
+        if loss["flags"] & SCATTERED and not loss["flags"] & UNMARKED:
+            is_unseen = loss["last"] < 0 and 2 * loss["missed"][0] < loss["due"][0]
+            lost[loss["prober"], int(is_unseen or loss["last"] >= 2 * (loss["hops"] - 1))] += loss["events"]
