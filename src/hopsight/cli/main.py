@@ -18,6 +18,7 @@ from hopsight.cli import (
     local,
     maintenance,
     plan,
+    preflight,
     probing,
     queries,
     roles,
@@ -41,6 +42,7 @@ app.add_typer(gear.app)
 app.add_typer(topology.app, name="topology", rich_help_panel=gear.PANEL)
 app.add_typer(inventory.app)
 app.add_typer(switches.app)
+app.add_typer(preflight.app)
 app.add_typer(local.app)
 app.add_typer(drill.app)
 app.add_typer(simulate.app)

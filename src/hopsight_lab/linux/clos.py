@@ -11,6 +11,7 @@ from pathlib import Path
 
 from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.topology.load import build_fabric
+from hopsight.topology.names import dotted
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.switch_setup import mirror_matches
 from hopsight_lab.linux.namespaces import NAMES, inside, shell
@@ -35,14 +36,16 @@ MIRROR_QUEUE = 30_000  # packets. Open vSwitch copies in user space, far more sl
 
 
 class LinuxClos:
-    """Call `namespaces.isolate` first. Hosts have one NIC, and there is one prober."""
+    """Call `namespaces.isolate` first. There is one prober, and a host has one NIC at most on each switch."""
 
     def __init__(self, described: TopologyFile, marks: list[int], folder: Path) -> None:
         self._described, self._fabric, self._folder = described, build_fabric(described), folder
         self._mirrored = mirror_matches(marks, described.probers.values())
         self._switches = {switch.name: switch for switch in described.switches}
         self._addresses = {name: switch.address for name, switch in self._switches.items()}
-        self._addresses |= {host: nics[0] for host, nics in described.hosts.items()} | described.probers
+        self._addresses |= described.probers
+        nics = {host: iter(addresses) for host, addresses in described.hosts.items()}
+        self._nics = {(s.name, peer): next(nics[peer]) for s in described.switches for peer in s.ports if peer in nics}
         self._running = ExitStack()
 
     def build(self) -> None:
@@ -75,16 +78,18 @@ class LinuxClos:
                 if peer in self._described.probers:
                     lines.append(f"ip link set {name} up")
                 elif peer in self._described.hosts:
-                    host = [*self._link(name), f"ip address add {self._addresses[peer]}/32 dev {name}"]
-                    host.append(f"ip route add default {self._via(name)}")
+                    own, table = self._nics[name, peer], number + 1  # each address answers by its own NIC
+                    host = [*self._link(name, switch.address), f"ip address add {own}/32 dev {name}"]
+                    host += [f"ip route append default {self._via(name)} table {each}" for each in ("main", table)]
+                    host.append(f"ip rule add from {own} table {table}")
                     lines += [line.replace("ip", f"ip -n {peer}", 1) for line in host]
         return lines
 
     def _mac(self, name: str) -> str:
         return self._switches[name].mac if name in self._switches else HOST_MAC
 
-    def _link(self, peer: str) -> list[str]:
-        neighbour = f"{self._addresses[peer]} lladdr {self._mac(peer)} dev {peer} nud permanent"
+    def _link(self, peer: str, address: str) -> list[str]:
+        neighbour = f"{address} lladdr {self._mac(peer)} dev {peer} nud permanent"
         return [f"ip link set {peer} up", f"ip neighbour add {neighbour}"]
 
     def _via(self, peer: str) -> str:
@@ -105,10 +110,12 @@ class LinuxClos:
         ]
         lines = ["ip link set lo up", "sysctl -qew " + " ".join(f"net.ipv4.{setting}" for setting in settings)]
         for peer in switch.ports:
-            lines += [*self._link(peer), f"ip route add {self._addresses[peer]} dev {peer}"]
+            address = self._nics.get((switch.name, peer)) or self._addresses[peer]
+            lines += [*self._link(peer, address), f"ip route add {address} dev {peer}"]
         ways = {"default": fabric.above[number]}
-        for address, tor in zip(fabric.nic_address.tolist(), fabric.nic_switch.tolist(), strict=True):
-            ways[str(IPv4Address(address))] = [below for below in fabric.below[number] if self._leads_to(below, tor)]
+        farther = [(fabric.address[s], s) for s in range(len(fabric)) if s not in fabric.below[number]]
+        for address, end in [*zip(fabric.nic_address, fabric.nic_switch, strict=True), *farther]:
+            ways[dotted(address)] = [below for below in fabric.below[number] if self._leads_to(below, end)]
         for target, peers in ways.items():
             if peers:
                 lines.append(

@@ -46,9 +46,9 @@ def linux_topology() -> TopologyFile:
     return TopologyFile(switches=switches, hosts=hosts, probers={PROBER: "10.0.0.1"})
 
 
-def _configuration() -> dict[str, Any]:
+def _configuration(described: TopologyFile) -> dict[str, Any]:
     """The loopback is the lab's own, so every port is free."""
-    ports = count(7000)
+    ports, tops = count(7000), [switch.name for switch in described.switches if PROBER in switch.ports]
 
     def node(*services: str, **more: object) -> dict[str, object]:
         return {service: next(ports) for service in services} | more
@@ -57,7 +57,7 @@ def _configuration() -> dict[str, Any]:
         "topology": TOPOLOGY,
         "secret_file": SECRET,
         "probing": {"max_rate": MOST_PROBES_PER_S},
-        "probers": {PROBER: node("mailbox", uplinks={border: border for border in BORDERS})},
+        "probers": {PROBER: node("mailbox", uplinks={top: top for top in tops})},
         "analyzers": {f"analyzer-{n}": node("mailbox", "localizer", "health", interface=MANAGEMENT) for n in range(2)},
         "stores": {"store": node("client", "peer", "guard")},
         "apis": {"api": node("http")},
@@ -65,13 +65,13 @@ def _configuration() -> dict[str, Any]:
 
 
 class LinuxSite:
-    """Entering moves this process into a network of its own, for good, and starts everything there."""
+    """Entering moves this process into a network of its own, for good, and builds the Clos there."""
 
-    def __init__(self, folder: Path) -> None:
-        self._folder, described = folder.resolve(), linux_topology()
+    def __init__(self, folder: Path, described: TopologyFile | None = None) -> None:
+        self._folder, described = folder.resolve(), described or linux_topology()
         (folder / TOPOLOGY).write_text(yaml.safe_dump(described.model_dump(), sort_keys=False))
         (folder / SECRET).write_text(secrets.token_hex(32))
-        (folder / CONFIG).write_text(yaml.safe_dump(_configuration(), sort_keys=False))
+        (folder / CONFIG).write_text(yaml.safe_dump(_configuration(described), sort_keys=False))
         self._config = load_config(folder / CONFIG)
         self._hosts = described.hosts
         self._clos = LinuxClos(described, self._config.probing.marks, self._folder / "switches")
@@ -85,7 +85,6 @@ class LinuxSite:
                 started.callback(close)
             self._clos.build()
             allow_first_start(self._config, self._config.stores)
-            self.nodes.start()
             self._running = started.pop_all()
         return self
 

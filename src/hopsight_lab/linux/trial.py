@@ -30,6 +30,7 @@ class Result(BaseModel):
 
 def run_trial(site: LinuxSite, say: Callable[[str], None]) -> Result:
     client, (busy_rack, other_rack, _) = site.client, RACKS.values()
+    site.nodes.start()
     wait_until_ready(site.nodes, client)
     _wait_until_healthy(client)
     say(f"all {client.coverage().switches} switches are healthy.")

@@ -1,0 +1,25 @@
+# Preflight
+
+`hopsight preflight` runs alone on a prober's machine, sends about a thousand probes a second, and reads the copies from an interface or from pipes.
+It writes what it measured of the mirrors into a copy of the topology. What hopsight learns as it runs, such as policers and DSCP modes, it only reports.
+It has been run against the lab and against Linux with Open vSwitch, and on no hardware.
+
+## Getting the copies
+
+They go to the analyzers, which are on other machines.
+
+| option | against |
+| --- | --- |
+| ask a running cluster | the cluster sends its full rate, which is what a first day should not do |
+| a listener of our own on each analyzer | a new port, keys and a protocol, for one use |
+| **a pipe from `tcpdump`** | the operator has to start it. The pcap reader now reads as the bytes come |
+
+## Telling an egress copy without trusting the topology
+
+The analyzers go by the switch's MAC, which is one of the things to be checked. So here an egress copy is a second copy from one switch, with a lower TTL or a layer fewer.
+**A wrong guess:** that links could be read from consecutive TTLs of all ingress copies. With a wrong MAC in the file, egress copies passed for ingress, and three links were reported that did not exist.
+Only each switch's highest TTL counts now, and a link must be seen twice.
+
+## Policers
+
+A test at hopsight's own rate would take a second for each switch. A burst of 100 finds only small buckets, and the report says what was tried: "pass a burst of 100".

@@ -1,0 +1,105 @@
+"""The command that tries each switch and host before hopsight is started on them."""
+
+import math
+import secrets
+import sys
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hopsight.base.config import Config, load_config
+from hopsight.base.inputs import BadInput
+from hopsight.cli.gear import PANEL, ConfigFile
+from hopsight.cli.queries import AsJson
+
+if TYPE_CHECKING:
+    from hopsight.preflight.report import Report
+    from hopsight.topology.fabric import Fabric
+
+app = typer.Typer()
+
+
+@app.command(rich_help_panel=PANEL)
+def preflight(
+    prober: Annotated[
+        str | None, typer.Argument(help="The prober whose machine this is, if there are several.")
+    ] = None,
+    only: Annotated[
+        list[str] | None, typer.Option(metavar="GLOB", help="Only the switches of such a name or pod, and their hosts.")
+    ] = None,
+    interface: Annotated[
+        str | None, typer.Option(help="Where the copies come to this machine; by default, any.")
+    ] = None,
+    copies: Annotated[
+        list[Path] | None, typer.Option(help="Or a pipe from `tcpdump -U -w - proto gre` at each analyzer.")
+    ] = None,
+    rate: Annotated[int, typer.Option(min=10, max=10_000, help="Probes a second, in all.")] = 1000,
+    out: Annotated[Path | None, typer.Option(help="Write the topology here, with the mirrors as measured.")] = None,
+    config_file: ConfigFile = None,
+    as_json: AsJson = False,
+) -> None:
+    """Test each switch and host gently from a prober's machine. Exits 1 if something has to change."""
+    from rich.console import Console
+
+    from hopsight.preflight.interfaces import Interfaces
+    from hopsight.preflight.judge import judge
+    from hopsight.preflight.survey import Survey
+    from hopsight.topology.check import check_files
+    from hopsight.topology.load import fabric_of
+    from hopsight.topology.replace import replace_topology
+
+    if config_file is None:
+        raise BadInput("give --config, or set HOPSIGHT_CONFIG")
+    described, config = check_files(None, config_file)[1], load_config(config_file)
+    name, fabric = _own_name(config, prober), fabric_of(described)
+    if out and not out.parent.is_dir():
+        raise BadInput(f"--out: {out.parent} is no folder")
+    survey = Survey(fabric, config.probing, name, _matching(fabric, only or []), secrets.randbits(32))
+    if not survey.switches:
+        raise BadInput(f"--only: {name} reaches none of those switches")
+    wire, total = Interfaces(config, name, fabric, interface, copies or []), survey.most_probes()
+    print(f"Sending about {total:,} probes, which takes about {math.ceil(total / rate) + 5:,} s.", file=sys.stderr)
+    with Console(stderr=True).status("probing") as progress:
+        survey.run(wire, rate, lambda sent: progress.update(f"probing: {sent:,} of about {total:,}"))
+    report = judge(survey, described)
+    if as_json:
+        print(report.model_dump_json())
+    else:
+        _show(report)
+    if out:
+        replace_topology(out, report.applied_to(described), allow_removals=True)
+        print(f"{out}: has the topology, with the mirrors as measured.", file=sys.stderr)
+    raise typer.Exit(0 if report.passed else 1)
+
+
+def _own_name(config: Config, given: str | None) -> str:
+    name = given or (min(config.probers) if len(config.probers) == 1 else "")
+    if name not in config.probers:
+        raise BadInput(f"name this machine's prober: one of {', '.join(config.probers)}")
+    if not config.probers[name].uplinks:
+        raise BadInput(f"{config.path}: probers.{name}: has no `uplinks`, and this tests real interfaces")
+    return name
+
+
+def _matching(fabric: "Fabric", globs: list[str]) -> set[str]:
+    found = set[str]()
+    for glob in globs:
+        labels = zip(fabric.names, fabric.pods, strict=True)
+        if not (names := {name for name, pod in labels if fnmatchcase(name, glob) or fnmatchcase(pod, glob)}):
+            raise BadInput(f"--only: no switch that is probed has the name or pod {glob}")
+        found |= names
+    return found
+
+
+def _show(report: "Report") -> None:
+    from hopsight.topology.watchable import some
+
+    for test, (passed, tried) in report.works.items():
+        print(f"{passed:,} of {tried:,} {test}.")
+    for finding in sorted(report.findings, key=lambda finding: bool(finding.change)):
+        print(f"{'CHANGE' if finding.change else 'note'}: {some(finding.names)}: {finding.text}.")
+        if finding.change:
+            print(f"  {finding.change}.")
+    print("Nothing has to change." if report.passed else "Run it again after those changes. --json lists every name.")

@@ -1,0 +1,47 @@
+"""What a survey found, for people and for programs."""
+
+from collections.abc import Iterable
+
+from pydantic import BaseModel, Field
+
+from hopsight.topology.schema import Mirror, TopologyFile
+
+
+class Finding(BaseModel):
+    kind: str
+    names: list[str] = Field(description="of switches, links or hosts")
+    text: str
+    change: str = Field("", description="empty if nothing need change")
+
+
+class Report(BaseModel):
+    works: dict[str, tuple[int, int]] = Field({}, description="for each test, how many passed and how many were tried")
+    findings: list[Finding] = []
+    mirrors: dict[str, Mirror] = Field({}, description="as measured, where the topology says otherwise")
+    macs: dict[str, str] = Field({}, description="likewise")
+
+    @property
+    def passed(self) -> bool:
+        return not any(finding.change for finding in self.findings)
+
+    def tally(self, test: str, results: Iterable[bool]) -> None:
+        if outcomes := list(results):
+            self.works[test] = sum(outcomes), len(outcomes)
+
+    def add(self, kind: str, names: Iterable[str], text: str, change: str = "") -> None:
+        """Those with the same words become one."""
+        if not (listed := list(names)):
+            return
+        if alike := next((each for each in self.findings if (each.kind, each.text) == (kind, text)), None):
+            alike.names += listed
+        else:
+            self.findings.append(Finding(kind=kind, names=listed, text=text, change=change))
+
+    def applied_to(self, described: TopologyFile) -> TopologyFile:
+        measured = described.model_copy(deep=True)
+        for switch in measured.switches:
+            switch.mirror, switch.mac = (
+                self.mirrors.get(switch.name, switch.mirror),
+                self.macs.get(switch.name, switch.mac),
+            )
+        return measured

@@ -1,0 +1,109 @@
+"""Sends the test probes at a gentle pace, and files each answer and each mirror copy under its probe."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterator
+from itertools import product
+from typing import Protocol
+
+from hopsight.analyzer.decode import Decoder
+from hopsight.base.config import Probing
+from hopsight.preflight.probes import Probe, Sighting, Test, read_answer, source_port
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.graph import build_graph
+from hopsight.topology.names import dotted
+from hopsight.topology.reach import reach_of
+from hopsight.wire.probe import MTU
+
+TRIES = 3  # chosen: so that a probe or a copy that is lost by chance shows nothing
+BURST = 100  # chosen: probes back to back. It is four of hopsight's own runs, and 7 kB
+AT_ONCE = 10
+SETTLE_S = 1.5  # chosen: the wait for the last answers and copies
+
+
+class Wire(Protocol):
+    def exchange(self, probes: list[bytes], seconds: float) -> tuple[list[bytes], list[bytes]]:
+        """Sends the probes and waits. Returns what has come to the prober since the last call, and the copies."""
+
+
+class Survey:
+    def __init__(self, fabric: Fabric, probing: Probing, prober: str, only: Collection[str], first_token: int) -> None:
+        """It tests the switches named in `only`, with their hosts and uplinks; or all, if that is empty."""
+        number = fabric.prober_names.index(prober)
+        reached = reach_of(build_graph(fabric)[0])[number]
+        chosen = [switch for switch, name in enumerate(fabric.names) if name in only or not only]
+        self.fabric, self.probing, self._reached = fabric, probing, reached
+        self.switches = [switch for switch in chosen if reached[switch]]
+        self.beyond = [fabric.names[switch] for switch in chosen if not reached[switch]]  # for other probers
+        self.probes: list[Probe] = []  # in order of token
+        self.erspan = defaultdict[str, Counter[int]](Counter)  # each switch's copies, by type
+        self._source, self._first_token = int(fabric.prober_address[number]), first_token
+        self._decoder, self._planned = Decoder(probing.port, fabric), list(self._plan())
+
+    def most_probes(self) -> int:
+        return len(self._planned) + BURST * len(self.switches)
+
+    def run(self, wire: Wire, rate: float, progress: Callable[[int], None] = lambda sent: None) -> None:
+        """The bursts come last, so that no policer is empty for another test."""
+        self._wire, self._rate, self._progress = wire, rate, progress
+        sent = self._send(self._planned, AT_ONCE)
+        for _ in range(TRIES - 1):
+            sent = self._send(
+                [probe.again() for probe in sent if probe.test == Test.host and not probe.answer], AT_ONCE
+            )
+        traffic = next(iter(self.probing.classes.values()))
+        unwrapping = dict.fromkeys(probe.route for probe in self.probes if probe.test == Test.unwrap and probe.answer)
+        bursts = (Probe(Test.burst, route, (traffic.mark, traffic.dscp)) for route in unwrapping for _ in range(BURST))
+        self._send(list(bursts), BURST)
+
+    def _plan(self) -> Iterator[Probe]:
+        """One turn through everything after another, so that no switch or host gets two probes in a row."""
+        fabric, traffic = self.fabric, next(iter(self.probing.classes.values()))
+        for turn, switch in product(range(TRIES), self.switches):
+            yield Probe(Test.unwrap, (switch,), (traffic.mark, traffic.mark), is_large=turn == 0)
+            yield Probe(Test.dscp_mode, (switch,), (traffic.mark, traffic.dscp))
+            for upper in filter(self._reached.__getitem__, fabric.above[switch]):
+                yield Probe(Test.link, (upper, switch), (traffic.mark,) * 3)
+        racks = [switch - fabric.first_tor for switch in self.switches if switch >= fabric.first_tor]
+        for nics in (range(*fabric.rack_start[rack : rack + 2]) for rack in racks):
+            for _, mark, nic in product(range(math.ceil(2 * TRIES / len(nics))), self.probing.marks, nics):
+                yield Probe(Test.host, (), (mark,), nic)
+            yield from (Probe(Test.host, (), (traffic.dscp,), nic, is_large=True) for nic in nics)
+
+    def _send(self, probes: list[Probe], at_once: int) -> list[Probe]:
+        for start in range(0, len(probes), at_once):
+            lot, token = probes[start : start + at_once], self._first_token + len(self.probes)
+            self.probes += lot
+            packets = [
+                probe.packet((token + at) % 2**32, self.fabric, self._source, self.probing.port)
+                for at, probe in enumerate(lot)
+            ]
+            self._file(*self._wire.exchange(packets, len(lot) / self._rate))
+            self._progress(len(self.probes))
+        if probes:
+            self._file(*self._wire.exchange([], SETTLE_S))
+        return probes
+
+    def _probe_of(self, token: int) -> Probe | None:
+        number = (token - self._first_token) % 2**32
+        return self.probes[number] if number < len(self.probes) else None
+
+    def _file(self, answers: list[bytes], copies: list[bytes]) -> None:
+        for tokens, port, flags, dscp in (read_answer(packet, self.probing.port) for packet in answers):
+            for token in tokens:
+                if port == source_port(token) and (probe := self._probe_of(token)):
+                    probe.answer, probe.answer_dscp = flags, dscp
+        for packet in copies:
+            copy = self._decoder.decode(0, packet)
+            if not copy or copy.token is None or not (probe := self._probe_of(copy.token)):
+                continue
+            target = self._source if probe.nic is None else self.fabric.nic_address[probe.nic]
+            if {copy.source, copy.destination} == {dotted(self._source), dotted(target)}:
+                self.erspan[copy.switch][copy.erspan] += 1
+                if probe.test == Test.burst and copy.switch != self.fabric.names[probe.route[0]]:
+                    continue  # most copies are these, and only the tested switch's count
+                is_reply, is_cut_short = copy.leg == "reply", probe.is_large and len(packet) < MTU
+                place = copy.switch, is_reply, copy.layers, copy.ttl or 0
+                probe.sightings.append(
+                    Sighting(*place, bool(copy.egress), copy.source_mac, is_cut_short and not is_reply)
+                )

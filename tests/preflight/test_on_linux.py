@@ -1,0 +1,135 @@
+"""A first day on real kernels: the prober is a server in a rack, and another server has a NIC on each of two ToRs."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from hopsight.base.inputs import read_model
+from hopsight.topology.schema import Mirror, Switch, TopologyFile
+from hopsight_lab.cluster.local import CONFIG, wait_until_ready
+from hopsight_lab.linux import clos, namespaces
+from hopsight_lab.linux.namespaces import inside, shell
+from hopsight_lab.linux.site import PROBER, TOPOLOGY, LinuxSite
+from hopsight_lab.network.clos import mac_of
+
+OBSTACLE = namespaces.missing(clos.PROGRAMS)
+pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=f"no Linux Clos here: {OBSTACLE}")
+
+SPINES = ["spine-a", "spine-b"]
+RACKS = {"home": [PROBER], "left": ["web", "both"], "right": ["db", "both"], "far": ["mail", "dns", "ntp"]}
+PORTS = {spine: [*RACKS] for spine in SPINES} | {tor: [*SPINES, *hosts] for tor, hosts in RACKS.items()}
+HOSTS = {host: [f"10.2.0.{number}"] for number, host in enumerate(("web", "db", "mail", "dns", "ntp"), 1)}
+SITE = TopologyFile(
+    switches=[
+        Switch(
+            name=name,
+            address=f"10.0.1.{number}",
+            mac=mac_of(number).to_bytes(6).hex(":"),
+            mirror=Mirror(erspan=2 + number % 2, egress="none" if name in SPINES else "edge"),
+            ports=ports,
+        )
+        for number, (name, ports) in enumerate(PORTS.items(), 1)
+    ],
+    hosts=HOSTS | {"both": ["10.2.1.1", "10.2.2.1"]},
+    probers={PROBER: "10.0.0.1"},
+)
+
+
+def on_the_site(folder: Path, test: Callable[[LinuxSite], None]) -> None:
+    """In a thread, since the site takes its caller out of the machine's network for good."""
+
+    def run() -> None:
+        with LinuxSite(folder, SITE) as site:
+            test(site)
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(run).result()
+
+
+def preflight(folder: Path, *options: object) -> tuple[int, dict[str, list[str]]]:
+    command = [sys.executable, "-m", "hopsight", "preflight", "--config", folder / CONFIG, "--json", *options]
+    run = subprocess.run(command, capture_output=True, text=True)
+    assert run.stdout, run.stderr
+    findings = json.loads(run.stdout)["findings"]
+    return run.returncode, {f["kind"]: [name.split()[0] for name in f["names"]] for f in findings if f["change"]}
+
+
+def test_it_finds_what_is_amiss_on_real_switches_and_hosts(tmp_path: Path) -> None:
+    def test(site: LinuxSite) -> None:
+        shell("spine-a", [f"tc filter del dev {port} ingress prio 1" for port in PORTS["spine-a"]])  # its mirror
+        shell("far", [f"tc filter del dev {port} ingress prio 2" for port in PORTS["far"]])  # its decapsulation
+        rule = "chain in { type filter hook input priority 0; tcp dport 47011 reject with tcp reset; }"
+        shell("dns", [f"nft 'table ip firewall {{ {rule}; }}'"])
+        shell("both", ["ip rule del from 10.2.2.1"])
+        listed = (tmp_path / TOPOLOGY).read_text()
+        (tmp_path / TOPOLOGY).write_text(listed.replace("erspan: 2", "erspan: 1", 1))
+        serve = "import socket; server = socket.create_server(('', 47011)); print(flush=True); input()"
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with ExitStack() as running:
+            listener = running.enter_context(subprocess.Popen([*inside("ntp"), sys.executable, "-c", serve], **pipes))
+            running.callback(listener.kill)
+            listener.stdout.readline()
+            running.enter_context(site.dropping("mail", "input", "", 1))
+            assert preflight(tmp_path, "--out", tmp_path / "measured.yaml") == (
+                1,
+                {
+                    "no_mirror": ["spine-a"],
+                    "no_decap": ["far"],
+                    "no_reply": ["mail"],
+                    "reply_dscp": ["dns"],
+                    "port_open": ["ntp"],
+                    "host_bonded": ["both"],
+                    "mirror_differs": ["spine-b"],
+                },
+            )
+        assert read_model(tmp_path / "measured.yaml", TopologyFile) == SITE
+
+    on_the_site(tmp_path, test)
+
+
+def test_copies_may_come_through_a_pipe(tmp_path: Path) -> None:
+    """As from `tcpdump` on an analyzer's machine."""
+    capture = (
+        "import socket, struct, sys; tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 8);"
+        f"tap.setsockopt(1, 33, 1 << 24); tap.bind(('{clos.MANAGEMENT}', 0x800)); out = open(sys.argv[1], 'wb', 0);"
+        "out.write(struct.pack('<IHH4I', 0xA1B2C3D4, 2, 4, 0, 0, 9999, 1))\n"
+        "while frame := tap.recv(9999): out.write(struct.pack('<4I', 0, 0, len(frame), len(frame)) + frame)"
+    )
+
+    def test(_: LinuxSite) -> None:
+        os.mkfifo(pipe := tmp_path / "copies")
+        with subprocess.Popen([sys.executable, "-c", capture, pipe]) as capturing:
+            try:
+                assert preflight(tmp_path, "--copies", pipe) == (0, {})
+            finally:
+                capturing.kill()
+
+    on_the_site(tmp_path, test)
+
+
+@pytest.mark.cluster
+@pytest.mark.cores(8)
+def test_after_a_clean_preflight_a_fault_on_one_tor_of_a_pair_is_named(tmp_path: Path) -> None:
+    def test(site: LinuxSite) -> None:
+        assert preflight(tmp_path) == (0, {})
+        site.nodes.start()
+        wait_until_ready(site.nodes, site.client)
+        deadline = time.monotonic() + 60
+        while site.client.switch("right").coverage != "healthy":
+            assert time.monotonic() < deadline, site.client.switch("right").why
+            time.sleep(0.2)
+        before = site.client.alert_page()
+        with site.dropping("right", "forward", 'iifname "spine-*"', 1000):
+            assert site.client.alert_page(before.cursor, 10).events, "it was not alerted in time"
+            time.sleep(3)
+        assert {event.switch for event in site.client.alert_page().events} == {"right"}
+
+    on_the_site(tmp_path, test)
