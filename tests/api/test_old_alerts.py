@@ -72,6 +72,12 @@ def test_callers_that_wait_for_an_old_ledgers_first_reading_share_it(running_des
     assert len(decoded) < EVENTS + 100
 
 
+def test_the_first_start_on_a_ledger_without_summaries_does_not_read_every_event(running_desk, history, decoded):
+    running_desk.ledger.etcd.write(delete_under(keys.ALERTS_OPEN), delete_under(keys.ALERTS_INDEX))
+    history.alert_state()
+    assert len(decoded) < EVENTS / 2
+
+
 def test_a_later_start_reads_only_the_open_alerts_and_the_newest_events(running_desk, history, decoded):
     history.alert_state()
     decoded.clear()

@@ -124,3 +124,14 @@ def test_the_only_prober_or_analyzer_restarts_with_a_file_that_no_other_has(clus
         until(lambda: [event.switch for event in cluster.client.alerts().events][:1] == ["leaf-1-0"], 10)
         cluster.config.topology.write_text(variant("own").model_dump_json())
         await_watched(cluster, "own")
+
+
+def test_a_change_to_one_host_restarts_no_prober(cluster: Cluster):
+    started_at, described = cluster.client.status().nodes["prober-0"]["started_at"], topology_of(SCENARIO)
+    tor = next(switch for switch in described.switches if switch.name == "tor-0-0")
+    tor.ports = [peer for peer in tor.ports if peer != "host-0-0-7"]
+    tor.chips, tor.interfaces = [], []
+    del described.hosts["host-0-0-7"]
+    applied = cluster.client.apply_topology(described.model_dump_json().encode(), True, "ada").applied
+    until(lambda: cluster.client.topology().fingerprint == applied.fingerprint and cluster.client.status().ready)
+    assert cluster.client.status().nodes["prober-0"]["started_at"] == started_at
