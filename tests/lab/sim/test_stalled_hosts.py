@@ -86,3 +86,19 @@ def test_a_black_hole_before_stalled_hosts_is_told_from_outages(fault: dict, kin
 def test_stalled_hosts_whose_links_flap_page_nobody() -> None:
     flaps = [{"at": at, "for": 0.3, "kind": "host_off", "rack": "tor-0-1", "share": 1} for at in range(1, 10)]
     assert not problems([STALL | {"delay_ms": [500, 9000], "drop": 0.2}, *flaps], {})
+
+
+def test_heavy_loss_on_the_way_to_stalled_hosts_is_given_its_rate() -> None:
+    events = [
+        {"at": 0, "kind": "decap_limit", "switch": "tor-*", "per_second": 20000, "burst": 2000},
+        {"at": 0, "kind": "mirror_limit", "switch": "tor-*", "per_second": 10000, "burst": 250},
+        {"at": 0, "kind": "host_stall", "rack": "tor-1-1", "delay_ms": [200, 6000], "drop": 0.002},
+        {"at": 3, "kind": "loss", "switch": "tor-1-1", "rate": 0.69, "direction": "down", "stage": "egress"}
+        | {"queue": "storage", "eats_mirror": True},
+    ]
+    fabric = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 4, "spines_per_plane": 2, "borders": 2, "erspan": 1}
+    fields = {"seed": 4, "duration": 12, "fabric": fabric | {"hosts_per_tor": 20}, "classes": ["default", "storage"]}
+    noise = {"loss": 2e-5, "mirror_loss": 0.01, "mirror_delay_ms": [2, 100], "busy_hosts": 0.01}
+    fields |= {"cluster": {"analyzers": 1}, "noise": noise, "events": events}
+    claims = Simulation(Scenario.model_validate(fields)).run().claims
+    assert claims and all(alert.loss > 0.69 / 2 for alert in claims)

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS
+from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST
@@ -68,6 +68,7 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     # A loopback goes up through a switch just after crossing it east-west, so a short outage takes it at that crossing.
     is_in_spells = fault["pattern"] == OUTAGE and fault["rate"] < 1 / 2
     may_take_others = is_in_spells or _lost_unseen(fault, evidence.log.since(0), began) >= FEW / 2
+    worst = _at_its_worst(places, weighing, hops["cell"] & LARGE != 0)
     return Extent(
         by_size,
         int(fault["traffic"]) if is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY) else ANY,
@@ -75,7 +76,7 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
         bool(of_small.sum() < -RIVAL_ODDS and _is_alike(seen[..., LARGE], seen[..., 0])),
         not may_take_others and all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
         bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
-        _less_hosts(_at_its_worst(places, weighing, hops["cell"] & LARGE != 0), weighing, hops),
+        _within_runs(_less_hosts(worst, weighing, hops), weighing, hops),
     )
 
 
@@ -173,4 +174,19 @@ def _less_hosts(fault: np.void, weighing: Weighing, hops: np.ndarray) -> np.void
     may_be_hosts = (hops["weights"][:, HOST] > 0.5) & (weighing.shares <= SURE)
     own = max(1 - lost[may_be_hosts].sum() / lost.sum(), 0.5)
     fault["rate"], fault["events"] = own * fault["rate"], own * fault["events"]
+    return fault
+
+
+def _within_runs(fault: np.void, weighing: Weighing, hops: np.ndarray) -> np.void:
+    """On the way to slow hosts only a long run shows its losses, yet all that get through are counted. So a loud fault
+    reads far too low, and its rate is taken from the long runs alone."""
+    losses = weighing.rows["loss"]
+    is_shown = (losses["flags"] & (SLOW_HOST | SCATTERED) == SLOW_HOST | SCATTERED) & (losses["arrived"] > 2 * FEW)
+    runs = losses[is_shown & (weighing.shares > 0.5) & (hops["weights"][:, HOST] < 1 - SURE)]
+    is_spread = len(np.unique(runs["nic"])) >= FEW or fault["port"] != NONE
+    if fault["pattern"] != RANDOM or len(runs) < FEW or not is_spread:
+        return fault
+    lost, probed = (float(runs[count].sum()) - len(runs) for count in ("together", "arrived"))  # each has lost one
+    if lost / probed > max(2 * fault["rate"], 1 / FEW):
+        fault["rate"], fault["probed"] = lost / probed, probed
     return fault
