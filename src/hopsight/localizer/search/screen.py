@@ -30,7 +30,7 @@ from hopsight.localizer.tuning import (
 from hopsight.topology.graph import DOWN, NONE, UP
 
 LOUDER, QUIETER = range(2)
-MOST_LEADS = 16
+MOST_LEADS = 16  # chosen: routes that wait for a boost. FEW times as many in a large fleet
 MOST_ODDS = 4  # chosen: times those that make a suspect
 STRONG_ODDS = 2.0  # chosen: about one more loss
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
@@ -82,15 +82,15 @@ class Screen:
             if (key := int(losses["key"][number])) in self._boosted:
                 is_steady[number], self._boosted[key] = False, self._boosted[key] + 1
                 self.leads += [(losses[number].copy(), True)] * (self._boosted[key] == MARKED_AFTER)
-        priors = self._odds_of_routes(losses)
+        priors, most_leads = self._odds_of_routes(losses), MOST_LEADS * (FEW if self.tables.is_crowded else 1)
         if now > self._read_at and self.tables.is_crowded:  # a localizer that is behind reads many rounds at one moment
             self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
         seconds = now - self._reviewed_at
         _add(self._evidence.known, self.tables, rows, is_steady, priors, seconds, self._batch_s, now, is_lead)
-        for number in np.flatnonzero(is_lead)[: max(MOST_LEADS - len(self.leads), 0)].tolist():
+        for number in np.flatnonzero(is_lead)[: max(most_leads - len(self.leads), 0)].tolist():
             self.leads.append((losses[number].copy(), False))
             self._boosted[int(losses["key"][number])] = 0
-            if len(self._boosted) > 100 * MOST_LEADS:
+            if len(self._boosted) > 100 * most_leads:
                 del self._boosted[next(iter(self._boosted))]
         return is_steady
 
