@@ -25,3 +25,4 @@ class Shared(NamedTuple):
     spared: list[int]  # switches that the baseline's loopbacks go round
     unsound: list[int]  # other cells' switches that may share a loss, and so are not healthy
     referrals: list[Referral]
+    tried: tuple[int, ...] = ()  # suspects whose mirrors are policed, so that other cells' probes must leave room there

@@ -61,6 +61,7 @@ class Sharing:
                 Referral(int(nodes[node]), int(nodes[graph.peer[aim.port]]), aim.way, aim.cell)
                 for node, aim in trials.referred.items()
             ],
+            tuple(int(nodes[node]) for node in self._watch.dispatcher.needing_copies if self._is_told[node]),
         )
         trials.referred.clear()
         cells, for_pods = self._folding.cells, shared
@@ -93,6 +94,9 @@ class Sharing:
     def hear(self, shared: Shared, now: float) -> None:
         before, trials = self._heard.get(shared.cell, (self._nothing,))[0], self._watch.trials
         self._heard[shared.cell] = shared, now
+        if shared.tried != before.tried:
+            tried = {switch for word, _ in self._heard.values() for switch in word.tried}
+            self._watch.dispatcher.tried_elsewhere = self._here(tried)
         if shared.cell in self._silent:
             self._cover_for(self._silent - {shared.cell})
         old, new = ({fault.switch: fault for fault in word.faults} for word in (before, shared))

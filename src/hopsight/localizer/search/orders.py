@@ -42,6 +42,8 @@ class Dispatcher:
         self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
         self.avoided, self._ordered_at = Avoided(), -math.inf
         self._repeated_to = 0  # in the log
+        self.needing_copies: list[int] = []  # its suspects whose mirrors are policed
+        self.tried_elsewhere: list[int] = []  # the same, of other cells
         self._levels = np.bincount(self._site.fabric.level)
 
     def orders(self, watched: list[tuple[int, int, int]], now: float) -> messages.Orders:
@@ -54,7 +56,9 @@ class Dispatcher:
         for node, trial in self._trials.items():
             urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
         needs_copies = any(self._needs_neighbours_copies(self._trials[node], now) for node in urgent)
-        self._room.reset([node for node in urgent if self._needs_its_mirror(self._trials[node], now)])
+        suspects = [node for node in urgent if self._needs_its_mirror(self._trials[node], now)]
+        self.needing_copies = [node for node in suspects if math.isfinite(self._evidence.policers.limits[COPIES, node])]
+        self._room.reset(suspects, self.tried_elsewhere)
         self._rows, self._left = list[tuple](), site.rates.marked
         if self._trials.is_crowded:
             self._give_to_new_pages({node: urgent.pop(node) for node in [*urgent] if self._trials[node].may_page}, fade)

@@ -1,6 +1,7 @@
 """Keeps streams of marked probes within what the policers on their way let through."""
 
 import weakref
+from collections.abc import Sequence
 from functools import lru_cache, partial
 
 import numpy as np
@@ -14,6 +15,7 @@ from hopsight.topology.graph import LOWER, UPPER, ports_of
 
 ZIGZAG_VISITS = 4
 LEAST_LOOPED = WATCH_RATE / 2  # chosen: loopbacks go round a switch that lets fewer through, and leave its limit alone
+GUEST_SHARE = 0.15  # chosen: few cells have trials that cross one switch at a time
 ROUNDS = 3  # in each, what one stream cannot use goes to the others
 
 Visits = tuple[np.ndarray, np.ndarray]  # switches, and how often a probe crosses each on average
@@ -31,14 +33,15 @@ class Room:
         self._known_loads: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}
         self._loads_for: list[bytes] = []  # the limited switches by which those were worked out
 
-    def reset(self, suspects: list[int]) -> None:
+    def reset(self, suspects: list[int], tried_elsewhere: Sequence[int] = ()) -> None:
         """A mirror's limit matters only at one of those, or next to a stream's own switch; elsewhere missing copies
-        cost little."""
+        cost little. It also matters at other cells' suspects, of whose room this one takes only a part."""
         graph, self._left = self._graph, self._evidence.policers.limits.copy()
         self._left[LOOPBACKS] -= self._evidence.baselines.looped
         self._left[COPIES] *= LIMIT_SHARE / self._copies
         self._is_suspect = np.zeros(len(graph.level), bool)
-        self._is_suspect[suspects] = True
+        self._is_suspect[[*suspects, *tried_elsewhere]] = True
+        self._left[COPIES, list(tried_elsewhere)] *= GUEST_SHARE
         self._is_avoided = self._evidence.policers.limits[LOOPBACKS] < LEAST_LOOPED
         self._is_limited = np.isfinite(self._left.min(axis=0))
         self._left, limited = self._left.clip(0), np.flatnonzero(self._is_limited)
