@@ -86,13 +86,24 @@ class Screen:
         if now > self._read_at and self.tables.is_crowded:  # a localizer that is behind reads many rounds at one moment
             self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
         seconds = now - self._reviewed_at
-        _add(self._evidence.known, self.tables, rows, is_steady, priors, seconds, self._batch_s, now, is_lead)
+        counted = is_steady & ~self._were_bound_for_unreachable(rows)
+        _add(self._evidence.known, self.tables, rows, counted, priors, seconds, self._batch_s, now, is_lead)
         for number in np.flatnonzero(is_lead)[: max(most_leads - len(self.leads), 0)].tolist():
             self.leads.append((losses[number].copy(), False))
             self._boosted[int(losses["key"][number])] = 0
             if len(self._boosted) > 100 * most_leads:
                 del self._boosted[next(iter(self._boosted))]
         return is_steady
+
+    def _were_bound_for_unreachable(self, rows: np.ndarray) -> np.ndarray:
+        """The loopbacks that test the links of a switch that is off. In a large fleet it has a hundred, and their
+        losses would keep making suspects of its neighbours."""
+        if not (self.tables.is_crowded and self._evidence.unreachable):
+            return np.zeros(len(rows), bool)
+        hops = np.arange(rows["path"].shape[1])
+        is_ahead = (rows["seen_at"][:, None] < hops) & (hops < rows["hops"][:, None])
+        is_bound = (np.isin(rows["path"]["node"], self._evidence.unreachable) & is_ahead).any(axis=1)
+        return np.asarray(is_bound & (rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED == 0))
 
     def _odds_of_routes(self, losses: np.ndarray) -> np.ndarray:
         """For each loss. A marked boost's shows where a route loses what its unmarked boost did, so that evidence is

@@ -276,8 +276,14 @@ class Trials(dict[int, Trial]):
             trial.promising_since = math.inf
             self.count_afresh(trial, now)
         trial.is_strong = self.is_crowded and (aim.port != NONE or self._screen.is_strong(node))
-        self._screen.tables.suspected[node] = 2 * SOUGHT[LOUDER]
+        self._note_suspected(trial, 2 * SOUGHT[LOUDER])
         return True
+
+    def _note_suspected(self, trial: Trial, rate: float) -> None:
+        """The screen puts so much loss on it, and less on the others of its paths. In a large fleet a few leaves that
+        are merely beside a fault would so hide every other fault in their pod."""
+        is_bystander = self.is_crowded and trial.node < self._site.fabric.first_tor and not trial.is_doubted
+        self._screen.tables.suspected[trial.node] = min(rate, SOUGHT[LOUDER] / FEW) if is_bystander else rate
 
     # Weighing
 
@@ -335,9 +341,7 @@ class Trials(dict[int, Trial]):
             trial.aim = self._aim(weighing)
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
             trial.move(Stage.suspect, now)
-        self._screen.tables.suspected[node] = weighing.fault["rate"] * (
-            trial.fault is None and trial.stage is not Stage.quiet
-        )
+        self._note_suspected(trial, weighing.fault["rate"] * (trial.fault is None and trial.stage is not Stage.quiet))
         second = self._second_fault(trial, weighing.fault, rows, work)
         is_by_size = self._may_be_worse_for_large(weighing)
         match check(evidence, weighing, now):
