@@ -245,3 +245,11 @@ def test_a_localizer_that_is_behind_lets_a_fault_that_has_paged_wait(new_bench, 
     for now in bench.now + np.arange(0, 3, gap_s):
         trials.advance(now, True)
     assert weighed and (weighed[0] < 2) == is_weighed
+
+
+def test_a_cell_leaves_room_at_the_policed_mirror_of_another_cells_suspect(new_bench):
+    bench = new_bench(searching=True)
+    suspect(bench, "tor-0-0")
+    bench.evidence.policers.limits[COPIES, spine := bench.number["spine-0-0"]] = 20_000
+    alone, bench.watch.dispatcher.tried_elsewhere = ordered_for(bench, "tor-0-0"), [spine]
+    assert 0 < ordered_for(bench, "tor-0-0") < alone / 4

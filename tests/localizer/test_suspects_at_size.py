@@ -177,3 +177,23 @@ def test_suspects_whose_losses_the_screen_has_forgotten_give_up_their_places(new
     bench.watch.screen.forget_loud(NONE)
     list(with_baseline(bench, 0.25))
     assert sum(trial.stage is Stage.suspect for trial in bench.watch.trials.values()) < before / 3
+
+
+def test_leaves_that_are_merely_suspected_do_not_hide_a_fault_in_their_pod(new_bench):
+    bench = new_bench(**FLEET, hosts_per_tor=16)
+    for leaf in ("leaf-3-0", "leaf-3-1"):
+        bench.watch.trials.take_referral(bench.number[leaf], Aim(DOWN, 0), bench.now)
+    for number in with_baseline(bench, 2.5):
+        if number > 8:
+            lose_at_hosts(bench, FAULTY, [number % 16])
+    assert bench.watch.screen.is_strong(bench.number[FAULTY])
+
+
+def test_tests_of_the_links_to_a_leaf_that_is_off_make_no_suspect(new_bench):
+    bench = new_bench(**FLEET)
+    bench.drop(FAULTY, 1.0, ahead="leaf-3-1")
+    route = [["border-0", "spine-0-0", "leaf-3-0", FAULTY, "leaf-3-1", "spine-1-0", "border-0"]]
+    bench.evidence.unreachable = [bench.number["leaf-3-1"]]
+    for _ in range(3):
+        bench.send(route, 1, 2)
+    assert not bench.watch.screen.tables.tests["odds"][bench.number[FAULTY]].any()
