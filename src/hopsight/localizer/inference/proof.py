@@ -299,14 +299,7 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     is_located, unnamed = ~_may_be_hosts(weighing), is_shared & (beside["node"] == NONE)
     known, logged, own_events = evidence.known, evidence.log.since(0), rows["loss"]["events"] * weighing.shares
     if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
-        at_hosts, lost = (
-            lost_at_hosts(fault, logged, rows["at"][0]),
-            (rows["loss"]["probes"] * weighing.shares)[by_host].sum(),
-        )
-        is_down = fault["pattern"] != RANDOM and at_hosts > lost  # then no reply vouches for whole runs of copies
-        is_located[by_host] = lost > FEW / 2 * at_hosts * own["weights"][by_host, HOST].mean() and not (
-            is_down and fault["rate"] > LOUD
-        )
+        is_located[by_host] = _are_beyond_hosts(weighing, own, by_host, logged)[by_host]
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         # Most may have been dropped inside it, before its egress copy. But if the far end eats them, the few that lack
@@ -365,6 +358,27 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     # If most of them may be one prober's own, so may the rest, with a copy missing.
     is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
     return is_located & ~(at_prober & is_probers)
+
+
+def _are_beyond_hosts(weighing: Weighing, own: np.ndarray, by_host: np.ndarray, logged: np.ndarray) -> np.ndarray:
+    """Which of those losses are more than missing copies would make of the hosts' own. What one or two stalled hosts
+    lose says nothing of the probes for the others, so those are also compared by themselves."""
+    fault, losses, since = weighing.fault, weighing.rows["loss"], weighing.rows["at"][0]
+
+    def among(those: np.ndarray, logged: np.ndarray) -> np.ndarray:
+        at_hosts, lost = lost_at_hosts(fault, logged, since), (losses["probes"] * weighing.shares)[those].sum()
+        is_down = fault["pattern"] != RANDOM and at_hosts > lost  # then no reply vouches for whole runs of copies
+        is_more = those.any() and lost > FEW / 2 * at_hosts * own["weights"][those, HOST].mean()
+        return those & bool(is_more and not (is_down and fault["rate"] > LOUD))
+
+    if (found := among(by_host, logged)).any():
+        return found
+    lately = logged[np.searchsorted(logged["at"], since - RECENT_S) :]
+    nics, tors = lately["loss"]["nic"], lately["path"]["node"][np.arange(len(lately)), lately["loss"]["outward_hops"]]
+    is_slow = (tors == fault["node"]) & (lately["loss"]["flags"] & SLOW_HOST > 0)
+    if len(slow := np.unique(nics[is_slow])) > FEW / 2 or len({*losses["nic"][by_host].tolist()}) < FEW + len(slow):
+        return found
+    return among(by_host & ~np.isin(losses["nic"], slow), take(lately, ~np.isin(nics, slow)))
 
 
 def _went_to_one(evidence: Evidence, node: int, now: float) -> bool:

@@ -27,7 +27,7 @@ from hopsight.localizer.tuning import (
     SOUGHT,
     SUSPECT_ODDS,
 )
-from hopsight.topology.graph import DOWN, NONE, UP
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP
 
 LOUDER, QUIETER = range(2)
 MOST_LEADS = 16  # chosen: routes that wait for a boost. FEW times as many in a large fleet
@@ -140,6 +140,14 @@ class Screen:
         """Whether it is well past the bar, by losses all over the switch. Boosts take a fault there within a second.
         Background and full queues seldom do: a queue takes its probes from one port or a few."""
         return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + STRONG_ODDS)
+
+    def forget_loopbacks(self, nodes: np.ndarray) -> None:
+        """Of switches at a link that has turned out to be blocked. Their odds would take half a minute to fade."""
+        tests, is_tor = self.tables.tests, nodes >= self._evidence.site.fabric.first_tor
+        for name in ("odds", "spread", "lost"):
+            tests[name][nodes[~is_tor]] = tests[name][nodes, BOUNCE] = 0
+        was_looped = ~is_tor | (self.tables.suspicions["way"][nodes, LOUDER] == BOUNCE)
+        self.tables.suspicions["excess"][nodes[was_looped]] = 0
 
     def has_withdrawn(self, node: int) -> bool:
         """Whether its odds have been forgotten, and have not merely faded."""

@@ -87,6 +87,7 @@ class Trials(dict[int, Trial]):
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
         self._had_queue: set[int] = set()  # everyday congestion makes weak suspects of these again and again
         self._blocked = 0  # links
+        self._forgotten: set[int] = set()  # the ports of blocked links, once the screen has been told of them
         self._was_late = self._is_short = False  # of work: in this pass so far, and in the one before
         self._work_left, self._passed_at = PASS_WORK, -math.inf
         self._behind_at = -math.inf
@@ -144,7 +145,18 @@ class Trials(dict[int, Trial]):
         if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
             self._drop_bystanders(NONE)
         self._blocked = blocked
+        if is_crowded and is_review:
+            self._forget_blocked_links()
         self._open_new(now)
+
+    def _forget_blocked_links(self) -> None:
+        """A leaf that is switched off takes loopbacks at a hundred neighbours, in the second before it is known."""
+        graph, evidence = self._site.graph, self._evidence
+        ports = {*evidence.links.having(State.blocked, State.shut).tolist()}
+        ports.update(*(ports_of(graph, node) for node in evidence.unreachable))
+        new, self._forgotten = [*ports - self._forgotten], ports
+        ends = np.unique([graph.owner[new], graph.peer[new]])
+        self._screen.forget_loopbacks(ends[ends < len(self._site.fabric)])
 
     def is_overloaded(self, now: float) -> bool:
         """Whether a large fleet's localizer has lately fallen behind. It then seeks only loss that is due a page."""
