@@ -1,6 +1,6 @@
 """The share of a core that each cell's owner takes, in a made-up fleet of any size with faults coming and going.
 
-    python benchmarks/cell_load.py --pods 20 200 1000 --cell-size 1000
+    python benchmarks/cell_load.py --pods 20 200 1000 --cell-size 2000
 
 The fabric, noise and congestion are those of `larkfield-production`, and so is the rate of faults for each switch:
 0.1% loss for 22 s. Decoding the messages is counted; encrypting them and the ledger are not. See journal/cells.md.
@@ -125,7 +125,7 @@ def measure(scenario: Scenario, seconds: float, seed: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--pods", type=int, nargs="+", default=[20, 200], help="each has 58 switches")
-    parser.add_argument("--cell-size", type=int, default=1000)
+    parser.add_argument("--cell-size", type=int, default=2000)
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--experiments", action="store_true", help="turn `probing.experiments` on")

@@ -4,8 +4,10 @@ a probe is told of a second late, when the mirror may be sound again."""
 import numpy as np
 import pytest
 
-from hopsight.cluster.messages import SLOW
+from hopsight.cluster.messages import SLOW, SLOW_HOST
 from hopsight.localizer.evidence.losses import HOST, SHOWN
+from hopsight.localizer.inference.proof import _are_beyond_hosts
+from hopsight.localizer.inference.weigh import best_weighing
 
 TOR = "tor-0-0"
 
@@ -76,3 +78,21 @@ def test_a_late_reply_may_have_passed_a_mirror_that_has_mended_since(new_bench):
     rows = bench.evidence.log.since(0)
     hops = rows["path"][(rows["seen_at"] == 6) & (rows["loss"]["nic"] >= 0), 7]
     assert hops["weights"][hops["node"] == bench.number[spine], SHOWN].min() > 0.5
+
+
+@pytest.mark.parametrize(("stalled", "is_beyond"), [(1, True), (4, False)])
+def test_one_stalled_host_does_not_hide_what_its_tor_drops_of_the_others_probes(new_bench, stalled, is_beyond):
+    bench = new_bench(hosts_per_tor=20)
+    bench.drop(TOR, 0.001, behind="leaf-*", ahead="host", eats_copy=True)
+    bench.probe(bench.to_hosts(TOR), 1)
+    log, before = bench.evidence.log, bench.evidence.log.end
+    log.since(0)["loss"]["nic"] = stalled + np.arange(before) % 12  # the bench gives a route no host of its own
+    weighing = best_weighing(bench.evidence.known, bench.number[TOR], bench.rows_near(TOR).copy(), False)
+    own = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
+    own["weights"][:, HOST] = 0.02  # the chance that only the copy was lost
+    bench.drop("host", 0.9, behind=TOR)
+    bench.probe(bench.to_hosts(TOR), 0.25)
+    by_hosts = log.since(before)["loss"]
+    by_hosts["nic"] = np.arange(len(by_hosts)) % stalled
+    by_hosts["flags"] |= SLOW_HOST
+    assert _are_beyond_hosts(weighing, own, np.ones(len(own), bool), log.since(0)).any() == is_beyond

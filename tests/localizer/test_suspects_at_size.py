@@ -197,3 +197,12 @@ def test_tests_of_the_links_to_a_leaf_that_is_off_make_no_suspect(new_bench):
     for _ in range(3):
         bench.send(route, 1, 2)
     assert not bench.watch.screen.tables.tests["odds"][bench.number[FAULTY]].any()
+
+
+def test_what_a_link_took_before_it_was_known_to_be_blocked_is_forgotten_at_its_ends(new_bench):
+    bench = new_bench(searching=True, **FLEET)
+    odds, node = bench.watch.screen.tables.tests["odds"], bench.number[FAULTY]
+    odds[node, [BOUNCE, DOWN]], bench.evidence.review = 30, lambda now: None
+    bench.evidence.unreachable = [bench.number["leaf-3-1"]]
+    list(bench.rounds(0.25))
+    assert not odds[node, BOUNCE].any() and odds[node, DOWN].all()
