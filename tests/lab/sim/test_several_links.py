@@ -61,6 +61,13 @@ def test_a_switch_that_dies_and_returns_pages_once_more_and_goes_back_to_its_cab
     assert (peers(events[-1]), events[-1].page, Alert(tuple(events)).worst.kind) == ({FIRST, SECOND}, 3, "down")
 
 
+def test_a_switch_that_dies_as_the_localizer_restarts_pages_once_more_and_for_all_its_servers() -> None:
+    restart = {"at": 3, "for": 1, "kind": "kill", "process": "analyzer-0"}
+    events = told(16, link(FIRST, 0, 0.05), restart, {"at": 3, "kind": "switch_down", "switch": TOR})
+    assert events[-1].kind == "down"
+    assert {(event.page, event.peer, event.servers_affected) for event in events} == {(1, FIRST, 1), (2, None, 8)}
+
+
 def test_a_cable_that_loses_only_during_maintenance_never_pages() -> None:
     work = {"at": 2, "for": 4, "kind": "maintenance", "switch": TOR}
     passing, lasting = link("host-0-1-4", 3, 0.05) | {"for": 1}, link(SECOND, 7, 0.05)
