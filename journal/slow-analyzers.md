@@ -46,3 +46,27 @@ In the simulator, with 32 switches, three analyzers and five faults; three seeds
 On real processes the same pauses overflowed the capture's 96 MB, at 840,000 copies a second in all, and 52% of the lost marked probes were
 undecided. That size was [chosen](overload.md) when late copies were useless. With 256 MB nothing overflowed at 1,170,000, and 6% were undecided.
 At Larkfield's load no buffer holds such a pause.
+
+## Standing aside
+
+An analyzer that is paused twice within 5 s fails its health check and is passed over by the others, until 5 s after its last pause (`analyzer/stutter.py`).
+
+Waiting was not enough. In an audit run with nine cells, one that ran for 0.2 s of each second fell 2 to 5 s behind and lost 10 million copies, and every look of the other
+two waited out its 1.2 s. Two of four faults paged after 13.8 and 14.4 s. The same had broken P5 in most earlier checks ([O5](bugs/O5.md)).
+
+The objection above, that all nodes would have to agree on who stutters, falls if the analyzer says so itself. It uses the header's flag by which an
+outnumbered node already stands aside, so there is no new message.
+
+- A pause is 0.45 s between two ticks, less the thread's own CPU time. So a long tick of an overloaded analyzer is none: moving its load would only overload the next.
+- It rests only while half of the configured analyzers are live besides it. If a whole machine stutters, all rest at once, find that they are needed within 0.6 s, and
+  then take no rest for a minute. That case has only a unit test.
+- Failing the health check alone was not tried: the analyzer would still own a third of the batches, and every look would still wait for its word.
+
+Real processes, 207 switches, 8 cores, seed 98002, one run each: four spells of 12 s, each beside four faults of 0.1%. The simulator runs no `process.py`, so it does not show this.
+
+| | slowest page, by spell: paused 0.8 of 1 s | 0.6 of 0.9 s | 1.5 of 2.5 s | 0.8 of 1 s | copies overflowed | incomplete looks |
+| --- | --- | --- | --- | --- | --- | --- |
+| before (`908017c1`) | 3.9 s | 9.0 s | 2.5 s | 3.0 s | 3.1 million | 157 |
+| now | 3.2 s | 2.1 s | 2.5 s | 2.4 s | 0.36 million | 15 |
+
+These are times to the first event; the drill's worst, to the right one, was 9.7 and 3.2 s. So this load, with one cell, did not bring the late pages back even before.
