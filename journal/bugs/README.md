@@ -75,7 +75,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged | late or missed | `lab/sim/test_fabric_files.py` |
 
-## Fixed (496)
+## Fixed (499)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -491,6 +491,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N941](N941.md) | An api node leaves the old topology when the ledger loses its quorum | wrong answer | `topology/test_leaving.py` |
 | [N942](N942.md) | A switch that dies while hopsight is stopped for a change of topology is never paged | late or missed | `ledger/test_ledger.py`, `localizer/test_new_topology.py` |
 | [N945](N945.md) | A ToR that begins to eat everything for its hosts while the stores have no quorum is never paged | late or missed | `lab/sim/test_cut_off_in_a_gap.py` |
+| [N980](N980.md) | A switch with a bad link pages twice when it dies | wrong answer | `lab/sim/test_several_links.py` |
+| [N982](N982.md) | A webhook stalls on alerts that have moved to the archive | late or missed | `api/test_moved_alerts.py` |
+| [N983](N983.md) | `mirror-config` replaces an ACL that a terminal's log or a paste has hidden | wrong answer | `cli/test_switches.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
