@@ -78,3 +78,12 @@ def test_all_that_is_left_out_is_told(tmp_path: Path) -> None:
 def test_a_node_is_given_one_part(tmp_path: Path) -> None:
     with pytest.raises(BadInput, match="web: name it once"):
         import_containerlab(changed(tmp_path, {}), ["web"], hosts=["web"])
+
+
+def test_empty_sections_and_numbers_for_names_are_read_and_a_link_to_the_outside_is_told(tmp_path: Path) -> None:
+    lab = changed(tmp_path, {7: {"kind": "linux"}}, "rack-a:eth9 7:eth1", groups=None)
+    given = yaml.safe_load(lab.read_text())
+    given["topology"]["links"].append({"type": "macvlan", "endpoint": {"node": "rack-a", "interface": "eth8"}})
+    lab.write_text(yaml.safe_dump(given))
+    described, notes = import_containerlab(lab, [])
+    assert "7" in described.hosts and "left out: the link at rack-a:eth8: it leaves the lab" in notes

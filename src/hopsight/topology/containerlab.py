@@ -7,7 +7,7 @@ from ipaddress import IPv4Address
 from itertools import count
 from pathlib import Path
 
-from pydantic import BaseModel, Field
+from pydantic import BaseModel, Field, model_validator
 
 from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.load import build_fabric
@@ -27,22 +27,31 @@ PORT_NAMES |= dict.fromkeys(("ceos", "arista_ceos", "vr-veos", "vr-arista_veos",
 Ports = dict[str, list[tuple[str, str]]]  # for each node, the node on each port and that port's own name
 
 
-class _Node(BaseModel):
+class _Section(BaseModel, coerce_numbers_to_str=True):
+    @model_validator(mode="before")
+    @classmethod
+    def _without_empty_keys(cls, given: object) -> object:
+        """As when all that was under one has been commented out."""
+        return {key: value for key, value in given.items() if value is not None} if isinstance(given, dict) else given
+
+
+class _Node(_Section):
     kind: str | None = None
     group: str | None = None
     image: str | None = None
 
 
-class _Endpoint(BaseModel):
+class _Endpoint(_Section):
     node: str
     interface: str = ""
 
 
-class _Link(BaseModel):
-    endpoints: list[str | _Endpoint] = []  # a link to the outside has a single `endpoint` instead
+class _Link(_Section):
+    endpoints: list[str | _Endpoint] = []
+    endpoint: _Endpoint | None = None  # instead, for a link to the outside
 
 
-class _Wiring(BaseModel):
+class _Wiring(_Section):
     defaults: _Node = _Node()
     kinds: dict[str, _Node | None] = {}
     groups: dict[str, _Node | None] = {}
@@ -128,7 +137,9 @@ def _ports(wiring: _Wiring, told: set[str], notes: list[str]) -> Ports:
         ends = [
             end.partition(":")[::2] if isinstance(end, str) else (end.node, end.interface) for end in link.endpoints
         ]
-        if strangers := [node for node, _ in ends if node not in wiring.nodes]:
+        if link.endpoint:
+            notes.append(f"left out: the link at {link.endpoint.node}:{link.endpoint.interface}: it leaves the lab")
+        elif strangers := [node for node, _ in ends if node not in wiring.nodes]:
             notes.append(f"left out: the link {' to '.join(map(':'.join, ends))}: {strangers[0]} is no node of the lab")
         elif len(ends) == 2 and bridges.isdisjoint(node for node, _ in ends):
             for (node, interface), (peer, _) in (ends, ends[::-1]):
