@@ -10,6 +10,7 @@ from hopsight.analyzer.unwrapping import unwrapping_in
 from hopsight.cli.warm_up import TOR, rehearsal_site
 from hopsight.cluster.experiments import LOST_PROBE, MIRROR, PASSAGE, TALLY, ArmOrders, Census, Readings, Unmarked
 from hopsight.cluster.messages import COUNT, LOST, Baseline, Heard
+from hopsight.localizer.experiments.screen import put_down_to_queues
 from hopsight.localizer.experiments.tags import ABOVE
 from hopsight.localizer.experiments.watch import Watch
 from hopsight.plan.arms import NO_ARMS
@@ -64,3 +65,4 @@ def warm_up_localizer() -> None:
     watch.scores[TOR, ABOVE] = np.inf
     watch.trials.advance(watch.scores, watch.health[0] < 0, 0.0, 1.0)
     watch.orders(1.0)
+    put_down_to_queues(watch.gear, watch.screen, TOR, 0)

@@ -113,7 +113,7 @@ class Dispatcher:
             is_active, place = fault.is_active(now), fault.finding.place
             wish["rate"] = np.clip(FOLLOW_LOSSES / fault.finding.rate / (1 if is_active else 3), *FOLLOW_RATES)
             wish["rank"], wish["port"], wish["end"], wish["chip"] = (
-                FOLLOW_RANK if is_active else LOOK_RANK,
+                FOLLOW_RANK,
                 fault.port,
                 place.end,
                 place.chip,

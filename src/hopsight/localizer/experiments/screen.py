@@ -59,6 +59,8 @@ DRIFT = 0.5  # chosen: a second, for what no probe passes
 LOSING_S = 0.5  # chosen: over which an entry's losses are counted, to tell a loud fault from a quiet one
 RACK_S = 1.5  # chosen: the same for the racks of a pod
 NOISY = 4e-4  # chosen: where a rack's unmarked probes lose more for other reasons, marked ones are sent
+LEAST_QUEUED, MOST_QUEUED = 1e-4, 5e-4  # derived: about what any rack loses; half of what is due a congestion warning
+QUEUED_S = 15.0  # chosen: far longer than a fault takes to open a trial
 FAR_END = 1.0  # chosen: a link's score counts so much less at its upper end
 PERIOD_S, PERIODS = 0.5, 17  # derived: the promise's 10 s, less the age of evidence and of a published view
 LOG_ROWS = 1 << 14
@@ -99,6 +101,7 @@ class Screen(NamedTuple):
     handicaps: np.ndarray  # what is taken off each one's score, since a switch has many links
     racks: np.ndarray  # by rack and class, fading: unmarked probes lost, and sent
     rack_floors: np.ndarray  # by rack and class: what the other racks of its pod lose
+    queued: np.ndarray  # by rack and class: what its probes lose to its own queues, once a trial has shown those
     replies: np.ndarray  # the same two for marked replies, between their ToR and the next switch
     reply_floors: np.ndarray
     pod_of: np.ndarray  # for each rack
@@ -122,7 +125,7 @@ class Screen(NamedTuple):
         return cls(
             scores, paces, reported, losing, np.zeros((PERIODS + 1, own, classes), np.float32), sought,
             np.append(np.zeros(own), np.log(widths)),
-            np.zeros((racks, classes, 2)), np.zeros((racks, classes)),
+            np.zeros((racks, classes, 2)), np.zeros((racks, classes)), np.zeros((racks, classes)),
             np.zeros((racks, classes, 2)), np.zeros((racks, classes)), np.unique(first_leaves, return_inverse=True)[1],
             np.zeros((site.nodes, SENDINGS, classes), np.float32), np.zeros(LOG_ROWS, LOSS), np.zeros(1, np.int64),
             np.zeros(MOST_ENTRIES, np.int64), np.array([np.mean(HOP_LOSSES)]), opens_at,
@@ -246,7 +249,9 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
                 1.0 * (slot_of[tor, ROUTED, traffic] == NONE),
             )
             by_prober = gear.nodes[gear.switches + row["prober"]]["loss"]
-            loss["floor"] = max(screen.rack_floors[rack, traffic] - usual, by_prober)
+            loss["floor"] = max(
+                screen.rack_floors[rack, traffic] - usual, screen.queued[rack, traffic] - usual, by_prober
+            )
         screen.logged[0] += _raise(gear, screen, loss, usual, weight)
 
 
@@ -374,7 +379,7 @@ def take_back(gear, screen, since):
 
 @inner
 def _excuse(gear, screen, tor, traffic):
-    """What its unmarked probes have just lost was lost above it."""
+    """What its unmarked probes have just lost has another cause."""
     screen.scores[tor * PARTS + HOSTS, traffic] = screen.scores[tor * PARTS + HOSTS_LARGE, traffic] = 0
     for port in range(first_port(gear, tor, LOWER), first_port(gear, tor, LOWER + 1)):
         screen.scores[link_entry(gear, port), traffic] = 0
@@ -407,6 +412,23 @@ def _measure_racks(gear, screen, seconds, pods):
             if floor > NOISY >= screen.rack_floors[rack, traffic]:
                 _excuse(gear, screen, gear.first_tor + rack, traffic)
             screen.rack_floors[rack, traffic] = floor
+            if screen.queued[rack, traffic]:
+                _follow_queues(screen, rack, traffic, seconds)
+
+
+@inner
+def _follow_queues(screen, rack, traffic, seconds):
+    """Slowly, and only so far, so that a fault stands out from them."""
+    queued = screen.queued[rack, traffic]
+    queued += (screen.racks[rack, traffic, 0] / (screen.racks[rack, traffic, 1] + 1) - queued) * seconds / QUEUED_S
+    screen.queued[rack, traffic] = min(queued, MOST_QUEUED) * (queued > LEAST_QUEUED)
+
+
+@hot
+def put_down_to_queues(gear, screen, tor, traffic):
+    """A trial has shown that this is what the rack's unmarked probes lose to. From now on only more counts."""
+    screen.queued[tor - gear.first_tor, traffic] = MOST_QUEUED
+    _excuse(gear, screen, tor, traffic)
 
 
 @hot

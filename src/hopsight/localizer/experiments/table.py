@@ -22,6 +22,7 @@ from hopsight.cluster.experiments import (
     ENTIRE,
     HOST,
     LONELY,
+    LONG_PROBES,
     LONG_RUNS,
     MISSED,
     MISSED_BESIDE,
@@ -95,6 +96,9 @@ TRIAL = np.dtype(
         ("twin_losses", "f4"),
         ("whole_runs", "f4"),  # lost, fading; and those that lost a part
         ("cut_runs", "f4"),
+        ("long_probes", "f4"),  # these three are since it began
+        ("lone_runs", "f4"),  # that lost what a queue seldom takes: one probe amid witnesses, or all
+        ("mixed_runs", "f4"),  # and those with any other loss
         ("stage", "u1"),
         ("sending", "u1"),
         ("traffic", "u1"),
@@ -263,6 +267,9 @@ def _add_own(gear, tables, slot, row, leg, gap):
         trial["promise"] += EVENT_PROMISE * beyond_chance - PROMISE_RATE * counts[PROBES] / gaps
         trial["whole_runs"] += counts[ENTIRE]
         trial["cut_runs"] += events - counts[ENTIRE]
+        trial["long_probes"] += counts[LONG_PROBES] / gaps
+        trial["lone_runs"] += counts[SINGLE] + counts[ENTIRE] + counts[DAMAGED]
+        trial["mixed_runs"] += counts[SEVERAL] + counts[PARTIAL]
 
 
 @inner

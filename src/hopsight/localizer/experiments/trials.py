@@ -26,7 +26,7 @@ from hopsight.cluster.experiments import (
 from hopsight.localizer.experiments import table
 from hopsight.localizer.experiments.faults import ACTIVE_S, GROWTH_ODDS, Fault, Faults
 from hopsight.localizer.experiments.gear import Gear
-from hopsight.localizer.experiments.screen import NOISY, Screen
+from hopsight.localizer.experiments.screen import MOST_QUEUED, NOISY, Screen, put_down_to_queues
 from hopsight.localizer.experiments.table import (
     BACK,
     ENTRY,
@@ -51,6 +51,7 @@ SHORTEST_S, LONGEST_S = 0.45, 15.0  # derived: until the first readings are in. 
 REFINING_S = 5.0  # chosen: half the time that a page has to become precise
 CLEARED_SCORE = 1.5  # chosen: a trial that has lost nothing ends once the screen's score is so low
 PROMISING, DOUBTED = 2.5, 7.0  # derived: the promise of two losses close together, and of four
+QUEUE_PROBES = 10_000  # derived: the promised loss would take ten of them
 NOISY_S = 5.0  # chosen: for so long after a trial has not found what a rack's unmarked probes lose
 LISTED, REPLAYS = 3, 5  # given: an alert rests on several probes. Chosen: flows that are sent again
 MOST_ROWS = 200
@@ -90,7 +91,11 @@ class Trials:
                 trial["lingers_until"], self.doubted_at[node] = now + ACTIVE_S, now
             if has_news and promise >= PROMISING:
                 self._judge(slot, now)
-            if self._is_done(slot, float(scores[node, sending, traffic]), now):
+            if sending == ROUTED and node >= self._gear.first_tor and self._shows_only_light_queues(slot):
+                self._end(slot, now)
+                put_down_to_queues(self._gear, self._screen, node, traffic)
+                scores[node, sending, traffic], nodes["noisy_until"][node] = 0, now
+            elif self._is_done(slot, float(scores[node, sending, traffic]), now):
                 self._end(slot, now)
         is_due = (scores > self._screen.opens_at) & (self.tables.slot_of == NONE)
         is_due &= (nodes["is_tried"] & (nodes["loss"] == 0))[:, None, None]
@@ -115,6 +120,15 @@ class Trials:
         table.clear(self._gear, tables, slot, now)
         table.forget_controls(self._gear, tables, slot)
         return slot
+
+    def _shows_only_light_queues(self, slot: int) -> bool:
+        """Of a trial at a ToR's hosts: long runs lost hardly a lone probe, and too little is lost for a warning."""
+        trial = self.tables.trials[slot]
+        lone, mixed, probes = trial[["lone_runs", "mixed_runs", "long_probes"]].item()
+        if slot in self.refined or probes < QUEUE_PROBES or mixed < 3 * (lone + 1):
+            return False
+        lost, sent = self._screen.racks[trial["node"] - self._gear.first_tor, trial["traffic"]]
+        return bool(lost < 1.3 * MOST_QUEUED * sent)
 
     def _is_done(self, slot: int, score: float, now: float) -> bool:
         trial = self.tables.trials[slot]
