@@ -41,4 +41,4 @@ def test_each_gets_its_notice(case):
     ).run()
     at_end = next(reading.notices for reading in record.coverage if reading.seen_at == 10)
     assert at_end == {notice for notice in CASES[case] if notice[0] != "mirror"}
-    assert not [*notices_true(record), *notices_in_time(record)]
+    assert not [*notices_true(record), *notices_in_time(record), *record.firing]

@@ -25,3 +25,24 @@ def test_the_first_prober_to_resume_is_not_blamed_for_a_switch_that_the_others_t
 
 def test_one_that_goes_on_losing_is():
     assert all(lossy_after([(3000, 3000, 60)] * 10)[5:])
+
+
+def lossy_at_end(*spells: tuple[int, int]) -> list[bool]:
+    """Two probers each send 2,500 loopbacks in a spell of half a second, which has what each lost."""
+    probers, losses = Probers(2), np.zeros(2, LOST_PROBE)
+    losses["nic"], losses["prober"] = -1, (0, 1)
+    for number, lost in enumerate([(0, 0)] * 5 + [*spells]):
+        losses["probes"] = lost
+        probers.note_lost(losses)
+        for prober in (0, 1):
+            probers.note_sent(prober, 2500)
+        probers.review(0.5, number / 2)
+    return (probers.losses > 0).tolist()
+
+
+def test_one_that_loses_more_is_found_between_spells_in_which_all_lose_much():
+    assert lossy_at_end(*[(500, 520), (0, 9), (1, 9), (0, 8)] * 2) == [False, True]
+
+
+def test_such_spells_alone_blame_neither():
+    assert lossy_at_end(*[(300, 520), (0, 1), (1, 0), (20, 45)] * 3) == [False, False]

@@ -6,7 +6,9 @@ import numpy as np
 
 MEMORY_S = 2.0  # chosen: over which each prober's losses are counted
 LOSSY_ODDS, SOUND_ODDS = 9.0, 2.0  # chosen: for a prober losing far more than the others, to begin and to go on
-MOST_SHARED = 10  # chosen: losses that all probers had, as on a link that was shut, are forgotten beyond so many
+MOST_SHARED = (
+    3  # chosen: a spell in which all probers lose more, as on a link that is being shut, is scaled down to this
+)
 # Chosen: after a spell of IDLE_S with no loopback, losses do not count for SETTLING_S. The probers begin again at
 # different moments, and the first may cross a faulty switch that the others then go round.
 IDLE_S, SETTLING_S = 1.5, 2.0
@@ -15,7 +17,8 @@ LEAST_RATIO = 2.0  # chosen: and only loss beyond so many times theirs counts, s
 
 class Probers:
     def __init__(self, count: int) -> None:
-        self._sent, self._lost = np.zeros((2, count))
+        self._sent, self._lost = np.zeros((2, count))  # since the last review
+        self._fading = np.zeros((2, count))  # the same two
         self.losses = np.zeros(count)  # the share that each is known to lose
         self.lossy_since = np.full(count, np.inf)
         self._idle_s, self._sending_s = math.inf, 0.0
@@ -31,14 +34,14 @@ class Probers:
     def review(self, seconds: float, now: float) -> None:
         self._idle_s += seconds
         self._sending_s = 0.0 if self._idle_s > IDLE_S else self._sending_s + seconds
-        sent, lost = self._sent, self._lost * (self._sending_s > SETTLING_S)
+        shared = np.median(np.sort(self._lost)[:-1]) if len(self._lost) > 1 else 0
+        new = np.array([self._sent, self._lost]) * MOST_SHARED / max(shared, MOST_SHARED)
+        self._fading = self._fading * math.exp(-seconds / MEMORY_S) + new
+        self._fading[1] *= self._sending_s > SETTLING_S
+        (sent, lost), self._sent[:], self._lost[:] = self._fading, 0, 0
         others = (lost.sum() - lost + 1) / (sent.sum() - sent + 1)
         expected = LEAST_RATIO * others * (sent + sent.max() / 2) / 1.5 + 1e-9
         odds = np.where(lost > expected, lost * np.log((lost + 1e-9) / expected) - lost + expected, 0)
         is_lossy = odds > np.where(self.losses > 0, SOUND_ODDS, LOSSY_ODDS)
         self.losses = np.where(is_lossy, lost / (sent + 1) - others, 0).clip(0, 1)
         self.lossy_since = np.where(is_lossy, np.minimum(self.lossy_since, now), np.inf)
-        kept = min(
-            math.exp(-seconds / MEMORY_S), MOST_SHARED / (np.median(np.sort(lost)[:-1]) + 1) if len(lost) > 1 else 1
-        )
-        self._sent, self._lost = sent * kept, lost * kept
