@@ -37,3 +37,5 @@ The third still named the link first, after 8.9 s. And where the link alone was 
 **What is left.** The old test wants the whole ToR named after 3.5 s. Until then its case differs from N248's only in that one link loses 0.2% and not 0.1%. Each loss there is worth odds of about 0.05, so it takes some 170, and a small fabric's
 allowance of marked probes yields about 70 a second. The four seeds that pass do so since the ToR is proved before its leaf has lost much.
 Nor can the first page say less: the link is true in both cases, and the whole ToR in only one.
+
+**The first test again.** On other draws one ToR stayed a warning: what it lost on the way to the lossy leaf was put on that leaf, so its rate read half. Its severity now goes by the replies to its sound leaves (`inference/onward.py`), and it pages after 4.5 s.

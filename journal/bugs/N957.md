@@ -7,4 +7,4 @@
 
 **Cause.** Loopbacks that died while routing went round a switch were left out only if a known cause explained them, and none of its links read as dead. Its links come back one by one, and the first deaths are explained by nothing.
 
-**Fix.** No whole run of loopbacks from that time counts against it.
+**Fix.** No whole run of loopbacks from that time counts against it, nor one from the next quarter of a second, since its return is told of late.

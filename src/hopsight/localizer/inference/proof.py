@@ -58,7 +58,7 @@ from hopsight.localizer.inference.neighbours import (
     odds_of_hidden_links,
     policed_apart,
 )
-from hopsight.localizer.inference.onward import may_be_bound_for_bad_uplink
+from hopsight.localizer.inference.onward import loss_in_view, may_be_bound_for_bad_uplink
 from hopsight.localizer.inference.own_end import may_be_its_probers
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM, unit_of
 from hopsight.localizer.inference.rivals import is_on_link
@@ -185,6 +185,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.losses  # one burst, or a link in the moment of being shut
     if wait := _doubt_about_link(evidence, weighing, now):
         return wait
+    rate, events = max((rate, events), loss_in_view(evidence, weighing))
     if np.isfinite(evidence.policers.limits[COPIES]).any():  # then many runs lack their last copies
         rate *= weighing.unseen
     critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
@@ -643,7 +644,8 @@ def _died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """The loopbacks that died on their way to a switch while routing went round it. Some of its links may have read as
     dead then, and once it is back nothing else says that it was off."""
     rows, losses = weighing.rows, weighing.rows["loss"]
-    was_off = rows["sent_by"] < evidence.avoided_at[_ends_of(evidence, weighing.fault)].max()
+    back_by_s = RECENT_S / 2 * (not _is_on_dead_links(evidence, weighing))  # its return is told of a review late
+    was_off = rows["sent_by"] < evidence.avoided_at[_ends_of(evidence, weighing.fault)].max() + back_by_s
     return np.asarray(was_off & (losses["nic"] < 0) & (losses["together"] == losses["arrived"]))
 
 

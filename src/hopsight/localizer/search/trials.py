@@ -333,7 +333,7 @@ class Trials(dict[int, Trial]):
         if weighing and trial.fault is not None:
             trial.is_masked = self._is_masked(trial, weighing, now)
             self._note_recurrence(trial, trial.fault, weighing)
-            if weighing.is_queueing and self._has_lone_losses(trial.fault, trial.clean_s, now):
+            if weighing.is_queueing and self._has_lone_losses(trial.fault, trial.clean_s, now, trial.worked_on):
                 trial.clean_s = trial.clean = 0.0
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
@@ -471,7 +471,7 @@ class Trials(dict[int, Trial]):
             is_there &= rows["loss"]["flags"] & SLOW_HOST == 0
         trial.recurred_at = rows["at"][is_there & (weighing.shares > 1 / FEW**2)].max(initial=-math.inf)
 
-    def _has_lone_losses(self, fault: np.void, seconds: float, now: float) -> bool:
+    def _has_lone_losses(self, fault: np.void, seconds: float, now: float, worked_on: np.void | None = None) -> bool:
         """In the last so many seconds, beyond background, and each the only one of a long run. A full queue seldom
         takes so few, but among its many losses a weighing gives it these too, and a quiet fault seems to have ended."""
         if fault["pattern"] != RANDOM or seconds < ACTIVE_S:
@@ -483,6 +483,8 @@ class Trials(dict[int, Trial]):
             (losses["together"] == 1) & (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
         )
         is_lone &= rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] < 0.5
+        if worked_on is not None:
+            is_lone &= ~could_lose(self._evidence.places, worked_on, rows)
         rows = take(rows, np.flatnonzero(is_lone & (rows["explained"] < KNOWN_MARGIN * fault["rate"])))
         probed = rows["probed"][could_lose(self._evidence.places, fault, rows), step, fault["slot"], :, PROBES]
         share = (RECENT_S / probed.sum(axis=1).clip(RUN)).sum() / seconds
