@@ -1,9 +1,12 @@
 """One prober's baseline through the lab and back, and its copies into an analyzer: the CPU time of each stage.
 
-    python benchmarks/packet_path.py [--wires rings udp] [--only KIND ...] [--runs 3] [--check]      on three cores
+    python benchmarks/packet_path.py [--wires WIRE ...] [--only KIND ...] [--runs 3] [--check]      on three cores
 
 The three are processes, each on a core of its own, and the wires take turns. It runs slower than real time, so that one
 worker of the lab keeps up. `--check` compares every probe's state with the lab's ground truth.
+
+The wires are `rings` and `udp`; and as root, on veths, `xdp` and `sockets`. A veth receives on its sender's core:
+the prober's `send` then includes the lab's kernel, and the lab's includes the prober's and the analyzer's.
 """
 
 import argparse
@@ -24,27 +27,30 @@ from hopsight.analyzer.join import Join
 from hopsight.analyzer.process import open_capture
 from hopsight.base.config import Config, Promise
 from hopsight.base.records import batch_id
-from hopsight.cluster.messages import CHANGED, PROMPT
+from hopsight.cluster.messages import CHANGED, PROMPT, UNSENT
 from hopsight.plan.rounds import RACKS, SWITCHES, Avoided, Plan
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BaselinePlanner
 from hopsight.prober.flight import Flights
 from hopsight.prober.losses import LossDetector
-from hopsight.prober.process import RingWire, UdpWire
+from hopsight.prober.process import InterfaceWire, RingWire, UdpWire
 from hopsight.prober.rows import SLICE_S, Round, unanswered
 from hopsight.prober.tuning import BASELINE_SLICES, SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.topology.load import build_fabric
+from hopsight.wire.trains import Refused
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.dataplane import tables
 from hopsight_lab.network.director import COPY_GAP_S
 from hopsight_lab.network.model import Network
 from hopsight_lab.network.ports import RingPorts, UdpPorts
+from hopsight_lab.network.veths import VethPorts, lay_cables
 from hopsight_lab.scenario.schema import ProcessFailure, load_scenario, parse_event
 
 WARM_UP_ROUNDS, MOMENT_S, SLICES_OUT = 2, 70, 3  # the lab has the drill's events of that moment
 WARMING, MEASURING, DRAINING, DONE = range(4)
+SLOWER, ON_VETHS = {"rings": 2, "udp": 4, "xdp": 25, "sockets": 25}, {"xdp", "sockets"}
 FORK = multiprocessing.get_context("fork")
 
 
@@ -80,7 +86,8 @@ class Run:
 
     def prober(self, config: Config) -> dict[str, Any]:
         own, timed, flights, rounds = config.probers["prober-0"], self.timed, Flights(self.site, 0), list[Round]()
-        wire = RingWire(config.rings, own, 0) if config.rings else UdpWire(own, 0)
+        wire = RingWire(config.rings, own, 0) if config.rings else UdpWire(own, 0) if own.gateway else None
+        wire = wire or InterfaceWire(config, "prober-0", self.site.fabric, 0)
         writer, losses = Writer(self.site, 0, next_room=wire.sockets[0].next_room), LossDetector(self.site, flights)
         flights.ring.rows.view(np.uint8)[:] = 0  # a running prober's pages are already mapped
 
@@ -93,7 +100,7 @@ class Run:
             time.sleep(0.01)
             hear(0)
             (wire.sockets[0].next_room or int)()
-        due_at, slower = time.monotonic(), self.options.slower
+        due_at, slower, refused = time.monotonic(), self.slower, 0
         for number in range(len(self.plans) * BASELINE_SLICES):
             if number % BASELINE_SLICES == 0:
                 self.phase.value = MEASURING if len(rounds) >= WARM_UP_ROUNDS else WARMING
@@ -105,7 +112,9 @@ class Run:
             )
             while lot := timed("write", next, lots, None):
                 lot[0].trains["arrived_at"] = due_at + lot[0].trains["arrived_at"] * slower
-                assert timed("send", wire.send, lot[0])
+                if isinstance(taken := timed("send", wire.send, lot[0]), Refused):
+                    writer.take_back(rounds[-1:], taken.offsets, flights.ring.rows)
+                    refused += len(taken.offsets)
             flights.sent_at[number] = time.monotonic()
             hear(number + 1)
             while flights.newest_step < (number - SLICES_OUT + 1) * SLICE_STEPS:
@@ -122,10 +131,14 @@ class Run:
             hear(number + 1)
         self.phase.value = DONE
         states = [sent.rows["state"] for sent in rounds if self.options.check]
-        return {"states": states, "overflows": wire.overflows()}
+        return {"states": states, "overflows": wire.overflows() + refused}
 
     def lab(self, config: Config) -> dict[str, Any]:
-        ports = RingPorts(config, config.rings, 1) if config.rings else UdpPorts(config, 1, True)
+        ports: RingPorts | UdpPorts | VethPorts
+        if config.probers["prober-0"].uplinks:
+            ports = VethPorts(config)
+        else:
+            ports = RingPorts(config, config.rings, 1) if config.rings else UdpPorts(config, 1, True)
         network, timed, truth = Network(self.scenario, self.site.fabric, origin=time.monotonic()), self.timed, []
         gateway, senders, network.copy_gap_s = ports.gateways["prober-0"], ports.senders(0), COPY_GAP_S
         for index, event in enumerate(self.scenario.events):
@@ -155,7 +168,7 @@ class Run:
                 timed("parse", capture.read, packets)
             for _, records in timed("shuffle", capture.shuffle, ["analyzer-0"]):
                 timed("join", join.add, records)
-            time.sleep(0.015 * self.options.slower * (not packets))
+            time.sleep(0.015 * min(self.slower, 4) * (not packets))
         return {"counters": counters, "overflows": copies.overflows()}
 
     def measure(self, wire: str, folder: Path) -> None:
@@ -164,10 +177,18 @@ class Run:
             result.send((role(config), self.spent_s))
 
         self.phase.value, pipes, port = WARMING, [FORK.Pipe(False) for _ in range(3)], Ports().take
+        self.slower = self.options.slower or SLOWER[wire]
+        prober, analyzer = {"replies": port(), "gateway": port()}, {"capture": port()}
+        if wire in ON_VETHS:
+            prober, analyzer = (
+                {"uplinks": dict.fromkeys(self.site.fabric.names, "prober-0")},
+                {"interface": "analyzer-0"},
+            )
         config = Config.model_validate({
-            "topology": folder, "secret_file": folder, "rings": folder if wire == "rings" else None, "etcd": [1],
-            "probers": {"prober-0": {"mailbox": 1, "replies": port(), "gateway": port()}}, "apis": {"a": {"http": 1}},
-            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": port(), "health": 1}},
+            "topology": folder, "secret_file": folder, "etcd": [1], "apis": {"a": {"http": 1}},
+            "rings": folder if wire == "rings" else None, "xdp": wire == "xdp",
+            "probers": {"prober-0": {"mailbox": 1, **prober}},
+            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "health": 1, **analyzer}},
         })  # fmt: skip
         roles, cores = (self.prober, self.lab, self.analyzer), sorted(os.sched_getaffinity(0))
         jobs = zip(roles, cores, (end for _, end in pipes), strict=False)
@@ -185,15 +206,16 @@ class Run:
             if count:
                 stages = ", ".join(f"{stage} {1e9 * seconds / count:.0f}" for stage, seconds in spent.items())
                 costs.append(f"{name} {1e9 * sum(spent.values()) / count:.0f} ({stages})")
-        overflows = sum(each["overflows"] for each in (own, labs, heard))
-        print(f"{wire:6}ns: {'; '.join(costs)}; {overflows} overflows", flush=True)
+        overflows = [each["overflows"] for each in (own, labs, heard)]
+        print(f"{wire:8}ns: {'; '.join(costs)}; {overflows} overflows", flush=True)
         if self.options.check:
             self._check(np.concatenate(own["states"]), np.concatenate(labs["truth"]), heard["counters"])
 
     def _check(self, states: np.ndarray, truth: np.ndarray, counters: Counter[str]) -> None:
         truth = truth.take(np.argsort(truth["probe_id"]))
         ids = np.concatenate([batch_id(1, number) + np.arange(plan.count) for number, plan in enumerate(self.plans)])
-        assert np.array_equal(truth["probe_id"], ids), "the lab did not get every probe once"
+        ids, states = ids[states != UNSENT], states[states != UNSENT]
+        assert np.array_equal(truth["probe_id"], ids), "the lab did not get every probe that counts as sent, once"
         is_changed = (truth["fate"] == tables.CORRUPTED_ANSWERED) & (truth["nic"] < 0)
         came = np.isin(truth["fate"], (tables.ANSWERED, tables.LATE, tables.CORRUPTED_ANSWERED))
         wrong = np.count_nonzero((came != (states >= PROMPT)) | (is_changed != (states == CHANGED)))
@@ -203,14 +225,16 @@ class Run:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--wires", nargs="+", default=["rings", "udp"], choices=["rings", "udp"])
+    parser.add_argument("--wires", nargs="+", default=["rings", "udp"], choices=list(SLOWER))
     parser.add_argument("--only", nargs="+", default=[None], choices=["small", "large", "loopback", "marked"])
     parser.add_argument("--drill", type=Path, default=Path(__file__).parents[1] / "drills/larkfield-production.yaml")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--rounds", type=int, default=4, choices=range(1, 9), help="of half a second each")
-    parser.add_argument("--slower", type=float, default=2, help="than real time")
+    parser.add_argument("--slower", type=float, help="than real time; by default enough for the wire")
     parser.add_argument("--check", action="store_true")
     options = parser.parse_args()
+    if ON_VETHS.intersection(options.wires):
+        lay_cables(["prober-0", "analyzer-0"])
     for only in options.only:
         run = Run(options, only)
         print(f"{only or 'all'}: {2 * run.plans[-1].count:,} probes a second", flush=True)

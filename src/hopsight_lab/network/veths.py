@@ -20,6 +20,7 @@ from hopsight_lab.network.ports import Gateway, Send
 FAR_ENDS = "fabric"
 MTU = 1700  # a copy of the largest probe fits
 NOBODY = 2 << 40  # as the address of what the lab sends, so that no kernel answers it
+GATEWAY_BYTES = 256 << 20  # measured: half overflowed with three slices of a busy prober
 RETRY_S, TRIES = 0.0005, 20
 
 
@@ -37,7 +38,7 @@ def lay_cables(nodes: Iterable[str]) -> None:
 
 class TapGateway:
     def __init__(self, interface: str) -> None:
-        self._tap = tap.Tap(interface, tap.EVERYTHING)
+        self._tap = tap.Tap(interface, tap.EVERYTHING, ring_bytes=GATEWAY_BYTES)
         self.tails, self.is_behind = np.zeros(0, np.int64), True  # the kernel has already waited for a whole block
         self.receive, self.give_back, self.overflows = self._tap.receive, self._tap.give_back, self._tap.overflows
 
