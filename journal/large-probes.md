@@ -4,6 +4,8 @@ The defaults now buy all the 1,500-byte probes that the promise needs: 1,212 a s
 A busy prober writes only their heads, sends them from more threads, and lends their pages to the kernel.
 That suits probers on machines of their own. With two classes, Larkfield and its lab no longer fit one 32-core machine.
 
+Blanks and lent pages have since given way to [rings](packet-rings.md).
+
 ## The problem
 
 `max_gbit` was 7, which at Larkfield bought 190 to 380 large probes a second for each rack and class, and half of the ToRs with bit errors were missed.

@@ -1,8 +1,8 @@
 # B-V2: A spine that loses only the largest packets on their way up is barely probed, and reads healthy
 
-- **State:** fixed above the ToRs. On a ToR's uplinks it is a stated limit
+- **State:** partly fixed: above the ToRs
 - **Kind:** wrong answer
-- **Test:** `tests/prober/test_rates.py::test_loopbacks_are_made_up_for_what_they_shed_on_their_way`
+- **Test:** `tests/prober/test_rates.py::test_loopbacks_are_made_up_for_what_they_shed_on_their_way`; open: `tests/prober/test_rates.py::test_packets_of_1400_bytes_leave_each_tor_upwards_at_the_needed_rate`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:5200006` a spine lost 0.1% of the packets of 1,400 bytes or more that left it upwards. It was never alerted, and read healthy.

@@ -20,7 +20,7 @@ from hopsight.wire.merged import Merged
 from hopsight.wire.tap import BLOCK_BYTES, EVERYTHING, Tap
 from hopsight.wire.trains import pack, unpack
 from hopsight.wire.uplinks import LINK_CHECK_S, Uplink, UplinkSender
-from hopsight.wire.xdp import opening, port
+from hopsight.wire.xdp import opening, port, sender
 from hopsight.wire.xdp.opening import open_port
 from hopsight.wire.xdp.program import mirror_copies, replies_to
 from hopsight.wire.xdp.sender import XdpSender
@@ -68,9 +68,9 @@ def heard(source: Tap | Merged | port.XdpPort) -> list[bytes]:
 
 
 def arrive(side: str, packets: list[bytes]) -> None:
-    with closing(UplinkSender([Uplink(side, 0, 2 << 40)])) as sender:
+    with closing(UplinkSender([Uplink(side, 0, 2 << 40)])) as line:
         for packet in packets:
-            assert sender.send(pack([packet]))
+            assert line.send(pack([packet]))
 
 
 def reset(source_port: int = PORT, to: str = "192.0.2.1", to_port: int = 20000) -> bytes:
@@ -182,8 +182,11 @@ def test_frames_leave_by_the_same_uplinks_as_packets_would_with_the_same_bytes(s
     ids=["it drops large frames", "no carrier", "down", "removed"],
 )
 def test_exactly_the_probes_that_an_uplink_did_not_carry_are_taken_back_and_none_of_them_goes_later(
-    site, isolated, trouble
+    site, isolated, trouble, monkeypatch
 ):
+    """With an odd number, a call can end between a head and its tail."""
+    monkeypatch.setattr(sender, "FRAMES_A_CALL", 33)
+
     def test(opened) -> None:
         prober, taps = Prober(site, opened), {side: tap_on(side) for side in SIDES}
         prober.sender._plain.choices()

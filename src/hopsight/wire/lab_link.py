@@ -28,7 +28,7 @@ class Line:
         self._folder, self._address, self._look_at = folder, address, -math.inf
         self._call: socket.socket | None = None
         self.bank: Bank | None = None
-        self.bell = -1
+        self.bell, self.was_here_first = -1, False  # it has been without the lab since it began
 
     def has_changed(self) -> bool:
         if (now := time.monotonic()) < self._look_at:
@@ -60,7 +60,7 @@ class Line:
     def close(self) -> None:
         if self._call:
             self._call.close()
-        self._call = self.bank = None
+        self._call, self.bank, self.was_here_first = None, None, True
 
 
 class LabReceiver:
@@ -70,11 +70,12 @@ class LabReceiver:
         self._overflows = self._seen = 0
 
     def receive(self) -> Packets | None:
-        """As a new socket would, it gets nothing that was sent before it was there."""
+        """It gets nothing that was sent to the process before it, and all that a new lab sends."""
         if self._line.has_changed():
             self.overflows()
             self._receiver = Receiver(self._line.bank, self._at_once) if self._line.bank else None
-            if self._receiver:
+            self._seen = 0
+            if self._receiver and not self._line.was_here_first:
                 self._receiver.skip_all()
                 self._seen = self._receiver.overflows()
         return self._receiver.receive() if self._receiver else None

@@ -83,6 +83,18 @@ def test_either_end_may_start_first_or_again_and_the_replies_are_those_to_whole_
         assert prober.exchange() == expected
 
 
+def test_a_prober_that_sends_to_a_new_lab_before_it_listens_there_loses_no_reply(rig, config, tmp_path):
+    prober = Prober(rig, config)
+    assert not heard(prober.wire.receive, 0.1)
+    with Lab(rig.scenario, config, tmp_path, workers_per_prober=1) as lab:
+        deadline = time.monotonic() + 30
+        while not prober.send():
+            assert time.monotonic() < deadline
+        while lab.counters().probes_sent < 900:
+            assert time.monotonic() < deadline
+        assert len(heard(prober.wire.receive, 1)) == 900
+
+
 def test_a_paused_lab_holds_up_no_prober_and_then_sleeps_when_it_has_caught_up(rig, config, tmp_path):
     with Lab(rig.scenario, config, tmp_path, workers_per_prober=2) as lab:
         prober, workers, taken = Prober(rig, config), [psutil.Process(pid) for pid in lab.pids[1:]], 1

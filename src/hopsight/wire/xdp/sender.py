@@ -39,8 +39,7 @@ class XdpSender:
         pool = range(thread * POOL_BYTES, (thread + 1) * POOL_BYTES)
         self._lots: Lots | None = Lots(port.data, pool, len(names))
         self._tails_at = pool.start
-        for ring in range(len(names)):
-            self._open(ring)
+        self._reopen()
 
     def _open(self, ring: int) -> None:
         self._sockets[ring] = line = socket.socket(AF_XDP, socket.SOCK_RAW)
@@ -112,8 +111,10 @@ class XdpSender:
         return refused
 
     def _offsets(self, ring: int, first: int, end: int) -> list[int]:
-        """Of the packets whose frames are those descriptors."""
-        slots = self._rings.slots[ring].take(first + np.arange(end - first & WRAP), mode="wrap")
+        """Of the packets that those descriptors are part of. A call may have stopped between a head and its tail."""
+        ring_slots = self._rings.slots[ring]
+        first -= ring_slots["options"].item(first - 1 & SEND_SLOTS - 1) & CONTINUED
+        slots = ring_slots.take(first + np.arange(end - first & WRAP), mode="wrap")
         is_head = np.append(True, slots["options"][:-1] & CONTINUED == 0)
         return (slots["address"][is_head] + ETHERNET_BYTES).tolist()  # type: ignore[no-any-return]
 
