@@ -33,7 +33,7 @@ from hopsight.plan.site import Site
 from hopsight.prober.baseline import BaselinePlanner
 from hopsight.prober.flight import Flights
 from hopsight.prober.losses import LossDetector
-from hopsight.prober.process import InterfaceWire, RingWire, UdpWire
+from hopsight.prober.process import InterfaceWire, RealWire, RingWire, UdpWire
 from hopsight.prober.rows import SLICE_S, Round, unanswered
 from hopsight.prober.tuning import BASELINE_SLICES, SLICE_STEPS
 from hopsight.prober.writer import Writer
@@ -86,8 +86,11 @@ class Run:
 
     def prober(self, config: Config) -> dict[str, Any]:
         own, timed, flights, rounds = config.probers["prober-0"], self.timed, Flights(self.site, 0), list[Round]()
-        wire = RingWire(config.rings, own, 0) if config.rings else UdpWire(own, 0) if own.gateway else None
-        wire = wire or InterfaceWire(config, "prober-0", self.site.fabric, 0)
+        wire: RealWire
+        if own.uplinks:
+            wire = InterfaceWire(config, "prober-0", self.site.fabric, 0)
+        else:
+            wire = RingWire(config.rings, own, 0) if config.rings else UdpWire(own, 0)
         writer, losses = Writer(self.site, 0, next_room=wire.sockets[0].next_room), LossDetector(self.site, flights)
         flights.ring.rows.view(np.uint8)[:] = 0  # a running prober's pages are already mapped
 
@@ -178,12 +181,11 @@ class Run:
 
         self.phase.value, pipes, port = WARMING, [FORK.Pipe(False) for _ in range(3)], Ports().take
         self.slower = self.options.slower or SLOWER[wire]
-        prober, analyzer = {"replies": port(), "gateway": port()}, {"capture": port()}
+        prober: dict[str, object] = {"replies": port(), "gateway": port()}
+        analyzer: dict[str, object] = {"capture": port()}
         if wire in ON_VETHS:
-            prober, analyzer = (
-                {"uplinks": dict.fromkeys(self.site.fabric.names, "prober-0")},
-                {"interface": "analyzer-0"},
-            )
+            prober = {"uplinks": dict.fromkeys(self.site.fabric.names, "prober-0")}
+            analyzer = {"interface": "analyzer-0"}
         config = Config.model_validate({
             "topology": folder, "secret_file": folder, "etcd": [1], "apis": {"a": {"http": 1}},
             "rings": folder if wire == "rings" else None, "xdp": wire == "xdp",
