@@ -53,8 +53,57 @@ The other core writes one DSCP in every layer, so the mode cannot matter to it.
 - Unmarked arms are tallied for their own cell, and kept out of the baseline's counts.
 - Each message about unmarked losses has a number. Otherwise a lost message would leave a cell with probes and without their losses, which reads as healthy.
 
+## With the switch off
+
+`production:9100001`, cut to 12 s, gave the same probes, copies, fates, outcomes and alert times before and after these changes, and again with `/uniform`.
+That is one seed. The stored samples of both earlier releases still open.
+
+## The details of an alert
+
+Direction, class and size are each a question of the form "does it hit this sort of probe and spare that one" (`localizer/experiments/extent.py`).
+Both sorts cross the fault's place at the same moments, and a running likelihood ratio compares them pass by pass, so a fault that flaps misleads neither way.
+
+- Unmarked probes were the first idea, since they cost no copies. But a silent host or a loss on the stem would then count against the switch, so they are marked.
+- One loopback that goes down, across and up through a switch would answer all of direction at once. A black hole takes it at the first passage, and the
+  others would seem spared. So each way has its own arm.
+- A ratio alone hid a second fault: 0.3% in one class beside 10% in the other is still "spared". So what is spared also has an absolute test, and keeps 1,200 probes a second.
+- At 8 losses a second a host's port had no direction after 5 s. It is now 20.
+
+## Notices
+
+Both deciders share the check, the findings about silent hosts, and the test of each host's port. Only their inputs differ (`experiments/notices/host_watch.py`).
+
+- The first version never told of a silent host under a ToR with no egress copies: the census counted only at that copy's gap. Three of the first five `innocent` runs showed it.
+- A lossy prober went unnoticed for 10 s beside a link that had just been shut, whose losses all probers share. Such a spell is now scaled down before it is added.
+
+## At size
+
+`benchmarks/cell_load.py --experiments` has real planners and readers over made-up fates. These are single runs on a shared machine.
+
+| 12,000 switches in 7 cells | localizers' cores | paged in 10 s |
+| --- | --- | --- |
+| the other decider, 20 s | 2.17 | 15 of 15 |
+| as first written, 20 s | 1.91 | 3 of 15 |
+| with the screen's prior following the fleet's size, 24 s | 1.64 | 26 of 29 |
+
+With 30 faults in two seconds, six times the drill's density: 6, then 26, and 29 with 2.5 times the allowance of marked probes.
+The prior was a fixed score of 6, while a trial opens at 9.7 in such a fleet. Two parts of one ToR then explained each other's losses, and no ToR's trial ever opened.
+
+With no fault at 1,200 switches, most marked probes went to ten ToRs whose queues always drop 0.04%: each was cleared and tried again at once.
+Once a trial has shown light queues, the screen now counts only loss beyond them.
+
+| seed | trials open at those ToRs | thousands of marked probes a second |
+| --- | --- | --- |
+| 1 | 8.7 to 2.5 | 174 to 176 |
+| 2 | 11.6 to 2.9 | 186 to 123 |
+| 3 | 10.8 to 3.2 | 154 to 125 |
+
+In seed 1, trials at other ToRs rose from 1.4 to 4.9. Why was not found.
+
 ## Wrong guesses and bugs on the way
 
 - Outcomes took a leaf's missing copy as proof that a probe never got there, even where the leaf was not to copy it.
 - An alert's packet capture took the layers of IP-in-IP for the outward hops, and so showed a pinned probe at its ToR as a reset.
 - Numba cannot type `:=` inside an inlined step, and says only that the type of a nameless variable cannot be determined.
+- A localizer's process named the other decider outright. So a whole drill ran that one on the experiments' messages: it paged 0 of 60 faults and read them healthy.
+  The simulator could not show it. `tests/localizer/test_process.py` now starts both.
