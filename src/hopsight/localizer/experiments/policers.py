@@ -83,7 +83,9 @@ def note_passages(gear, passages, now):
                 gear.policers[DECAP, far]["passed"] += counts[DUE] * (gap == AFTER)
             mirror = node if far == HOST else far
             if 0 <= mirror < gear.switches and (far != HOST or gear.nodes[node]["has_egress"]):
-                _note(gear.policers[COPIES, mirror], counts[DUE], counts[MISSED], counts[CUT])
+                # Where all die just beyond, a run whose last copies were policed seems cut short.
+                uncopied = counts[CUT] + counts[TAIL] * (counts[NEXT] > counts[DUE])
+                _note(gear.policers[COPIES, mirror], counts[DUE] + counts[NEXT], counts[MISSED], uncopied)
                 if row["rack"] == NONE or gap == BEFORE:
                     note_copies(gear.nodes[mirror], is_large, counts[DUE], counts[MISSED])
 

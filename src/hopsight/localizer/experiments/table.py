@@ -119,7 +119,11 @@ CONTROL = np.dtype(
     align=True,
 )
 STEADY = np.dtype([("odds", "f4"), ("gain", "f4")])  # that most long runs lose a probe; since the last pass
-GAP = np.dtype([("spell_at", "f8"), ("spells", "i4"), ("steady", "f4"), ("has_news", "?")], align=True)
+# `next` and `onward` are the probes that got to its far point, and were last seen there or were not; of all readings.
+GAP = np.dtype(
+    [("spell_at", "f8"), ("spells", "i4"), ("steady", "f4"), ("has_news", "?"), ("next", "f4"), ("onward", "f4")],
+    align=True,
+)
 
 
 class Tables(NamedTuple):
@@ -160,7 +164,8 @@ def column_of(gear, node, other, nic):
 
 @inner
 def _clear_gap(gear, tables, slot, leg, gap):
-    tables.gaps[slot, leg, gap]["spells"], tables.gaps[slot, leg, gap]["steady"] = 0, 0
+    summary = tables.gaps[slot, leg, gap]
+    summary["spells"] = summary["steady"] = summary["next"] = summary["onward"] = 0
     for column in _columns(gear, tables.trials[slot]["node"]):
         control = tables.controls[slot, leg, gap, column]
         control["odds"] = min(control["odds"], 0)
@@ -287,6 +292,8 @@ def _add_uplink(gear, tables, slot, leaf, probes, events):
 @inner
 def _read_own(gear, tables, slot, row, leg, gap, now):
     node, rival = row["node"], row["ahead"] if gap == AFTER else row["behind"]
+    tables.gaps[slot, leg, gap]["next"] += row["counts"][gap, NEXT]
+    tables.gaps[slot, leg, gap]["onward"] += row["counts"][gap, DUE]
     if not is_readable(gear, row, gap, now):
         return
     for other in (row["behind"], row["ahead"]):  # a link's fault that has been shown must not hide another

@@ -54,6 +54,9 @@ PROMISING, DOUBTED = 2.5, 7.0  # derived: the promise of two losses close togeth
 QUEUE_PROBES = 10_000  # derived: the promised loss would take ten of them
 NOISY_S = 5.0  # chosen: for so long after a trial has not found what a rack's unmarked probes lose
 LISTED, REPLAYS = 3, 5  # given: an alert rests on several probes. Chosen: flows that are sent again
+# Chosen: where a larger share dies just beyond a gap, too few get on to test its far mirror, whose every lapse then
+# looks like loss in the gap.
+MOST_NEXT = 0.35
 MOST_ROWS = 200
 LISTED_SHAPES = {
     Sort.damage: (DAMAGED,),
@@ -177,6 +180,9 @@ class Trials:
         ports, uplinks, is_tor = ports_of(graph, node), ports_of(graph, node, UPPER), node >= gear.first_tor
         if is_tor and leg == BACK and gear.nodes["is_slow"][node]:
             return None  # late replies come one by one, so only loopbacks can tell a full queue
+        summary = tables.gaps[slot, leg, gap]
+        if summary["next"] > MOST_NEXT * (summary["next"] + summary["onward"]):
+            return None
         columns, controls = [*range(len(ports)), UNKNOWN], tables.controls[slot, leg, gap]["odds"]
         counts, peers = tables.counts[slot, leg, gap][:, columns], graph.peer[ports.start : ports.stop]
         is_at_hosts = is_tor and sending == ROUTED
@@ -193,8 +199,8 @@ class Trials:
             controls[columns],
             np.where(has_chips, CHIP_COST, LINK_COST),
             graph.chip[ports.start : ports.stop],
-            int(tables.gaps[slot, leg, gap]["spells"]),
-            float(tables.gaps[slot, leg, gap]["steady"]),
+            int(summary["spells"]),
+            float(summary["steady"]),
             controls[MIRROR]
             if needs_mirror or now < tables.controls[slot, leg, gap, MIRROR]["tainted_until"]
             else math.inf,

@@ -172,7 +172,7 @@ def _by_pattern(gap: Gap, sort: Sort, own: np.ndarray) -> Sort | None:
     if sort is Sort.outage:
         cut = max(own[PARTIAL] - BACKGROUND * own[PROBES], 0) + own[SEVERAL] + own[TAIL]
         return sort if _odds_of(own[ENTIRE], cut, *WHOLE_SHARES) >= PATTERN_ODDS <= gap.mirror_odds + 2 else None
-    if sort is Sort.damage or gap.steady >= STEADY_ODDS:
+    if sort is Sort.damage or (gap.steady >= STEADY_ODDS and 2 * own[TAIL] < own[SINGLE] + own[SEVERAL]):
         return sort
     if own[PARTIAL] + 4 * own[TAIL] > 3 * (own[SINGLE] + own[SEVERAL]):  # too few have witnesses
         return None
