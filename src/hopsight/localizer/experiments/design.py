@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from hopsight.base.jit import hot, inner
-from hopsight.cluster.experiments import DAMAGED, LONG
+from hopsight.cluster.experiments import DAMAGED, LONG, PROBES
 from hopsight.localizer.experiments.gear import DECAP, first_port, is_blocked, is_heard
 from hopsight.localizer.experiments.parts import EAST_WEST, FROM_ABOVE, PARTS, link_entry
 from hopsight.localizer.experiments.screen import score_of
@@ -19,7 +19,7 @@ from hopsight.localizer.experiments.stems import (
     sibling_of,
     tor_below,
 )
-from hopsight.localizer.experiments.table import ENTRY, EXIT, OUT, events_in
+from hopsight.localizer.experiments.table import BACK, ENTRY, EXIT, OUT, events_in
 from hopsight.localizer.experiments.tags import ABOVE, OWN, OWN_PORT, ROUTED, SURVEY, TWIN, UPLINK, tag_of
 from hopsight.plan.arms import LONGEST_RUN
 from hopsight.plan.rounds import RACKS
@@ -27,7 +27,7 @@ from hopsight.topology.graph import LOWER, NONE, UPPER
 
 SHORT_RUN = 3  # derived: the fewest that a queue which drops 30% takes whole in under 5% of the runs that it hits
 HOST_RUN = 24  # chosen: a host that is policed to 300 replies a second still answers so many together
-FOCUS = 1.0  # chosen: a port that has had all of a trial's losses gets so many times the draws that are spread evenly
+FOCUS = 3.0  # chosen: the weight of a port's losses beyond its share, against the draws that are spread evenly
 PORT_RATE = 1200.0  # chosen: for one NIC; about what the usual `nic_cap` leaves
 NEW_BLOCK_S = 2.5  # chosen: for so long a blocked link is tested hard, in case it is dead
 SETTLED_S = 0.3  # derived: news that comes later than this after a link stopped is of probes sent since
@@ -87,13 +87,13 @@ def _usefulness(gear, wish, port, now):
 
 
 @inner
-def _lost_by(gear, tables, wish, port, end):
-    """The runs that the site's trial has lost on their way in or out by that port."""
-    slot, events = tables.slot_of[wish["node"], wish["sending"], wish["traffic"]], 0.0
+def _lost_by(gear, tables, wish, port, leg, end):
+    """The runs that the site's trial has lost on their way in or out by that port, and the probes that it has sent."""
+    slot, events, probes = tables.slot_of[wish["node"], wish["sending"], wish["traffic"]], 0.0, 0.0
     for gap in range(2 if slot != NONE else 0):
-        counts = tables.counts[slot, OUT, gap, end, port - first_port(gear, wish["node"], UPPER)]
-        events += events_in(counts) + counts[DAMAGED]
-    return events
+        counts = tables.counts[slot, leg, gap, end, port - first_port(gear, wish["node"], UPPER)]
+        events, probes = events + events_in(counts) + counts[DAMAGED], probes + counts[PROBES]
+    return events, probes
 
 
 @hot
@@ -104,14 +104,16 @@ def _draw_port(gear, screen, tables, wish, side, end, now, dice):
     if first <= wish["port"] < stop and (wish["end"] == end or wish["sending"] == ROUTED):
         return np.int64(wish["port"])
     suspected = 30 + math.exp(screen.scores[node * PARTS + (FROM_ABOVE if side == UPPER else EAST_WEST), traffic])
-    lost = 6.0
+    lost = sent = 1.0
     for port in range(first, stop):
-        lost += _lost_by(gear, tables, wish, port, end) ** 2
+        events, probes = _lost_by(gear, tables, wish, port, OUT, end)
+        lost, sent = lost + events, sent + probes
         suspected += math.exp(score_of(screen, link_entry(gear, port), traffic))
     chosen, total = np.int64(NONE), 0.0
     for port in range(first, stop):
         weight = 1 / (stop - first) + math.exp(score_of(screen, link_entry(gear, port), traffic)) / suspected
-        weight += FOCUS * _lost_by(gear, tables, wish, port, end) ** 2 / lost
+        events, probes = _lost_by(gear, tables, wish, port, OUT, end)
+        weight += FOCUS * max(events - 1 - lost * probes / sent, 0) / lost
         weight *= _usefulness(gear, wish, port, now)
         weight *= wish["chip"] == NONE or wish["end"] != end or gear.graph.chip[port] == wish["chip"]
         total += weight
@@ -227,20 +229,24 @@ def _add_uplinks(gear, wish, arms, count, dice):
 
 
 @hot
-def _suspected_nic(gear, screen, wish):
-    """And the share of the rack's probes that it is to get."""
+def _suspected_nic(gear, screen, tables, wish):
+    """With its rate, and that of the rest of the rack."""
     tor, traffic = np.int64(wish["node"]), wish["traffic"]
     first, end = first_port(gear, tor, LOWER), first_port(gear, tor, LOWER + 1)
     if first <= wish["port"] < end:
-        return np.int64(gear.graph.peer[wish["port"]] - len(gear.nodes)), 1.0
-    best = first
+        return np.int64(gear.graph.peer[wish["port"]] - len(gear.nodes)), wish["rate"] * 1.0, 0.0
+    best, lost = first, 0.0
     for port in range(first, end):
         is_higher = screen.scores[link_entry(gear, port), traffic] > screen.scores[link_entry(gear, best), traffic]
         best = port if is_higher else best
+        lost += _lost_by(gear, tables, wish, port, OUT, EXIT)[0] + _lost_by(gear, tables, wish, port, BACK, ENTRY)[0]
+    own = _lost_by(gear, tables, wish, best, OUT, EXIT)[0] + _lost_by(gear, tables, wish, best, BACK, ENTRY)[0]
     is_suspected = score_of(screen, link_entry(gear, best), traffic) > 0.5 and (
         wish["is_refining"] or not gear.links[best]["loss"]
     )
-    return np.int64(gear.graph.peer[best] - len(gear.nodes)), min(PORT_RATE / wish["rate"], 0.5) * is_suspected
+    rate = min(PORT_RATE, wish["rate"] / 2) * is_suspected
+    rest, is_alone = wish["rate"] - rate, is_suspected and own >= max(3, 0.7 * lost)
+    return np.int64(gear.graph.peer[best] - len(gear.nodes)), rate, min(rest, 2 * PORT_RATE) if is_alone else rest
 
 
 @hot
@@ -252,18 +258,18 @@ def design(gear, screen, tables, wishes, arms, owners, now, dice):
         if count + MOST_ARMS_OF_WISH > len(arms):
             break
         is_at_hosts = wish["sending"] == ROUTED and wish["node"] >= gear.first_tor
-        nic, nic_share = _suspected_nic(gear, screen, wish) if is_at_hosts else (np.int64(NONE), 0.0)
+        nic, nic_rate, rest = _suspected_nic(gear, screen, tables, wish) if is_at_hosts else (np.int64(NONE), 0.0, 0.0)
         for way in range(wish["ways"] + 2 * is_at_hosts):
-            start, share = count, nic_share if way == wish["ways"] else (1 - nic_share) / wish["ways"]
+            start, rate = count, nic_rate if way == wish["ways"] else rest / wish["ways"]
             if not is_at_hosts and wish["sending"] == ROUTED:
                 count = _add_unpinned(gear, screen, wish, arms, count, now, dice)
             elif not is_at_hosts:
                 count = _add_loop(gear, screen, tables, wish, arms, count, now, dice)
             elif way == wish["ways"] + 1:
                 count = _add_uplinks(gear, wish, arms, count, dice) if wish["uplinks"] else count
-            elif share > 0:
+            elif rate > 0:
                 to = nic if way == wish["ways"] else np.int64(NONE)
-                count = _add_way_to_rack(gear, screen, tables, wish, arms, count, to, wish["rate"] * share, now, dice)
+                count = _add_way_to_rack(gear, screen, tables, wish, arms, count, to, rate, now, dice)
             for at in range(start, count):
                 arms[at]["group"], owners[at] = group, number
             group += 1
@@ -289,7 +295,7 @@ def _ways_over(gear, upper, tor):
 
 @hot
 def design_tests(gear, classes, arms, now, dice):
-    """For links on which loopbacks die: small loopbacks, in any class, that show whether anything gets over them; and
+    """For links on which loopbacks die: small loopbacks, in each class, that show whether anything gets over them; and
     routed probes, which die there too only if the link is dead. Returns how many arms there are."""
     graph, count, dying, checked = gear.graph, 0, 0, np.int64(NONE)
     for link in gear.links:
@@ -300,13 +306,21 @@ def design_tests(gear, classes, arms, now, dice):
             continue
         since = min(gear.links[port]["dying_at"], gear.links[down]["dying_at"])
         is_new = now - since < NEW_BLOCK_S
-        if since == np.inf or count + 2 > len(arms) or draw(dice) * dying > MOST_TESTS * (1 + is_new):
+        if since == np.inf or count + classes >= len(arms) or draw(dice) * dying > MOST_TESTS * (1 + is_new):
             continue
         if gear.nodes[upper]["cost"] < np.inf and lay_loop(gear, arms[count], upper, lower, upper, dice) != NONE:
             is_urgent = is_new or not is_blocked(gear, port)
-            tag = tag_of(lower, ABOVE, int(draw(dice) * classes), SURVEY, True, False, 0)
-            shape(arms[count], tag, TEST_RATES[0] if is_urgent else TEST_RATES[1], LONG if is_urgent else 2, True)
-            arms[count]["group"], count = -1 - count, count + 1
+            model, rate = count, TEST_RATES[0] if is_urgent else TEST_RATES[1] / classes
+            for traffic in range(classes):
+                arms[count] = arms[model]
+                shape(
+                    arms[count],
+                    tag_of(lower, ABOVE, traffic, SURVEY, True, False, 0),
+                    rate,
+                    LONG if is_urgent else 2,
+                    True,
+                )
+                arms[count]["group"], count = -1 - model, count + 1
         routed_at = min(gear.links[port]["routed_at"], gear.links[down]["routed_at"])
         is_routed_over = routed_at > max(since + SETTLED_S, now - NEW_BLOCK_S)
         if is_blocked(gear, port) and lower != checked and not is_routed_over:

@@ -27,6 +27,7 @@ DEAD_PROBES, DEAD_S = 10, 0.5  # chosen: so many routed ones die, for longer tha
 DEAD_SHARE = 0.5  # chosen: and at least this share of those that hashing would give the link
 DEATHS_FADE_S = 1.5  # chosen: strays must not add up
 REACHED_S = 0.3  # chosen: under DEAD_S. Probes for a rack that nothing reaches die anywhere, for want of a route
+DEAD_SCORE = 60.0  # chosen: added for a dead link, whose trial must come before all those that it has set off
 CLEAR_SCORE = 4.0  # chosen: a switch with a higher score in the screen may be what is killing routed probes
 CLEAR_MISSED = 0.4  # chosen: so may anything beyond a mirror that misses more
 
@@ -178,8 +179,8 @@ def suspect_blocked(gear, ports, scores, new_s, score, now):
         near, far = gear.graph.owner[port], gear.graph.peer[port]
         lower, upper = (near, far) if gear.graph.level[near] > gear.graph.level[far] else (far, near)
         if not (link["loss"] or gear.nodes[lower]["loss"] > LOUD or gear.nodes[upper]["loss"] > LOUD):
-            scores[lower, ABOVE, 0] = max(scores[lower, ABOVE, 0], score)
-            scores[upper, BELOW, 0] = max(scores[upper, BELOW, 0], score * link["is_dead"])
+            scores[lower, ABOVE, 0] = max(scores[lower, ABOVE, 0], score + DEAD_SCORE * link["is_dead"])
+            scores[upper, BELOW, 0] = max(scores[upper, BELOW, 0], (score + DEAD_SCORE / 2) * link["is_dead"])
 
 
 def note_swallowing_tors(gear: Gear, now: float) -> None:

@@ -165,7 +165,7 @@ class Dispatcher:
         is_noisy = (
             (now < nodes["noisy_until"][node]) | nodes["is_slow"][node] | (screen.rack_floors[rack, traffic] > NOISY)
         )
-        is_noisy |= watched[node, sending, traffic] == MARKED_WATCH_RATE
+        is_noisy |= watched[node, sending, traffic] >= MARKED_WATCH_RATE
         wishes["is_marked"] = np.where(
             is_routed, is_noisy | (node < gear.first_tor), nodes["cost"][node] >= stems.QUIET
         )
@@ -177,7 +177,7 @@ class Dispatcher:
             LOOK_RANK + score.clip(max=TRIAL_RANK - LOOK_RANK - 1),
             WATCH_RANK + np.random.default_rng(int(self._dice[0])).random(len(sites)),
         )
-        is_only_test = wishes["is_marked"] & is_routed & (watched[node, sending, traffic] == MARKED_WATCH_RATE)
+        is_only_test = wishes["is_marked"] & is_routed & (watched[node, sending, traffic] >= MARKED_WATCH_RATE)
         wishes["rank"][is_only_test] = TRIAL_RANK + 1 + wishes["rank"][is_only_test] / LOOK_RANK / 4
         wishes["long_share"] = is_routed & nodes["is_slow"][node]
         wishes["ways"], wishes["is_single"] = np.where(is_routed & ~wishes["is_marked"], 1, 2), True

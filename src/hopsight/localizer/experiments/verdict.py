@@ -15,7 +15,19 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.records import Wait
-from hopsight.cluster.experiments import DAMAGED, DIED, ENTIRE, LONELY, PARTIAL, PROBES, RUNS, SEVERAL, SINGLE, TAIL
+from hopsight.cluster.experiments import (
+    DAMAGED,
+    DIED,
+    ENTIRE,
+    LONELY,
+    LONG_RUNS,
+    PARTIAL,
+    PROBES,
+    RUNS,
+    SEVERAL,
+    SINGLE,
+    TAIL,
+)
 from hopsight.localizer.experiments.table import ENTRY, EXIT, MISPLACED
 from hopsight.topology.graph import NONE
 
@@ -37,6 +49,7 @@ POOLED_ODDS = 6.0  # chosen: from each of the two controls for lost replies, and
 PATTERN_ODDS = 8.0  # chosen: against a full queue or a token bucket
 STEADY_ODDS = 16.0  # chosen: for a port losing from most of its runs. Those of one moment are not independent
 QUEUE_ODDS, QUEUE_SPELLS = 16.0, 10  # chosen: for a full queue
+QUEUE_HITS = 0.35  # chosen: the most that it hits, of all long runs
 # Derived: of runs with a loss, those that lose several; at up to 1% at random, and in a queue that drops 10% or more.
 SEVERAL_SHARES = 0.1, 0.8
 WHOLE_SHARES = 0.85, 0.3  # chosen: of runs with a loss, those that an outage takes whole; and a policer or a queue
@@ -181,7 +194,7 @@ def _by_pattern(gap: Gap, sort: Sort, own: np.ndarray) -> Sort | None:
     if alone >= PATTERN_ODDS:
         return sort
     is_queue = alone <= -QUEUE_ODDS and gap.spells >= QUEUE_SPELLS and gap.steady < STEADY_ODDS / 2
-    return Sort.queue if is_queue else None
+    return Sort.queue if is_queue and own[SINGLE] + own[SEVERAL] < QUEUE_HITS * own[LONG_RUNS] else None
 
 
 def _odds_of(these: float, others: float, share: float, rival_share: float) -> float:

@@ -222,7 +222,7 @@ class Watch:
         gear, nodes, (odds, _, outlook) = self.gear, self.gear.nodes, self.health
         ripe, watched = min((now - self.began_at - 1.5) / (PERIODS * PERIOD_S), 1), self._watched[: gear.switches]
         is_short = (odds < np.where(watched > 0, *WATCH_MARGINS[::-1]) * HEALTHY_ODDS * ripe) | (outlook < HEALTHY_ODDS)
-        watched[:] = WATCH_RATE * (is_short & (ripe > 0)) * (1 + 2 * (odds < 0))
+        watched[:] = WATCH_RATE * (is_short & (ripe > 0)) * (1 + (odds < 0))
         watched[:, : BELOW + 1] *= ~self.is_unpinnable[: gear.switches, :, None]
         # Where unmarked probes show nothing, or loopbacks cannot go, marked probes to hosts must find the faults.
         tors = slice(gear.first_tor, gear.switches)
@@ -230,7 +230,8 @@ class Watch:
         if len(unpinnable := np.flatnonzero(self.is_unpinnable[: gear.first_tor].any(axis=1))):
             is_below = np.unpackbits(np.bitwise_or.reduce(gear.ancestors[unpinnable]).view(np.uint8), bitorder="little")
             is_noisy |= is_below[tors, None] > 0
-        watched[tors, ROUTED] = np.where(is_noisy, MARKED_WATCH_RATE, watched[tors, ROUTED])
+        marked = MARKED_WATCH_RATE * (1 + nodes["is_slow"][tors, None])  # slow hosts answer only a part in time
+        watched[tors, ROUTED] = np.where(is_noisy, marked, watched[tors, ROUTED])
 
     def orders(self, now: float) -> ArmOrders:
         limits = self.gear.policers["limit"][REPLIES, self.gear.first_tor : self.gear.switches]
