@@ -223,13 +223,14 @@ class Trials:
         cleared = tuple(graph.peer[first + np.flatnonzero(counts.odds[:-1] > 0)].tolist())
         new = Fault(site, leg, gap, found, port, now, now, now, float(trial["counted_from"]), cleared)
         others = self._faults.at(site[0])
-        known = self.refined.get(slot) or next((it for it in others if it.port == port or it.port == NONE), None)
+        known = self.refined.get(slot) or next((it for it in others if it.port in (port, NONE)), None)
         if not (known and known.is_active(now)) and len(self.losses_of(new)) < LISTED:
             return Wait.losses
-        if known:
+        if known and known in others:
             self._renew(known, new, now)
         else:
             self._faults.add(known := new)
+            self.refined |= {slot: new} if slot in self.refined else {}
         for other in others:  # a fault of the whole switch may first have shown on one link
             if (
                 other is not known
