@@ -194,9 +194,6 @@ def _doubt_near_silent_host(run, gaps, place, traces, seen, erspan, is_large):
 def weigh_gaps(run, gaps, traces, seen, erspan, is_large):
     """Decides which probes count as having died in each, and in what shape."""
     onward, sound, is_answering = run["fresh"], ~run["damaged"], _is_host_answering(run, gaps, is_large)
-    for gap in gaps[: run["gaps"]]:  # the ToR's numbering says more than a host that may yet answer
-        if gap["far"] == run["turn"] - 1 and run["length"] >= LONG and erspan[run["path"][run["outward"]]] >= 2:
-            is_answering &= run["fresh"] & sound & ~run["replied"] & ~run["vouched"] == 0
     for place in range(run["gaps"]):
         gap, following = gaps[place], gaps[place + 1]["ended"] * (gaps[place]["far"] != HOME)
         gap["reached"], onward = onward * (not run["is_later"] or gap["near"] >= run["turn"]), onward & ~gap["ended"]

@@ -57,6 +57,7 @@ LISTED, REPLAYS = 3, 5  # given: an alert rests on several probes. Chosen: flows
 # Chosen: where a larger share dies just beyond a gap, too few get on to test its far mirror, whose every lapse then
 # looks like loss in the gap.
 MOST_NEXT = 0.35
+CUT_OFF_S = 2.0  # measured: a dead switch's links are all shown dead within so long of each other
 MOST_ROWS = 200
 LISTED_SHAPES = {
     Sort.damage: (DAMAGED,),
@@ -219,6 +220,9 @@ class Trials:
                 return Wait.far_end
             if any(other.port == graph.far_port[port] and other.is_active(now) for other in self._faults.at(peer)):
                 return Wait.far_end
+            is_cut_off = math.isinf(gear.nodes["cost"][site[0]]) and now - trial["counted_from"] < CUT_OFF_S
+            if is_cut_off and found.sort is Sort.outage:
+                return Wait.link
             port = port if peer < gear.switches else NONE
         cleared = tuple(graph.peer[first + np.flatnonzero(counts.odds[:-1] > 0)].tolist())
         new = Fault(site, leg, gap, found, port, now, now, now, float(trial["counted_from"]), cleared)
