@@ -50,7 +50,8 @@ def gap(
 
 
 def found(table: Gap) -> Finding:
-    assert isinstance(finding := verdict(table, CRITICAL), Finding), finding
+    finding = verdict(table, CRITICAL)
+    assert isinstance(finding, Finding), finding
     return finding
 
 

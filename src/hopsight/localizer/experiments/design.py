@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import DAMAGED, LONG, PROBES
-from hopsight.localizer.experiments.gear import DECAP, first_port, is_blocked, is_heard
+from hopsight.localizer.experiments.gear import DECAP, SETTLED_S, first_port, is_blocked, is_heard
 from hopsight.localizer.experiments.parts import EAST_WEST, FROM_ABOVE, PARTS, link_entry
 from hopsight.localizer.experiments.screen import score_of
 from hopsight.localizer.experiments.stems import (
@@ -30,7 +30,6 @@ HOST_RUN = 24  # chosen: a host that is policed to 300 replies a second still an
 FOCUS = 3.0  # chosen: the weight of a port's losses beyond its share, against the draws that are spread evenly
 PORT_RATE = 1200.0  # chosen: for one NIC; about what the usual `nic_cap` leaves
 NEW_BLOCK_S = 2.5  # chosen: for so long a blocked link is tested hard, in case it is dead
-SETTLED_S = 0.3  # derived: news that comes later than this after a link stopped is of probes sent since
 TEST_RATES = 400.0, 24.0  # chosen: over a link on which loopbacks die, at first and afterwards
 CHECK_RATES = 80.0, 4.0  # chosen: single routed probes a second that would take it, likewise
 MOST_TESTS, MOST_CHECK_RATE = 48, 15_000.0
@@ -322,7 +321,7 @@ def design_tests(gear, classes, arms, now, dice):
                 )
                 arms[count]["group"], count = -1 - model, count + 1
         routed_at = min(gear.links[port]["routed_at"], gear.links[down]["routed_at"])
-        is_routed_over = routed_at > max(since + SETTLED_S, now - NEW_BLOCK_S)
+        is_routed_over = routed_at > max(since + 3 * SETTLED_S, now - NEW_BLOCK_S)
         if is_blocked(gear, port) and lower != checked and not is_routed_over:
             tor, checked = tor_below(gear, lower, dice), lower
             lay_way_to_hosts(gear, arms[count], np.int64(NONE), tor, np.int64(NONE), dice)

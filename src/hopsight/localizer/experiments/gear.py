@@ -14,6 +14,7 @@ from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import LOWER, NONE, UPPER, Graph, ancestry, port_towards
 
 LOUD = 0.01  # chosen: from here up a fault spoils the probes that cross it
+SETTLED_S = 0.3  # derived: news that comes later than this after a change is of probes sent since
 SILENT_S = 1.5  # derived: three of the analyzers' reports; a mirror has then stopped
 
 # Each port stands for its link in the direction that leaves by it. Times are those at which the news came.

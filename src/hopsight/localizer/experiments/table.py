@@ -35,8 +35,10 @@ from hopsight.cluster.experiments import (
     TAIL,
 )
 from hopsight.localizer.experiments.gear import (
+    SETTLED_S,
     first_port,
     is_blocked,
+    is_heard,
     missed_share,
     port_to,
 )
@@ -228,6 +230,9 @@ def is_readable(gear, row, gap, now):
     if not counts[ENTIRE] or far == NONE:
         return True
     link = gear.links[port_to(gear, near, far)]
+    # A link that routed probes cross is not shut, and a switch that ends no IP-in-IP would have copied these first.
+    if gap == BEFORE and row["rack"] == NONE and link["routed_at"] > link["blocked_at"] + SETTLED_S:
+        return is_heard(gear, node, now) and missed_share(gear, node, False) < MOST_MISSED
     return link["is_dead"] or now - (link["intact_at"] if row["rack"] == NONE else link["routed_at"]) < WITNESS_S
 
 
