@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
+from hopsight.base.records import Cause, Either, Kind, Loss, Part
 from hopsight.base.records import Evidence as LostProbe
-from hopsight.base.records import Kind, Loss, Part
 from hopsight.cluster.experiments import AFTER, BEFORE
 from hopsight.localizer.experiments.faults import Fault
 from hopsight.localizer.experiments.gear import SILENT_S
@@ -36,8 +36,22 @@ class Events:
             congestion_ruled_out=found.sort is not Sort.queue,
             loss=interval.model_copy(update={"lost": round(found.rate * found.probes), "of": round(found.probes)}),
             signature=self.signature(fault),
+            either=self._either(fault, now),
             **self._watch.extents.shown(fault),
         )
+
+    def _either(self, fault: Fault, now: float) -> Either | None:
+        """Nothing tells a ToR that drops all after copying it from one whose hosts and IP-in-IP have both stopped."""
+        state, name = self._gear.nodes[fault.node], self._site.name_of(fault.node)
+        is_total = fault.finding.rate > 0.9 and fault.port == NONE
+        if not (is_total and state["silenced_at"] <= now < state["copied_at"] + SILENT_S):
+            return None
+        sound = "it ends no IP-in-IP and its hosts are off or silent"
+        causes = [
+            Cause(kind="fault", switches=[name], text="it drops everything"),
+            Cause(kind="hosts_and_ip_in_ip", switches=[name], text=sound),
+        ]
+        return Either(seen=f"nothing leaves {name}", causes=causes)
 
     @staticmethod
     def signature(fault: Fault) -> list[int]:

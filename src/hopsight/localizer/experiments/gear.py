@@ -41,7 +41,7 @@ NODE = np.dtype(
         ("routed_at", "f8"),  # it passed on a routed probe or a reply
         ("changed_at", "f8"),  # one of its links was last blocked or opened
         ("overrun_until", "f8"),  # its policer of IP-in-IP is dropping loopbacks
-        ("muted_at", "f8"),  # when it last became `is_mute`
+        ("silenced_at", "f8"),  # since when none of a ToR's hosts has answered; or inf
         ("noisy_until", "f8"),  # a ToR whose unmarked probes are lost for some other reason, and so show nothing
         ("due", "f4", 2),  # its copies of small and of large probes; fading
         ("missed", "f4", 2),
@@ -98,7 +98,7 @@ class Gear(NamedTuple):
             for name in table.dtype.names or ():
                 table[name] = -np.inf if name.endswith(("_at", "_until")) else 0
         links["dying_at"] = links["blocked_at"] = links["routed_dying_at"] = policers["limit"] = np.inf
-        nodes["copied_at"], nodes["is_tried"] = now, site.scope.owned
+        nodes["copied_at"], nodes["silenced_at"], nodes["is_tried"] = now, np.inf, site.scope.owned
         nodes["has_egress"][: len(fabric)] = fabric.egress != EGRESS_NONE
         nodes["has_chips"] = np.bincount(graph.owner, graph.chip) > 0
         nodes["is_stand_in"] = site.scope.folding.is_stand_in if site.scope.folding else False

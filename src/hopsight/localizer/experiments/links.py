@@ -187,10 +187,10 @@ def note_swallowing_tors(gear: Gear, now: float) -> None:
     """A ToR that drops all that it is sent copies each probe first, so routed ones seem to reach hosts that are off.
     The control is the moment: its loopbacks and all its hosts stopped together."""
     tors = gear.nodes[gear.first_tor : gear.switches]
-    is_stopped = tors["is_mute"] & ~tors["is_slow"] & np.isinf(tors["cost"]) & (now - tors["copied_at"] < SILENT_S)
+    is_stopped = (tors["silenced_at"] <= now) & np.isinf(tors["cost"]) & (now - tors["copied_at"] < SILENT_S)
     for rack in np.flatnonzero(is_stopped).tolist():
         ports = ports_of(gear.graph, gear.first_tor + rack, UPPER)
         uplinks = gear.links[ports.start : ports.stop]
         stopped_at = uplinks["dying_at"][np.isfinite(uplinks["dying_at"])].max(initial=-np.inf)
-        if tors["looped_at"][rack] > -np.inf and abs(tors["muted_at"][rack] - stopped_at) < SILENT_S:
+        if tors["looped_at"][rack] > -np.inf and abs(tors["silenced_at"][rack] - stopped_at) < SILENT_S:
             uplinks["is_dead"] = np.isfinite(uplinks["blocked_at"])

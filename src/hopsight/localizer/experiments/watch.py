@@ -124,8 +124,8 @@ class Watch:
             self.probers.note_sent(self.site.fabric.prober_names.index(prober), report.loopbacks["probes"].sum() / 12)
         tors = self.gear.nodes[self.gear.first_tor + report.first_rack :][: len(report.hosts)]
         sent, prompt, slow = report.hosts[:, [SENT, ANSWERED, ANSWERED_SLOWLY]].T
-        is_mute = prompt < MUTE_SHARE * sent
-        tors["muted_at"][is_mute & ~tors["is_mute"]], tors["is_mute"] = now, is_mute
+        is_mute = tors["is_mute"] = prompt < MUTE_SHARE * sent
+        tors["silenced_at"] = np.where((sent > 0) & (prompt + slow == 0), np.minimum(tors["silenced_at"], now), np.inf)
         tors["is_slow"] = ((slow > SLOW_SHARE * sent) & (prompt < PROMPT_SHARE * sent)) | (is_mute & (slow > 10))
 
     # Each pass
