@@ -31,6 +31,9 @@ That switch's death is not paged ([WIRE2](bugs/WIRE2.md)).
 
 After those, 13 runs beside a lossy prober paged each fault within 2.2 s, and broke no check.
 
+The core that decides by experiments took each prober for the others' control. So it excused a prober's own switch, which read healthy while it lost 0.1%. Only probers with the same reach are compared now.
+That core still draws a loopback's ways down and up apart, and those that end at another prober's switch are not sent, so it is slower on such a fabric.
+
 ## Servers bonded to two ToRs
 
 Not built; these were thought through. The reply leaves by the member that the host's own hash picks, and both cores take a reply's first switch to be its probe's last.

@@ -4,9 +4,9 @@ from hopsight.cluster.experiments import LOST_PROBE
 from hopsight.localizer.experiments.probers import Probers
 
 
-def lossy_after(rounds: list[tuple[int, int, int]]) -> list[bool]:
+def lossy_after(rounds: list[tuple[int, int, int]], reach: tuple = ((1, 1), (1, 1))) -> list[bool]:
     """Each half second: the loopbacks of two probers, and how many the second lost."""
-    probers, found = Probers(2), []
+    probers, found = Probers(np.array(reach, bool)), []
     for turn, (*sent, lost) in enumerate(rounds):
         losses = np.zeros(lost, LOST_PROBE)
         losses["nic"], losses["prober"], losses["probes"] = -1, 1, 1
@@ -29,7 +29,7 @@ def test_one_that_goes_on_losing_is():
 
 def lossy_at_end(*spells: tuple[int, int]) -> list[bool]:
     """Two probers each send 2,500 loopbacks in a spell of half a second, which has what each lost."""
-    probers, losses = Probers(2), np.zeros(2, LOST_PROBE)
+    probers, losses = Probers(np.ones((2, 1), bool)), np.zeros(2, LOST_PROBE)
     losses["nic"], losses["prober"] = -1, (0, 1)
     for number, lost in enumerate([(0, 0)] * 5 + [*spells]):
         losses["probes"] = lost
@@ -46,3 +46,7 @@ def test_one_that_loses_more_is_found_between_spells_in_which_all_lose_much():
 
 def test_such_spells_alone_blame_neither():
     assert lossy_at_end(*[(300, 520), (0, 1), (1, 0), (20, 45)] * 3) == [False, False]
+
+
+def test_a_prober_under_another_switch_is_no_control_since_the_loss_may_be_that_switchs():
+    assert not any(lossy_after([(3000, 3000, 60)] * 10, reach=((1, 0), (0, 1))))

@@ -16,7 +16,9 @@ LEAST_RATIO = 2.0  # chosen: and only loss beyond so many times theirs counts, s
 
 
 class Probers:
-    def __init__(self, count: int) -> None:
+    def __init__(self, reach: np.ndarray) -> None:
+        """`reach` is from `topology.reach`. A prober under other switches takes other routes, and is no control."""
+        count, self._alike = len(reach), [(reach == own).all(axis=1).argmax() for own in reach]
         self._sent, self._lost = np.zeros((2, count))  # since the last review
         self._fading = np.zeros((2, count))  # the same two
         self.losses = np.zeros(count)  # the share that each is known to lose
@@ -39,7 +41,8 @@ class Probers:
         self._fading = self._fading * math.exp(-seconds / MEMORY_S) + new
         self._fading[1] *= self._sending_s > SETTLING_S
         (sent, lost), self._sent[:], self._lost[:] = self._fading, 0, 0
-        others = (lost.sum() - lost + 1) / (sent.sum() - sent + 1)
+        all_lost, all_sent = (np.bincount(self._alike, each)[self._alike] for each in (lost, sent))
+        others = (all_lost - lost + 1) / (all_sent - sent + 1)
         expected = LEAST_RATIO * others * (sent + sent.max() / 2) / 1.5 + 1e-9
         odds = np.where(lost > expected, lost * np.log((lost + 1e-9) / expected) - lost + expected, 0)
         is_lossy = odds > np.where(self.losses > 0, SOUND_ODDS, LOSSY_ODDS)

@@ -24,6 +24,7 @@ from hopsight.plan.rounds import Avoided, join
 from hopsight.plan.site import Site
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
 from hopsight.topology.graph import LOWER, NONE, UPPER
+from hopsight.topology.reach import reach_of
 
 BACKGROUND_PERIODS = 4  # chosen: background is the least loss of any such spell among the last eight
 TAKEN_BACK_S = 4.0  # chosen: what is newly known to lose probes may have done so for this long
@@ -37,7 +38,7 @@ class Watch:
         self.site, self.began_at, self.gear = site, now, Gear.of(site, now)
         self.screen, self.faults = Screen.of(site), Faults(site, self.gear)
         self.trials = Trials(site, self.gear, self.screen, self.faults)
-        self.probers = Probers(len(site.fabric.prober_names))
+        self.probers = Probers(reach_of(site.graph))
         self.extents, self.hosts = Extents(site, self.gear, self.faults), HostWatch(site, self.gear, now)
         self._dispatcher = Dispatcher(site, self.gear, self.screen, self.trials, self.faults, self.extents)
         self.reports: dict[str, tuple[messages.Baseline, float]] = {}  # each prober's last, and when
