@@ -23,3 +23,8 @@ Only each switch's highest TTL counts now, and a link must be seen twice.
 ## Policers
 
 A test at hopsight's own rate would take a second for each switch. A burst of 100 finds only small buckets, and the report says what was tried: "pass a burst of 100".
+
+## Measured
+
+Against the lab in virtual time, on the fabric of `tenth` with 1% of copies lost: 193,923 probes in 198 s, and no finding. All 1,200 switches, 8,896 links and 20,000 NICs passed.
+It took 67 s of CPU and 640 MB, the lab's included. For Larkfield it plans 2.2 million probes in 6 s; that run was not made. `mirror-config --all` writes Larkfield's 36,000 files in 19 s of CPU.
