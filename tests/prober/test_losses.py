@@ -102,5 +102,5 @@ def test_a_racks_counts_and_its_silent_nics(site, write):
     rack = int(site.fabric.nic_switch[3]) - site.fabric.first_tor
     answered, hosts, silent = detector.take_counts(range(6), 101.0)
     assert answered[rack, 0, 0] == answered.sum() == PROBES - 1
-    assert hosts[rack, :3].tolist() == [PROBES, PROBES - 1, 0] and not len(silent)
+    assert hosts[rack].tolist() == [PROBES, PROBES - 1, 0, 0, 0, 0] and not len(silent)
     assert not len(detector.take_counts(range(6), 102 + SILENT_S)[2]), "NICs that get no probes are not called silent"
