@@ -7,6 +7,7 @@ from hopsight.localizer.experiments.faults import ACTIVE_S
 from hopsight.localizer.experiments.gear import LOUD, SILENT_S
 from hopsight.localizer.experiments.health import HEALTHY_ODDS
 from hopsight.localizer.experiments.notices.notices import Notices
+from hopsight.localizer.experiments.screen import PERIOD_S, PERIODS
 from hopsight.localizer.experiments.table import MOST_MISSED
 from hopsight.localizer.experiments.tags import ABOVE, ROUTED
 from hopsight.localizer.experiments.verdict import Sort
@@ -72,8 +73,11 @@ class Surveyor:
         lossy = np.flatnonzero(gear.links["is_dead"])
         ends = np.append(graph.owner[lossy], graph.peer[lossy])
         is_unprobed = all(now - at > UNHEARD_S for _, at in watch.reports.values())
+        # A ToR that now and then drops all for its hosts looks like hosts that fall silent.
+        were_mute = gear.first_tor + np.flatnonzero(now - watch.hosts.baselines.muted_at < PERIODS * PERIOD_S)
         reasons = np.full(gear.switches, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
+            (Reason.hosts_not_answering, were_mute),
             (Reason.loss_not_located, is_short.any(axis=1)),
             (Reason.too_few_probes, (is_short & (clean < HEALTHY_ODDS).any(axis=2)).any(axis=1)),
             (Reason.hosts_not_answering, nodes["is_mute"] | (nodes["is_slow"] & is_short[:, ROUTED])),

@@ -125,7 +125,7 @@ class Watch:
             self.probers.note_sent(self.site.fabric.prober_names.index(prober), report.loopbacks["probes"].sum() / 12)
         tors = self.gear.nodes[self.gear.first_tor + report.first_rack :][: len(report.hosts)]
         sent, prompt, slow = report.hosts[:, [SENT, ANSWERED, ANSWERED_SLOWLY]].T
-        is_mute = tors["is_mute"] = prompt < MUTE_SHARE * sent
+        is_mute = tors["is_mute"] = (prompt < MUTE_SHARE * sent) & (not report.deaf)  # then it may be the prober
         tors["silenced_at"] = np.where((sent > 0) & (prompt + slow == 0), np.minimum(tors["silenced_at"], now), np.inf)
         tors["is_slow"] = ((slow > SLOW_SHARE * sent) & (prompt < PROMPT_SHARE * sent)) | (is_mute & (slow > 10))
 
@@ -240,4 +240,5 @@ class Watch:
             (rack, float(limits[rack].round(-1)))
             for rack in np.flatnonzero(limits < self.site.probing.nic_cap).tolist()
         )
-        return ArmOrders(self._dispatcher.arms(self.scores, self._watched, now), self.avoided, limited)
+        arms = join([self._dispatcher.arms(self.scores, self._watched, now), self.hosts.arms])
+        return ArmOrders(arms, self.avoided, limited)

@@ -6,16 +6,19 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import BEFORE, HOST, NEXT, PROBES, TAIL, Census
-from hopsight.localizer.coverage.notices.port_test import PortTest
+from hopsight.localizer.coverage.notices.port_test import MOST_FOLLOWED, PORT_RATE, PortTest
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.experiments.gear import SILENT_S, Gear
 from hopsight.localizer.experiments.table import events_in, missed_at
-from hopsight.localizer.experiments.tags import OWN, OWN_PORT, TWIN, role_of
+from hopsight.localizer.experiments.tags import OWN, OWN_PORT, ROUTED, TWIN, role_of, tag_of
 from hopsight.localizer.experiments.verdict import QUIET_SHARE
+from hopsight.plan.arms import ARM, NO_ARMS
+from hopsight.plan.rounds import EVERY_MS, NICS
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, NONE
 
 MISSING_MARGIN = 4.0  # chosen: a reply's first copy may be missing so many times as often as its mirror's mean says
+DOUBT_ODDS, DOUBT_TIMES = 1.5, 5  # chosen: a port that has just lost a probe gets so many times PORT_RATE
 EXCESS = 4.0  # chosen: runs lost at the hosts in SILENT_S, beyond those of quiet loss, that are more than chance
 
 
@@ -28,6 +31,7 @@ class HostWatch(PortTest):
         self.deliveries, self.passed_at = np.zeros((site.nodes, 2)), np.full(len(site.graph.peer), -np.inf)
         self._to_nics, self._to_racks = np.zeros(len(site.rack_of)), np.zeros(len(self._sizes))  # since the last review
         self._excess = np.zeros(gear.switches)  # fading
+        self.arms = NO_ARMS  # to be ordered until the next review
 
     def add_census(self, census: Census, now: float) -> None:
         for column, name in enumerate(("delivered", "undelivered")):
@@ -57,6 +61,18 @@ class HostWatch(PortTest):
         self._to_nics[:] = self._to_racks[:] = 0
         self.deliveries *= kept
         self._excess *= kept
+        self.arms = self._arms_for_ports()
+
+    def _arms_for_ports(self) -> np.ndarray:
+        """Unmarked probes for the ports that are most in doubt, and for lossy ones that the baseline seldom probes."""
+        in_doubt = np.flatnonzero((self._tests["odds"] > DOUBT_ODDS) & ~self._tests["is_lossy"])
+        in_doubt = self._nics[in_doubt[np.argsort(-self._tests["odds"][in_doubt])[:MOST_FOLLOWED]]]
+        nics = np.append(in_doubt, self.to_follow())
+        arms, tors = np.zeros(len(nics), ARM), self._site.fabric.nic_switch[nics]
+        arms["number"], arms["kind"], arms["first"] = tag_of.py_func(tors, ROUTED, 0, OWN_PORT, 0, 0, 0), NICS, nics
+        arms["rate"], arms["run"], arms["every"] = PORT_RATE, 1, EVERY_MS
+        arms["rate"][: len(in_doubt)] *= DOUBT_TIMES
+        return arms[self._gear.nodes["is_tried"][tors]]
 
     def has_last_hop_loss(self) -> np.ndarray:
         """For each switch, whether its hosts together lose more than quiet loss."""
