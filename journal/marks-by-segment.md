@@ -100,6 +100,16 @@ Once a trial has shown light queues, the screen now counts only loss beyond them
 
 In seed 1, trials at other ToRs rose from 1.4 to 4.9. Why was not found.
 
+### On real processes it fails
+
+`tenth-production` with the switch on, at 355cfa5d with the localizer's process mended to start this decider. One run, on a shared machine:
+
+| in time | never paged | false | median | never resolved | partial | copies a second | busiest localizer | all processes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 53 of 60 | 2 | 0 | 2.24 s | 33 alerts | 19% | 2.3 million | 0.40 core | 3.73 cores |
+
+The probers were at full load and kept 59% of their pace. Mends followed in 58861b71, but the drill has not been run again, so nothing shows that they are enough.
+
 ## Wrong guesses and bugs on the way
 
 - Outcomes took a leaf's missing copy as proof that a probe never got there, even where the leaf was not to copy it.
