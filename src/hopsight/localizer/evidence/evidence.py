@@ -239,10 +239,8 @@ class Evidence:
     def review(self, now: float) -> None:
         self.history.note(now)
         levels = self.site.fabric.level[: self.site.fabric.first_tor]
-        dying = (self.known.faults["rate"].clip(max=1) * self.is_dead(now))[: len(levels)]
-        self.dying = np.bincount(levels, dying, self.site.fabric.levels) / np.bincount(
-            levels, minlength=self.site.fabric.levels
-        ).clip(1)
+        dying, count = self._taken_by_the_dead(now)[: len(levels)], self.site.fabric.levels
+        self.dying = np.bincount(levels, dying, count) / np.bincount(levels, minlength=count).clip(1)
         self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
         self.links.note_dead(self._taken_on_way_down())
         self._has_vanished = self._vanished(now)
@@ -269,6 +267,14 @@ class Evidence:
         self.gaps.review(self.can_loop, now)
         self.cuts.review(self.would_show_death, self.baselines.late_reply_at, now)
         self.is_missed[[*self.starved.tors, *self.gaps.dead, *self.cuts.eating]] = True
+
+    def _taken_by_the_dead(self, now: float) -> np.ndarray:
+        """For each node, the share of its probes. One that passes nothing takes all, though its rate may read low and
+        its last copies straggle in for seconds. Otherwise the racks behind it would seem to have silent hosts."""
+        faults = self.known.faults
+        taken, lifeless = faults["rate"].clip(max=1) * self.is_dead(now), faults[self.lifeless]
+        taken[self.lifeless] = (lifeless["rate"] > 1 / FEW) & (lifeless["port"] == NONE)
+        return np.asarray(taken)
 
     def _find_lifeless(self) -> list[int]:
         """Each is dead or off, or else nothing gets to it. Where loopbacks died long before, they do not say when."""

@@ -157,7 +157,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= ~_died_while_off(evidence, weighing) & ~_may_be_twins(evidence, weighing)
     is_sure &= ~_were_bound_for_the_dead(evidence, weighing) & ~lost_beside_known_way(evidence, weighing)
     is_sure &= ~_were_lost_with_their_pod(evidence, weighing) & ~may_be_bound_for_bad_uplink(evidence, weighing)
-    is_sure &= ~went_past_unseen(evidence, weighing)
+    is_sure &= ~went_past_unseen(evidence, weighing) & ~_would_die_on_any_link(evidence, weighing)
     is_sure &= ~may_be_its_probers(site, int(fault["node"]), rows["loss"], weighing.shares)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
@@ -347,6 +347,10 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         peers = peers[peers < len(evidence.site.fabric)]
         shares = evidence.mirrors.shares_with_gaps(since - RECENT_S, peers[known.beside[peers, side] > LOUD / FEW])
         is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since)
+        # Loopbacks that have only just begun to pass a neighbour do not clear it of what was lost before.
+        far_ports = evidence.site.graph.far_port[ports_of(evidence.site.graph, int(hop["node"]), side)]
+        links = evidence.links.table[far_ports[far_ports != NONE]]
+        is_located[those] &= rows["sent_by"][those] > links["blocked_at"][links["state"] < State.blocked].max(initial=0)
     # A fault of the port that they came in by does not show where they were going either.
     going_up = (unnamed | (is_shared & (fault["port"] != NONE))) & (own["way"] == UP) & (rows["loss"]["nic"] >= 0)
     if step > 0 and going_up.any() and _went_to_one(evidence, int(fault["node"]), now):
@@ -647,6 +651,20 @@ def _died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     back_by_s = RECENT_S / 2 * (not _is_on_dead_links(evidence, weighing))  # its return is told of a review late
     was_off = rows["sent_by"] < evidence.avoided_at[_ends_of(evidence, weighing.fault)].max() + back_by_s
     return np.asarray(was_off & (losses["nic"] < 0) & (losses["together"] == losses["arrived"]))
+
+
+def _would_die_on_any_link(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """For a fault on a link: the loopbacks, if they stopped passing it no later than all the others of its side, which
+    read as shut. Those switches end no IP-in-IP, and the routed probes that made it seem dead may have died on any."""
+    graph, fault = evidence.site.graph, weighing.fault
+    if not is_on_link.py_func(graph, fault):
+        return np.zeros(len(weighing.rows), bool)
+    port = int(fault["port"] if fault["slot"] & 1 == LEAVING else graph.far_port[fault["port"]])
+    table = evidence.links.table
+    others = table[[at for at in ports_of(graph, graph.owner[port], side_of(graph, port)) if at != port]]
+    is_so = len(others) > 1 and (others["state"] == State.shut).all()
+    is_so = is_so and table["passed_at"][port] < others["passed_at"].max() + SHUT_S
+    return np.asarray((weighing.rows["loss"]["nic"] < 0) & is_so)
 
 
 def _may_be_twins(evidence: Evidence, weighing: Weighing) -> np.ndarray:
