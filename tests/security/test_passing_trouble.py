@@ -70,7 +70,7 @@ def test_tokens_count_again_once_their_file_can_be_read(tmp_path, monkeypatch):
     old, roster = tokens.grant(path, olga), tokens.Roster(path)
     new = tokens.grant(path, olga)
 
-    def no_descriptor(_: Path) -> str:
+    def no_descriptor(_: Path, **__: object) -> str:
         raise OSError(errno.EMFILE, "Too many open files")
 
     with monkeypatch.context() as patch:
