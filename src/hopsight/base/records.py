@@ -181,6 +181,7 @@ class AlertEvent(Part, _Heading):
     page: int = 0  # 1 as it fires, and one more each time it grows; 0 in events from before pages were counted
     grew: Growth | None = None  # how, in an update that pages anew: see localizer/growth.py
     by: str | None = None  # who acknowledged
+    acknowledged_evidence: list[Evidence] = []  # in an acknowledgement without `parts`: that of the event before it
     note: str | None = None
 
     @property
@@ -210,11 +211,17 @@ class AlertEvent(Part, _Heading):
 
     def acknowledged(self, seq: int, at: float, by: str, note: str | None = None) -> "AlertEvent":
         taken = {"seq": seq, "state": "acknowledged", "at": at, "by": by, "note": note}
-        return self.without_evidence().model_copy(update=taken)
+        kept = {"acknowledged_evidence": [] if self.parts else self.evidence}
+        return self.without_evidence().model_copy(update=taken | kept)
+
+    def as_claim(self) -> "AlertEvent":
+        """With an acknowledgement's evidence back in its place, for a localizer that never saw the event before it."""
+        kept = self.acknowledged_evidence
+        return self.model_copy(update={"evidence": kept, "acknowledged_evidence": []}) if kept else self
 
     def without_evidence(self) -> "AlertEvent":
         """For an event that repeats this claim and is no news. Its `parts` keep theirs, for the next update."""
-        return self.model_copy(update={"evidence": [], "grew": None})
+        return self.model_copy(update={"evidence": [], "acknowledged_evidence": [], "grew": None})
 
     def names_link_of(self, other: "AlertEvent") -> bool:
         """Whether this alert stands for the other, from the link's far end. One that does not page cannot."""

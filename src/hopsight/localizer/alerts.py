@@ -160,7 +160,7 @@ class AlertWriter:
             self._own_open.discard(event.switch)
             self._resolutions[event.switch] = event
         elif not (event.state == "acknowledged" and last and last.seq == event.seq - 1 and self.open(event.switch)):
-            self._claims[event.switch] = event
+            self._claims[event.switch] = event.as_claim()
             self._own_open.update(filter(self._owns, [event.switch]))
         self._changed(event)
 

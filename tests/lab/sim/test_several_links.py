@@ -68,6 +68,13 @@ def test_a_switch_that_dies_as_the_localizer_restarts_pages_once_more_and_for_al
     assert {(event.page, event.peer, event.servers_affected) for event in events} == {(1, FIRST, 1), (2, None, 8)}
 
 
+def test_an_acknowledged_cable_keeps_its_evidence_when_a_restarted_localizer_adds_another() -> None:
+    restart = {"at": 3, "for": 1, "kind": "kill", "process": "analyzer-0"}
+    events = told(10, link(FIRST, 0, 0.05), restart, link(SECOND, 3, 0.02))
+    assert peers(events[-1]) == {FIRST, SECOND}
+    assert all(part.evidence for event in events for part in (event, *event.parts))
+
+
 def test_a_cable_that_loses_only_during_maintenance_never_pages() -> None:
     work = {"at": 2, "for": 4, "kind": "maintenance", "switch": TOR}
     passing, lasting = link("host-0-1-4", 3, 0.05) | {"for": 1}, link(SECOND, 7, 0.05)
