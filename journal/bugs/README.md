@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (65)
+## Open, or partly fixed (66)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -74,8 +74,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged | late or missed | `lab/sim/test_fabric_files.py` |
+| [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | none yet |
 
-## Fixed (499)
+## Fixed (500)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -494,6 +495,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N980](N980.md) | A switch with a bad link pages twice when it dies | wrong answer | `lab/sim/test_several_links.py` |
 | [N982](N982.md) | A webhook stalls on alerts that have moved to the archive | late or missed | `api/test_moved_alerts.py` |
 | [N983](N983.md) | `mirror-config` replaces an ACL that a terminal's log or a paste has hidden | wrong answer | `cli/test_switches.py` |
+| [N984](N984.md) | An alert that grows after an acknowledgement and a restart lists no probes | wrong answer | `lab/sim/test_several_links.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
