@@ -110,6 +110,13 @@ In seed 1, trials at other ToRs rose from 1.4 to 4.9. Why was not found.
 
 The probers were at full load and kept 59% of their pace. Mends followed in 58861b71, but the drill has not been run again, so nothing shows that they are enough.
 
+## What is left
+
+- On switches that overwrite the inner DSCP, arms are marked over most of their route, and the cell's doses do not allow for those copies. A change of mode hides marks for about 1.2 s.
+- These notices are not given: `ambiguous_loss` for a whole pod or beside a dead twin, a lone prober's `prober_loss`, and `link_shut` beside a switch without IP-in-IP.
+- The bench in `tests/localizer` feeds only the other decider. Only scenario tests can hold both, with `pytest --experiments`, and no routine run passes that option.
+- With it, cases in `test_lone_prober.py` and `test_own_drops.py` fail. The latter patch the other decider's surveyor, but a leaf's fault is also really missed there while the only prober is in trouble.
+
 ## Wrong guesses and bugs on the way
 
 - Outcomes took a leaf's missing copy as proof that a probe never got there, even where the leaf was not to copy it.
