@@ -1,7 +1,7 @@
 # N123: A quiet fault beside a faulty leaf is alerted late, or put on one link
 
 - **State:** partly fixed
-- **Kind:** wrong answer
+- **Kind:** other
 - **Test:** `tests/lab/sim/test_hidden_faults.py::test_the_fault_is_found[two ToRs on the one sound leaf]`, `tests/lab/sim/test_side_by_side.py::test_a_tors_loss_is_put_on_all_of_it_in_time_though_one_of_its_leaves_loses_as_much`; what is left: `tests/lab/sim/test_claims.py::test_it_is_told_once_and_truly[and no wait for the other link, nor for what lost copies leave at the far end]`
 - **Known issue:** While a leaf loses a little, the alert for as little loss on a ToR below it may name only the ToR's other link for its first six seconds or so.
 
@@ -39,3 +39,5 @@ allowance of marked probes yields about 70 a second. The four seeds that pass do
 Nor can the first page say less: the link is true in both cases, and the whole ToR in only one.
 
 **The first test again.** On other draws one ToR stayed a warning: what it lost on the way to the lossy leaf was put on that leaf, so its rate read half. Its severity now goes by the replies to its sound leaves (`inference/onward.py`), and it pages after 4.5 s.
+
+What is left is vague and not false: the link that is named does lose.

@@ -1,9 +1,9 @@
 # N4: A fault is given too mild an alert, or reads healthy, on new seeds
 
 - **State:** partly fixed
-- **Kind:** wrong answer
-- **Test:** those of the bugs below, and `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`. Expected to fail: `tests/lab/sim/test_claims.py::test_a_quiet_bad_link_is_named_on_a_working_day`
-- **Known issue:** On simulated working days with policed mirrors and many faults at once, the alert for a quiet bad link now and then names only its spine.
+- **Kind:** other
+- **Test:** those of the bugs below, and `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`, `tests/lab/sim/test_claims.py::test_a_quiet_bad_link_is_named_on_a_working_day`
+- **Known issue:** On simulated working days with policed mirrors and many faults at once, the alert for a quiet bad link now and then names only its spine, and a black hole may be called `loss`.
 
 **How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:
 
@@ -45,3 +45,5 @@ That day has had neither since [N770](N770.md) to [N777](N777.md). None of those
 
 **Since then.** The border's case has been cut down and mended: [N875](N875.md). The link's has not. With that day's policers, its ToR without IP-in-IP and that one fault, the first alert named the link in six runs of six.
 It has since shown on `production:9300013`, which the test now runs whole. No fix has been tried on that.
+
+That test now passes, but only since the draws have moved, so no test shows what is left. In [the sweep from 7800000](../closing-the-list.md) one link went unnamed and three black holes were called `loss`. Each said less than it could, and nothing false.

@@ -3,10 +3,11 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (66)
+## Open, or partly fixed (46)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
+| [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds | late or missed | none yet |
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `topology/test_two_topologies.py` |
@@ -16,18 +17,14 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
-| [L19](L19.md) | A switch that has been switched off is paged (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py`, `lab/sim/test_dead_twins.py` |
-| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | wrong answer | `lab/sim/test_claims.py` |
+| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | other | `lab/sim/test_claims.py` |
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_policed_fabrics.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
-| [N27](N27.md) | Without IP-in-IP, a leaf that cuts off its whole pod is not alerted | late or missed | `lab/sim/test_total_loss.py` |
 | [N110](N110.md) | Below leaves that end no IP-in-IP, large packets are not tested on their way up | late or missed | `lab/sim/test_look_alikes.py` |
-| [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N116](N116.md) | Outages are not alerted at a switch whose deep queues are full too | late or missed | `lab/sim/test_look_alikes.py` |
 | [N121](N121.md) | With ERSPAN I, quiet loss on the way to stalled hosts is never alerted | late or missed | `lab/sim/test_stalled_hosts.py` |
-| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | wrong answer | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py` |
+| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | other | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py` |
 | [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
-| [N200](N200.md) | In a fabric of two levels, racks that are switched off page (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py` |
 | [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
 | [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `prober/test_followup.py` |
 | [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py`, `lab/sim/test_lone_prober.py` |
@@ -40,125 +37,127 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted | late or missed | `lab/sim/test_side_by_side.py` |
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
-| [N543](N543.md) | The demo without root blames a prober's NIC for what its lab dropped (partly fixed) | wrong answer | `lab/network/test_processes.py` |
 | [N544](N544.md) | A ToR that drops all for its hosts one second in four reads healthy (partly fixed) | late or missed | `lab/sim/test_flapping_last_hop.py` |
-| [N550](N550.md) | Very short outages that come many times a second are called a black hole (partly fixed) | wrong answer | `localizer/test_black_holes.py`, `lab/sim/test_kinds.py` |
-| [N551](N551.md) | A leaf that dies a second after two others of its pod are switched off is paged late or never | late or missed | `lab/sim/test_dead_twins.py` |
 | [N558](N558.md) | A ToR that dies while all the ToRs of its pod drop large packets is not paged | late or missed | `lab/sim/test_cut_off_pod.py` |
-| [N559](N559.md) | A sound ToR is paged if it stops ending IP-in-IP just as its whole rack is switched off | wrong answer | `lab/sim/test_look_alikes.py` |
-| [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `console/notify/test_slow_peer.py` |
+| [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `api/notify/test_slow_peer.py` |
 | [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py` |
-| [N674](N674.md) | A mended ToR's alert stays open for over 60 s while its host ports are congested | other | `localizer/test_all_clear.py` |
-| [N701](N701.md) | When all the ToRs of a pod die together, none is alerted | late or missed | `lab/sim/test_dark_pod.py` |
-| [N773](N773.md) | Heavy loss of every size is said to be mainly of large packets (partly fixed) | wrong answer | `localizer/test_what_is_said.py` |
-| [N790](N790.md) | A switch that dies as its twin is switched off in maintenance is not paged | late or missed | `lab/sim/test_dead_twins.py` |
-| [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `console/notify/test_awkward_receivers.py` |
-| [N835](N835.md) | When both leaves of a pod drop everything going down, with its copies, none is alerted | late or missed | `lab/sim/test_cut_off_pod.py` |
-| [N872](N872.md) | With one prober, a top switch's loss on its way down is put on its link to that prober | wrong answer | `lab/sim/test_lone_prober.py` |
+| [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `api/notify/test_awkward_receivers.py` |
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
-| [N901](N901.md) | A switch that was off and comes back dead is not paged while its twin is dead | late or missed | `lab/sim/test_off_across_a_restart.py` |
-| [N902](N902.md) | If one switch goes off and its twin dies within one gap of hopsight's own, they cannot be told apart | late or missed | `lab/sim/test_off_across_a_restart.py` |
-| [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
-| [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended | other | `console/notify/test_kept_pages.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
-| [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | `localizer/test_what_is_said.py` |
-| [N937](N937.md) | A short gap can still give a flapping fault an all-clear | wrong answer | `lab/sim/test_failures.py` |
-| [N938](N938.md) | A sound ToR can be paged if its hosts drop probes in the very moments in which its mirror fails | wrong answer | `lab/sim/test_claims.py` |
-| [N943](N943.md) | In a staged change of topology, a pause of the only localizer makes the api nodes change over too soon | wrong answer | `topology/test_leaving.py` |
-| [N946](N946.md) | A ToR that eats everything for its hosts is not paged if that began before every localizer's start | late or missed | `lab/sim/test_cut_off_in_a_gap.py` |
+| [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s | late or missed | none yet |
+| [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice | late or missed | `lab/sim/test_total_loss.py` |
+| [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | none yet |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
-| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
-| [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
-| [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
-| [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged | late or missed | `lab/sim/test_fabric_files.py` |
-| [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | none yet |
+| [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
+| [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (500)
+## Fixed (572)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [A1](A1.md) | One slow reply stops a prober finding losses for good, and the switch reads healthy | wrong answer | `lab/sim/test_after_a_stall.py`, `prober/test_patience.py` |
 | [A2](A2.md) | Probes that were only delayed raise a critical alert | wrong answer | `lab/sim/test_deep_queues.py` |
-| [A3](A3.md) | Adding a traffic class one node at a time breaks the other nodes | wrong answer | `test_mixed_settings.py` |
+| [A3](A3.md) | Adding a traffic class one node at a time breaks the other nodes | wrong answer | `cluster/test_mixed_settings.py` |
 | [A4](A4.md) | In large racks half of the lost probes are never called lost | late or missed | `prober/test_whole_probers.py` |
 | [A5](A5.md) | After 131,072 starts or topology changes no prober can start | crash or hang | `prober/test_whole_probers.py` |
 | [A6](A6.md) | Probes get no outcome after the analyzers were long cut off from the ledger | late or missed | `analyzer/test_sealer_backlog.py` |
 | [A7](A7.md) | `nic_cap` is passed after a prober's pause | other | `prober/test_whole_probers.py` |
 | [A8](A8.md) | Empty UDP datagrams end an analyzer | security | `wire/test_odd_arrivals.py` |
 | [A9](A9.md) | An interface that is made again is never used again | crash or hang | `wire/test_replugged.py` |
-| [A10](A10.md) | A second process under a node's name leaves the first deaf, while others count it live | crash or hang | `test_namesakes.py` |
+| [A10](A10.md) | A second process under a node's name leaves the first deaf, while others count it live | crash or hang | `cluster/test_namesakes.py` |
 | [A11](A11.md) | Outcomes come late if a prober dies during a topology change | late or missed | `topology/test_reload_failures.py` |
 | [A12](A12.md) | A step of the wall clock makes waiting replies seem late | wrong answer | `wire/test_odd_arrivals.py` |
 | [A13](A13.md) | One failure to start `hopsight check` ends a node's watch on the topology | crash or hang | `topology/test_reload_failures.py` |
 | [A14](A14.md) | Loss in the racks of a prober that runs a fifth of each second is sometimes never alerted | late or missed | `lab/sim/test_stutters.py` |
-| [A15](A15.md) | Settings that passed validation ended a node | crash or hang | `test_careless_commands.py` |
-| [A16](A16.md) | A `promise.loss` of 1e-9 overflowed in the localizer | crash or hang | `test_careless_commands.py` |
+| [A15](A15.md) | Settings that passed validation ended a node | crash or hang | `cli/test_careless_commands.py` |
+| [A16](A16.md) | A `promise.loss` of 1e-9 overflowed in the localizer | crash or hang | `cli/test_careless_commands.py` |
 | [A17](A17.md) | One rerouted run marks a hop as sprayed until a restart | other | `analyzer/test_evidence.py` |
+| [B-F1](B-F1.md) | An api node replays every past alert as it starts | late or missed | `api/test_old_alerts.py` |
+| [B-F2](B-F2.md) | A ToR that cuts off its rack during maintenance is never paged, if a localizer restarts meanwhile | late or missed | `lab/sim/test_held_for_maintenance.py` |
+| [B-F3](B-F3.md) | The fleet is blind while only the probers have a new topology | late or missed | `topology/test_reload.py` |
+| [B-F4](B-F4.md) | A webhook that hangs up on one message gets no later alert | late or missed | `api/notify/test_awkward_receivers.py` |
+| [B-F5](B-F5.md) | A flapping fault gets an all-clear after one prober dies, and the drill passes | wrong answer | `lab/sim/test_flapping_in_a_failover.py`, `lab/checks/test_checks.py` |
+| [B-F6](B-F6.md) | A standing black hole becomes `loss` after a change of topology | wrong answer | `localizer/test_rise_to_critical.py` |
 | [B-G1](B-G1.md) | Importers, `mirror-config` and `decode` are silently wrong about real gear | wrong answer | `topology/test_netbox_answers.py`, `topology/test_containerlab.py`, `cli/test_switches.py`, `analyzer/test_direction.py` |
+| [B-G9](B-G9.md) | A leader that was paused and deposed could answer a read with old values | wrong answer | `ledger/test_stale_reads.py`, `ledger/store/test_etcd_programs.py` |
+| [B-U1](B-U1.md) | A switch dies beside an acknowledged cable, and nobody is paged | late or missed | `api/notify/test_growing_alerts.py` |
+| [B-U2](B-U2.md) | Two bad cables read as the whole switch | wrong answer | `lab/sim/test_several_links.py` |
+| [B-U3](B-U3.md) | After a change of topology, older history reads as empty | wrong answer | `api/test_old_topologies.py` |
+| [B-U4](B-U4.md) | A host with one dead port of eight is called off | wrong answer | `lab/sim/test_host_ports.py` |
+| [B-U5](B-U5.md) | A switch's queue is blamed on the hosts below it | wrong answer | `lab/sim/test_host_ports.py` |
+| [B-U6](B-U6.md) | A host's page says "No" while its cable loses 0.5% | wrong answer | `lab/sim/test_host_ports.py`, `api/web/test_host.py` |
+| [B-U7](B-U7.md) | Notices carry the present time | wrong answer | `lab/sim/test_host_ports.py`, `api/test_terminal.py` |
+| [B-U8](B-U8.md) | The history hides an outage | wrong answer | `api/notify/test_growing_alerts.py` |
+| [B-U9](B-U9.md) | Evidence is shown on another link than the alert's | wrong answer | `lab/sim/test_several_links.py` |
 | [B-U10](B-U10.md) | A dual-stack host is refused, with wrong advice | other | `topology/test_check.py` |
 | [B-U11](B-U11.md) | Without etcd, the demo compiles first and then names a Makefile that is not there | other | `cli/test_missing_parts.py` |
 | [B-U12](B-U12.md) | A missing interface is not named | other | `cli/test_missing_parts.py` |
-| [C1](C1.md) | Anyone, with no token, can fill an api node's memory | security | `console/test_strangers.py` |
-| [C2](C2.md) | After a restore or lost writes, a switch's next fault pages nobody | lost data | `console/notify/test_lost_pages.py` |
+| [B-U13](B-U13.md) | An alert for a bundle names its first member | wrong answer | `lab/sim/test_several_links.py` |
+| [B-V1](B-V1.md) | Sound leaves are paged for replies that a cut-through ToR damaged | wrong answer | `lab/sim/test_cut_through.py` |
+| [B-V3](B-V3.md) | An alert gives a kind or a rate that was not shown | wrong answer | `localizer/test_black_holes.py`, `localizer/test_rise_to_critical.py` |
+| [B-V4](B-V4.md) | Notices have no cause | wrong answer | `localizer/test_notices.py` |
+| [B-V5](B-V5.md) | An alert is still open a minute after its fault | wrong answer | `localizer/test_all_clear.py` |
+| [C1](C1.md) | Anyone, with no token, can fill an api node's memory | security | `api/test_strangers.py` |
+| [C2](C2.md) | After a restore or lost writes, a switch's next fault pages nobody | lost data | `api/notify/test_lost_pages.py` |
 | [C3](C3.md) | An acknowledgement in flight across a restore loops for ever, and then takes a later alert | wrong answer | `ledger/test_acknowledging_after_a_loss.py` |
-| [C4](C4.md) | The commands send the token in the clear | security | `console/test_terminal.py` |
-| [C5](C5.md) | The runbook's own query blames a sound host | wrong answer | `console/test_sql_answers.py` |
-| [C6](C6.md) | A ToR that drops 5% is "measured to be under 0.15%" | wrong answer | `console/test_terminal.py` |
-| [C7](C7.md) | Without tokens, any web page can read everything and silence switches | security | `console/test_strangers.py` |
-| [C8](C8.md) | One 500 from a webhook that is coming back from an outage loses an alert | lost data | `console/notify/test_lost_pages.py` |
-| [C9](C9.md) | After a restore a webhook sees a seq again, and never hears resolved | wrong answer | `console/notify/test_after_a_loss.py` |
-| [C10](C10.md) | The shipped Prometheus rules can tell nobody | other | `console/notify/test_lost_pages.py` |
-| [C11](C11.md) | `hopsight alerts --follow` says nothing when every prober dies | wrong answer | `console/test_terminal.py` |
-| [C12](C12.md) | The commands do not say which switch a notice is about | other | `console/test_terminal.py` |
-| [C13](C13.md) | A note can rewrite a colleague's terminal | security | `console/test_terminal.py` |
+| [C4](C4.md) | The commands send the token in the clear | security | `api/test_terminal.py` |
+| [C5](C5.md) | The runbook's own query blames a sound host | wrong answer | `api/test_sql_answers.py` |
+| [C6](C6.md) | A ToR that drops 5% is "measured to be under 0.15%" | wrong answer | `api/test_terminal.py` |
+| [C7](C7.md) | Without tokens, any web page can read everything and silence switches | security | `api/test_strangers.py` |
+| [C8](C8.md) | One 500 from a webhook that is coming back from an outage loses an alert | lost data | `api/notify/test_lost_pages.py` |
+| [C9](C9.md) | After a restore a webhook sees a seq again, and never hears resolved | wrong answer | `api/notify/test_after_a_loss.py` |
+| [C10](C10.md) | The shipped Prometheus rules can tell nobody | other | `api/notify/test_lost_pages.py` |
+| [C11](C11.md) | `hopsight alerts --follow` says nothing when every prober dies | wrong answer | `api/test_terminal.py` |
+| [C12](C12.md) | The commands do not say which switch a notice is about | other | `api/test_terminal.py` |
+| [C13](C13.md) | A note can rewrite a colleague's terminal | security | `api/test_terminal.py` |
 | [C14](C14.md) | A stranger could hold 64 MB on each connection to a mailbox | security | `security/test_unfinished.py` |
-| [C15](C15.md) | A receiver that trickled its headers held up deliveries, with no sign | crash or hang | `console/notify/test_endless_answers.py` |
-| [C16](C16.md) | A paused api node starts maintenance after its client has given up | other | `console/test_given_up_requests.py` |
+| [C15](C15.md) | A receiver that trickled its headers held up deliveries, with no sign | crash or hang | `api/notify/test_endless_answers.py` |
+| [C16](C16.md) | A paused api node starts maintenance after its client has given up | other | `api/test_given_up_requests.py` |
 | [C17](C17.md) | `keys grant` beside `keys revoke` undoes the revocation | security | `security/test_unfinished.py` |
-| [C18](C18.md) | A Python client that is behind on outcomes can run out of memory | crash or hang | `console/test_steady_readers.py` |
-| [C19](C19.md) | Readers that keep reading cut each other off | other | `console/test_steady_readers.py` |
-| [C20](C20.md) | `hopsight up` ends when its cursor is refused, as after a restore | crash or hang | `console/test_terminal.py` |
-| [C21](C21.md) | `hopsight query` drops a column, and rounds probe IDs | wrong answer | `console/test_sql_answers.py` |
-| [C22](C22.md) | An alert's page fails once its peers have lost no probe for 20 minutes | crash or hang | `console/web/test_quiet_peers.py` |
-| [C23](C23.md) | A switch that leaves the topology is called clean, and its alert cannot be acknowledged | wrong answer | `console/test_terminal.py`, `console/test_removed_switch.py` |
-| [C24](C24.md) | Odd values get a 500 from the API, or a traceback from a command | other | `console/test_strangers.py`, `console/test_terminal.py` |
-| [C25](C25.md) | A test of the web page does not find "Busy or silent hosts" among an alert's ruled-out causes | other | `console/web/test_night_shift.py` |
-| [C26](C26.md) | A stranger could hold connections to an api node for ever | security | `console/test_strangers.py` |
-| [C27](C27.md) | Switches that are never probed were missing from `/switches`, the metrics and the console's count | wrong answer | `console/web/test_left_out.py` |
-| [C28](C28.md) | The console's guide said that peers' loss is over five minutes | other | none |
-| [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `console/notify/test_monitoring.py` |
+| [C18](C18.md) | A Python client that is behind on outcomes can run out of memory | crash or hang | `api/test_steady_readers.py` |
+| [C19](C19.md) | Readers that keep reading cut each other off | other | `api/test_steady_readers.py` |
+| [C20](C20.md) | `hopsight up` ends when its cursor is refused, as after a restore | crash or hang | `api/test_terminal.py` |
+| [C21](C21.md) | `hopsight query` drops a column, and rounds probe IDs | wrong answer | `api/test_sql_answers.py` |
+| [C22](C22.md) | An alert's page fails once its peers have lost no probe for 20 minutes | crash or hang | `api/web/test_quiet_peers.py` |
+| [C23](C23.md) | A switch that leaves the topology is called clean, and its alert cannot be acknowledged | wrong answer | `api/test_terminal.py`, `api/test_removed_switch.py` |
+| [C24](C24.md) | Odd values get a 500 from the API, or a traceback from a command | other | `api/test_strangers.py`, `api/test_terminal.py` |
+| [C25](C25.md) | A test of the web page does not find "Busy or silent hosts" among an alert's ruled-out causes | other | `api/web/test_night_shift.py` |
+| [C26](C26.md) | A stranger could hold connections to an api node for ever | security | `api/test_strangers.py` |
+| [C27](C27.md) | Switches that are never probed were missing from `/switches`, the metrics and the console's count | wrong answer | `api/web/test_left_out.py` |
+| [C28](C28.md) | The console's guide said that peers' loss is over five minutes | other | see its file |
+| [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `api/notify/test_monitoring.py` |
 | [I1](I1.md) | A dead ToR in a fabric of two levels is never alerted | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I2](I2.md) | Replies that the only live prober drops page for sound top switches | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I3](I3.md) | Loss on a link that is all of one side of a switch is never alerted | late or missed | `lab/sim/test_ordinary_fabrics.py` |
-| [I4](I4.md) | Adding a traffic class with a rolling restart gives wrong answers | wrong answer | `test_changed_classes.py` |
+| [I4](I4.md) | Adding a traffic class with a rolling restart gives wrong answers | wrong answer | `cluster/test_changed_classes.py` |
 | [I5](I5.md) | An analyzer that returns with another topology file is worse than a dead one | late or missed | `topology/test_missed_change.py` |
 | [I6](I6.md) | One shut bundle of parallel links leaves nearly every switch `partial` | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I7](I7.md) | One bad link pages twice, once for each end | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I8](I8.md) | A name in the topology can add commands to what `mirror-config` prints | security | `topology/test_switch_commands.py` |
-| [I9](I9.md) | The commands print notices without their switch | wrong answer | `console/test_notice_lines.py` |
-| [I10](I10.md) | A key that is given twice silently undoes the first | other | `test_careless_files.py` |
+| [I9](I9.md) | The commands print notices without their switch | wrong answer | `api/test_notice_lines.py` |
+| [I10](I10.md) | A key that is given twice silently undoes the first | other | `base/test_careless_files.py` |
 | [I11](I11.md) | `import-netbox` writes a partial file if a row leaves NetBox between two pages | wrong answer | `topology/test_netbox_answers.py` |
 | [I12](I12.md) | `drill --out .` overwrites the user's own files | lost data | `lab/drill/test_out_folder.py` |
 | [I13](I13.md) | `keys make` overwrites the authority's key, or the machines' secrets | lost data | `security/test_keys_again.py` |
-| [I14](I14.md) | Settings are accepted under which the system cannot keep its word | crash or hang | `test_careless_files.py` |
-| [I15](I15.md) | The open alert of a removed switch cannot be acknowledged, and odd options give a traceback | other | `console/test_careless_requests.py` |
+| [I14](I14.md) | Settings are accepted under which the system cannot keep its word | crash or hang | `base/test_careless_files.py` |
+| [I15](I15.md) | The open alert of a removed switch cannot be acknowledged, and odd options give a traceback | other | `api/test_careless_requests.py` |
 | [I16](I16.md) | Restarting an analyzer's unit leaves its localizer on the old secret and configuration | other | `security/test_deploy_units.py` |
-| [I17](I17.md) | An alert gives the wrong port number, and `sweep run --help` crashes | wrong answer | `topology/test_port_numbers.py`, `test_help.py` |
-| [I18](I18.md) | False sentences in the documents, and a traceback from `found-ledger` | other | `test_careless_commands.py` |
+| [I17](I17.md) | An alert gives the wrong port number, and `sweep run --help` crashes | wrong answer | `topology/test_port_numbers.py`, `cli/test_help.py` |
+| [I18](I18.md) | False sentences in the documents, and a traceback from `found-ledger` | other | `cli/test_careless_commands.py` |
 | [I19](I19.md) | The only prober's own loss gets no notice | late or missed | `lab/sim/test_what_is_told.py` |
 | [I21](I21.md) | With one of two probers down, a top switch's loss towards the other is never alerted | late or missed | `lab/sim/test_lone_prober.py` |
 | [I22](I22.md) | Loss at the only ToR below the only leaf is not always alerted | late or missed | `localizer/test_loud_faults.py` |
 | [I23](I23.md) | import-netbox accepted the loss of any number of cables, and of a tenth of the hosts in every round | lost data | `topology/test_removals.py` |
-| [I24](I24.md) | `check` accepted a mark equal to a DSCP, two nodes on one port, and hosts at 0.0.0.0 or 224.0.0.1 | other | `test_careless_commands.py` |
-| [I25](I25.md) | `check` said that a switch with hosts of its own leads to no rack with a host | wrong answer | `test_careless_commands.py` |
-| [I26](I26.md) | A `max_rate` of 10**18 gave a traceback | crash or hang | `test_careless_commands.py` |
-| [I27](I27.md) | `hopsight switch ..` gave a traceback | crash or hang | `console/test_careless_requests.py` |
-| [I28](I28.md) | A damaged `authority.key` gave a traceback | crash or hang | `test_careless_commands.py` |
-| [I29](I29.md) | A path that cannot be written gave a traceback | crash or hang | `test_careless_commands.py` |
-| [I30](I30.md) | A huge `decode --port` gave a traceback | crash or hang | `test_careless_commands.py` |
+| [I24](I24.md) | `check` accepted a mark equal to a DSCP, two nodes on one port, and hosts at 0.0.0.0 or 224.0.0.1 | other | `cli/test_careless_commands.py` |
+| [I25](I25.md) | `check` said that a switch with hosts of its own leads to no rack with a host | wrong answer | `cli/test_careless_commands.py` |
+| [I26](I26.md) | A `max_rate` of 10**18 gave a traceback | crash or hang | `cli/test_careless_commands.py` |
+| [I27](I27.md) | `hopsight switch ..` gave a traceback | crash or hang | `api/test_careless_requests.py` |
+| [I28](I28.md) | A damaged `authority.key` gave a traceback | crash or hang | `cli/test_careless_commands.py` |
+| [I29](I29.md) | A path that cannot be written gave a traceback | crash or hang | `cli/test_careless_commands.py` |
+| [I30](I30.md) | A huge `decode --port` gave a traceback | crash or hang | `cli/test_careless_commands.py` |
 | [L1](L1.md) | Every border is paged for a prober's own loss | wrong answer | `lab/sim/test_lone_prober.py` |
 | [L2](L2.md) | A sound leaf is paged above ToRs that police IP-in-IP | wrong answer | `localizer/test_policed_neighbours.py` |
 | [L3](L3.md) | Acknowledging a warning can cancel its page for good | late or missed | `localizer/test_rise_to_critical.py` |
@@ -173,8 +172,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [L12](L12.md) | Flapping 50% loss is called a black hole | wrong answer | `lab/sim/test_simulation.py` |
 | [L14](L14.md) | A dead ToR that was taken to police IP-in-IP is never alerted | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [L18](L18.md) | "In one class alone" is said wrongly | wrong answer | `localizer/test_what_is_said.py` |
+| [L19](L19.md) | A switch that has been switched off is paged | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py`, `lab/sim/test_dead_twins.py` |
 | [L20](L20.md) | A false `link_shut` | wrong answer | `localizer/test_notices.py` |
-| [L21](L21.md) | A prober's counter fell without a restart | wrong answer | `console/test_counters_at_takeover.py` |
+| [L21](L21.md) | A prober's counter fell without a restart | wrong answer | `api/test_counters_at_takeover.py` |
 | [L22](L22.md) | No `hosts_silent` for a dead rack | late or missed | `lab/sim/test_what_is_told.py` |
 | [L23](L23.md) | No `hosts_off` or `hosts_silent` for a rack while nodes fail | late or missed | `lab/sim/test_what_is_told.py` |
 | [L24](L24.md) | A 0.1% black hole goes to and fro between `loss` and `blackhole` | wrong answer | `localizer/test_black_holes.py` |
@@ -189,8 +189,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [M9](M9.md) | Outages on the way into a ToR without egress copies are never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [M10](M10.md) | An uplink that eats everything going out reads as shut | late or missed | `localizer/test_loud_faults.py` |
 | [M11](M11.md) | A bad link is alerted as its chip, and stays so | wrong answer | `localizer/test_loud_faults.py` |
-| [N1](N1.md) | The demo's test fails now and then while it waits for the nodes to end | other | `console/test_demo.py` |
-| [N2](N2.md) | A drill ends in a traceback in place of its verdict | crash or hang | `lab/drill/test_checks.py` |
+| [N1](N1.md) | The demo's test fails now and then while it waits for the nodes to end | other | `api/test_demo.py` |
+| [N2](N2.md) | A drill ends in a traceback in place of its verdict | crash or hang | `lab/checks/test_checks.py` |
 | [N3](N3.md) | At full size the localizer falls behind, and nearly half of the faults are late | late or missed | `localizer/test_stalled_rack_lossy_mirror.py` |
 | [N10](N10.md) | A ToR that stops ending IP-in-IP as its hosts stall is paged, though their late replies cross it | wrong answer | `lab/sim/test_sound_switches.py` |
 | [N11](N11.md) | A border with a tight IP-in-IP policer is paged for the loopbacks that it polices | wrong answer | `localizer/test_loud_neighbours.py` |
@@ -200,36 +200,39 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N23](N23.md) | Most of what enters a ToR without egress copies is lost, and it is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [N24](N24.md) | Two lossy links into one ToR are alerted late | late or missed | `localizer/test_loud_faults.py` |
 | [N25](N25.md) | A switch's loss is put on one link if its other neighbour on that side has no mirror | wrong answer | `lab/sim/test_simulation.py` |
+| [N27](N27.md) | Without IP-in-IP, a leaf that cuts off its whole pod is not alerted | late or missed | `lab/sim/test_total_loss.py` |
 | [N40](N40.md) | A sweep left out the runs that did not end | other | `lab/test_sweep.py` |
-| [N41](N41.md) | The checker wanted stalled hosts to delay probes that never reached them | other | `lab/drill/test_checks.py` |
+| [N41](N41.md) | The checker wanted stalled hosts to delay probes that never reached them | other | `lab/checks/test_checks.py` |
 | [N80](N80.md) | A switch that drops nearly all large packets is first alerted as `down` | wrong answer | `localizer/test_what_is_said.py` |
 | [N81](N81.md) | Corruption on one link is put on its whole switch | wrong answer | `lab/sim/test_cut_seeds.py` |
 | [N82](N82.md) | A link that has just been shut pages, beside quiet loss at one of its ends | wrong answer | `lab/sim/test_cut_seeds.py`, `localizer/test_loud_neighbours.py` |
-| [N90](N90.md) | The leading localizer compiles the control for loud neighbours at its first fault, and is blind meanwhile | late or missed | `test_rehearsal.py` |
-| [N91](N91.md) | Readers of the history make a reader that keeps up get its outcomes late | late or missed | `console/test_turns.py` |
-| [N92](N92.md) | A mistake in a command's arguments is answered with a box of several lines | other | `test_careless_commands.py` |
-| [N93](N93.md) | One damaged disk needs a person, if all stores stopped and its log is the longest | crash or hang | `ledger/test_one_damaged_disk.py` |
+| [N90](N90.md) | The leading localizer compiles the control for loud neighbours at its first fault, and is blind meanwhile | late or missed | `cli/test_warm_up.py` |
+| [N91](N91.md) | Readers of the history make a reader that keeps up get its outcomes late | late or missed | `api/test_turns.py` |
+| [N92](N92.md) | A mistake in a command's arguments is answered with a box of several lines | other | `cli/test_careless_commands.py` |
+| [N93](N93.md) | One damaged disk needs a person, if all stores stopped and its log is the longest | crash or hang | `ledger/store/test_one_damaged_disk.py` |
 | [N94](N94.md) | Under a probe budget, loss far above a switch's floor is alerted late or never | late or missed | `lab/sim/test_probe_budget.py` |
 | [N95](N95.md) | A busy host is called silent just after its prober fails | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [N96](N96.md) | A link's alert gives the wrong direction | wrong answer | `localizer/test_what_is_said.py` |
 | [N97](N97.md) | While api nodes are cut off in turn, the other one is at times blind | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [N100](N100.md) | One flipped bit in one store empties the archive, or ends probing or the feeds for good | lost data | `ledger/test_damaged_numbers.py` |
 | [N101](N101.md) | A reader or an archiver that is behind on large seals never catches up | crash or hang | `ledger/test_passing_trouble.py` |
-| [N102](N102.md) | `check` refuses api nodes that listen alike on different machines | other | `test_careless_commands.py` |
-| [N103](N103.md) | The sound leader dies during a join, and the damaged store is copied to all three disks | lost data | `ledger/test_spreading_damage.py` |
-| [N104](N104.md) | After an outage, a webhook that knows only alerts gets them late or never | late or missed | `console/notify/test_after_a_loss.py` |
+| [N102](N102.md) | `check` refuses api nodes that listen alike on different machines | other | `cli/test_careless_commands.py` |
+| [N103](N103.md) | The sound leader dies during a join, and the damaged store is copied to all three disks | lost data | `ledger/store/test_spreading_damage.py` |
+| [N104](N104.md) | After an outage, a webhook that knows only alerts gets them late or never | late or missed | `api/notify/test_after_a_loss.py` |
 | [N111](N111.md) | A ToR that no loopback visits is paged as down while it still forwards | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N112](N112.md) | A ToR whose mirror and IP-in-IP stop together is paged above stalled hosts | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N113](N113.md) | Two links that flap, or one above hosts that drop much, still page | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N114](N114.md) | A faulty leaf gets an all-clear once all its links downwards are shut | wrong answer | `lab/sim/test_look_alikes.py` |
+| [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N120](N120.md) | A black hole or outages at a ToR's host ports are never alerted while its hosts are stalled | late or missed | `lab/sim/test_stalled_hosts.py`, `analyzer/test_evidence.py` |
 | [N122](N122.md) | A ToR that eats everything for its hosts is taken for a rack that is off | late or missed | `lab/sim/test_simulation.py`, `lab/sim/test_two_causes_or_one.py` |
-| [N130](N130.md) | The advice can be to give up the sound store and go on from the damaged one | wrong answer | `ledger/test_store_rules.py` |
+| [N130](N130.md) | The advice can be to give up the sound store and go on from the damaged one | wrong answer | `ledger/store/test_store_rules.py` |
 | [N131](N131.md) | A line chip that drops everything and its copies is missed, and sound leaves are paged | wrong answer | `lab/sim/test_cut_seeds.py` |
 | [N132](N132.md) | Congestion on a leaf's link to a stalled rack pages as loss | wrong answer | `localizer/test_like_for_like.py` |
 | [N133](N133.md) | A true alert lists probes that its switch did not drop | wrong answer | `lab/sim/test_no_ip_in_ip.py` |
 | [N134](N134.md) | A sound spine gets a warning beside quiet loss at a leaf below it | wrong answer | `localizer/test_loud_neighbours.py` |
 | [N135](N135.md) | A ToR that eats some of its hosts' replies reads healthy for a moment after their stall | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [N200](N200.md) | In a fabric of two levels, racks that are switched off page | wrong answer | `lab/sim/test_sound_switches.py` |
 | [N201](N201.md) | A switch that comes back dead is paged late, or its sound neighbours first | wrong answer | `lab/sim/test_back_but_dead.py` |
 | [N202](N202.md) | A chip that drops all between two pods is taken for a link that flaps | late or missed | `lab/sim/test_sound_switches.py` |
 | [N220](N220.md) | One ToR without IP-in-IP leaves its pod's leaves untried | late or missed | `lab/sim/test_working_day.py` |
@@ -256,27 +259,27 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N252](N252.md) | A false `link_shut` as a ToR that lost everything recovers | wrong answer | `localizer/test_notices.py` |
 | [N253](N253.md) | The fit's odds are 0.01 too high for a loss that is hardly above background | other | `localizer/test_fit.py` |
 | [N260](N260.md) | A page's first rate is several times too high, and is not put right | wrong answer | `localizer/test_rise_to_critical.py` |
-| [N280](N280.md) | A damaged leader's snapshot goes to a store that was paused, and the two outvote the sound one | lost data | `ledger/test_spreading_damage.py` |
-| [N281](N281.md) | A plain request that waits at a cut-off api node undoes later changes | lost data | `console/test_cut_off_node.py` |
-| [N282](N282.md) | An api node that is stopped tells waiting readers that they have caught up | wrong answer | `console/test_cut_off_node.py` |
-| [N283](N283.md) | A restore that was overtaken while its store was down is used later | lost data | `ledger/test_restore_races.py` |
-| [N284](N284.md) | Stores that are started on new addresses stand still, and refuse the restore that they need | crash or hang | `ledger/test_restore_races.py` |
-| [N285](N285.md) | After a restore, files that were dropped for their age are reported as lost | wrong answer | `ledger/test_retention.py` |
-| [N286](N286.md) | A restore fails now and then, because another process has taken a port that it picked | other | `ledger/test_hidden_ports.py` |
-| [N287](N287.md) | On an existing etcd that does not compact, probing stops for good after some hours | crash or hang | `ledger/test_own_etcd.py` |
-| [N288](N288.md) | A restore on a disk that is short of room blames the backup, and leaves files that stop probing | other | `ledger/test_restore_races.py` |
+| [N280](N280.md) | A damaged leader's snapshot goes to a store that was paused, and the two outvote the sound one | lost data | `ledger/store/test_spreading_damage.py` |
+| [N281](N281.md) | A plain request that waits at a cut-off api node undoes later changes | lost data | `api/test_cut_off_node.py` |
+| [N282](N282.md) | An api node that is stopped tells waiting readers that they have caught up | wrong answer | `api/test_cut_off_node.py` |
+| [N283](N283.md) | A restore that was overtaken while its store was down is used later | lost data | `ledger/store/test_restore_races.py` |
+| [N284](N284.md) | Stores that are started on new addresses stand still, and refuse the restore that they need | crash or hang | `ledger/store/test_restore_races.py` |
+| [N285](N285.md) | After a restore, files that were dropped for their age are reported as lost | wrong answer | `ledger/archive/test_retention.py` |
+| [N286](N286.md) | A restore fails now and then, because another process has taken a port that it picked | other | `ledger/store/test_hidden_ports.py` |
+| [N287](N287.md) | On an existing etcd that does not compact, probing stops for good after some hours | crash or hang | `ledger/store/test_own_etcd.py` |
+| [N288](N288.md) | A restore on a disk that is short of room blames the backup, and leaves files that stop probing | other | `ledger/store/test_restore_races.py` |
 | [N289](N289.md) | Stores that are merely slow are given up, again and again | late or missed | `ledger/test_slow_ledger.py` |
-| [N290](N290.md) | Two backups to one name spoil each other | lost data | `ledger/test_restore_races.py` |
+| [N290](N290.md) | Two backups to one name spoil each other | lost data | `ledger/store/test_restore_races.py` |
 | [N300](N300.md) | A change of topology gives the all-clear for a bad link that is shut | wrong answer | `localizer/test_new_topology.py` |
 | [N301](N301.md) | A dead switch is never alerted once the topology has changed | late or missed | `localizer/test_new_topology.py` |
 | [N302](N302.md) | A bad link's alert is resolved when its far end is switched off | wrong answer | `lab/sim/test_alert_life.py` |
 | [N303](N303.md) | A machine that missed a change of topology starts a second cluster | wrong answer | `topology/test_two_topologies.py` |
 | [N304](N304.md) | One bad link pages from both ends in the same instant | wrong answer | `localizer/test_explained_alert.py`, `ledger/test_late_writes.py` |
-| [N305](N305.md) | A webhook that knows only alerts is said to be failing, and that pages | wrong answer | `console/notify/test_after_a_loss.py` |
-| [N306](N306.md) | A restart of Alertmanager pages `HopsightBlind` while one api node is cut off | wrong answer | `console/notify/test_restarted_peer.py` |
-| [N307](N307.md) | `alerts --follow` leaves out a second notice of one kind at one switch | wrong answer | `console/test_terminal.py` |
-| [N308](N308.md) | The console takes the keyboard from a note when its alert moves up | other | `console/web/test_pages.py` |
-| [N309](N309.md) | While S3 hangs, a few traces block the metrics and the alert feed | crash or hang | `ledger/test_hung_archive.py` |
+| [N305](N305.md) | A webhook that knows only alerts is said to be failing, and that pages | wrong answer | `api/notify/test_after_a_loss.py` |
+| [N306](N306.md) | A restart of Alertmanager pages `HopsightBlind` while one api node is cut off | wrong answer | `api/notify/test_restarted_peer.py` |
+| [N307](N307.md) | `alerts --follow` leaves out a second notice of one kind at one switch | wrong answer | `api/test_terminal.py` |
+| [N308](N308.md) | The console takes the keyboard from a note when its alert moves up | other | `api/web/test_pages.py` |
+| [N309](N309.md) | While S3 hangs, a few traces block the metrics and the alert feed | crash or hang | `ledger/archive/test_hung_archive.py` |
 | [N310](N310.md) | A topology without one prober is refused by running nodes, and taken by one that restarts | late or missed | `topology/test_reload_failures.py` |
 | [N311](N311.md) | An analyzer that is cut off from the other nodes alone keeps its share of the copies | late or missed | `analyzer/test_solitude.py` |
 | [N312](N312.md) | A prober whose links to the fabric are cut keeps its racks | late or missed | `lab/sim/test_partial_cuts.py` |
@@ -284,16 +287,16 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N314](N314.md) | Just after maintenance is confirmed, the switch's neighbour can still be paged for their link | wrong answer | `ledger/test_late_writes.py` |
 | [N315](N315.md) | A revoked token works on if the configuration is in a linked folder that was switched | security | `security/test_switched_folder.py` |
 | [N316](N316.md) | While probing is stopped, the `blind` notice blames the mirrors | wrong answer | `localizer/test_notices.py` |
-| [N317](N317.md) | `HopsightBlind` pages after 8 s of blindness, and not 12 | wrong answer | `console/notify/test_restarted_peer.py` |
-| [N319](N319.md) | Two groups of nodes that reach the ledger but not each other both work | wrong answer | `test_split.py` |
+| [N317](N317.md) | `HopsightBlind` pages after 8 s of blindness, and not 12 | wrong answer | `api/notify/test_restarted_peer.py` |
+| [N319](N319.md) | Two groups of nodes that reach the ledger but not each other both work | wrong answer | `cluster/test_split.py` |
 | [N320](N320.md) | A sound prober stands down again and again while its racks are off | late or missed | `lab/sim/test_partial_cuts.py` |
 | [N321](N321.md) | A mended link's alert stays open if its far end has lost its mirror and ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
-| [N322](N322.md) | A store that is killed as its restore begins to serve throws the restore away | crash or hang | `ledger/test_restore_races.py` |
-| [N323](N323.md) | An etcd that hangs on a damaged database keeps the two sound stores out for minutes | late or missed | `ledger/test_one_damaged_disk.py` |
+| [N322](N322.md) | A store that is killed as its restore begins to serve throws the restore away | crash or hang | `ledger/store/test_restore_races.py` |
+| [N323](N323.md) | An etcd that hangs on a damaged database keeps the two sound stores out for minutes | late or missed | `ledger/store/test_one_damaged_disk.py` |
 | [N324](N324.md) | Alerts are resolved while no copy arrives | wrong answer | `lab/sim/test_alert_life.py` |
-| [N330](N330.md) | A switch reads healthy just after its maintenance is confirmed | wrong answer | `console/test_coverage_at_once.py` |
-| [N331](N331.md) | A switch is not yet faulty at one api node when a reader already has its alert | wrong answer | `console/test_coverage_at_once.py` |
-| [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `console/notify/test_restarted_peer.py` |
+| [N330](N330.md) | A switch reads healthy just after its maintenance is confirmed | wrong answer | `api/test_coverage_at_once.py` |
+| [N331](N331.md) | A switch is not yet faulty at one api node when a reader already has its alert | wrong answer | `api/test_coverage_at_once.py` |
+| [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `api/notify/test_restarted_peer.py` |
 | [N333](N333.md) | Behind the lab's relay, the cluster does not come back after 17 s without a quorum | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [N334](N334.md) | A busy host is called silent just after the stores had no quorum | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [N350](N350.md) | Loss at a ToR with no mirror gets no notice if its trial begins again | late or missed | `localizer/test_notices.py` |
@@ -323,58 +326,58 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N426](N426.md) | Loud random loss is called a black hole | wrong answer | `localizer/test_black_holes.py` |
 | [N427](N427.md) | A sound leaf is paged when a ToR with no working mirror has a dead uplink | wrong answer | `lab/sim/test_side_by_side.py` |
 | [N428](N428.md) | A mended ToR's alert stays open while its leaf, in maintenance, loses on their link | wrong answer | `lab/sim/test_side_by_side.py` |
-| [N440](N440.md) | A damaged store that restarts speaks against the sound one | lost data | `ledger/test_spreading_damage.py` |
-| [N441](N441.md) | Stores whose disks were full never ask again for a damaged store's last entries | crash or hang | `ledger/test_one_damaged_disk.py` |
-| [N442](N442.md) | One stuck read of the archive bars the files that are in memory too | late or missed | `ledger/test_hung_archive.py` |
+| [N440](N440.md) | A damaged store that restarts speaks against the sound one | lost data | `ledger/store/test_spreading_damage.py` |
+| [N441](N441.md) | Stores whose disks were full never ask again for a damaged store's last entries | crash or hang | `ledger/store/test_one_damaged_disk.py` |
+| [N442](N442.md) | One stuck read of the archive bars the files that are in memory too | late or missed | `ledger/archive/test_hung_archive.py` |
 | [N443](N443.md) | A new topology moves a relative archive to the new release's folder | other | `security/test_switched_folder.py` |
-| [N444](N444.md) | After the upgrade, old probes are put on the wrong hosts | wrong answer | `test_plan.py` |
+| [N444](N444.md) | After the upgrade, old probes are put on the wrong hosts | wrong answer | `plan/test_rounds.py` |
 | [N445](N445.md) | The upgrade resolves the alert of a bad link that is shut | wrong answer | `localizer/test_new_topology.py` |
 | [N446](N446.md) | Stores with full disks are taken for damaged, and their guards crash | wrong answer | `ledger/test_passing_trouble.py` |
-| [N447](N447.md) | A store whose disk hangs says that it is serving | crash or hang | `ledger/test_failing_disk.py` |
-| [N448](N448.md) | A log that the disk cannot read ends its guard again and again | crash or hang | `ledger/test_failing_disk.py` |
-| [N449](N449.md) | A damaged folder ends its store's guard again and again, and the ledger waits for a person | crash or hang | `ledger/test_damaged_folders.py` |
-| [N450](N450.md) | No backup can be made while the first store's disk hangs | other | `ledger/test_failing_disk.py` |
-| [N451](N451.md) | A disk that fails while a guard reads its log or database ends the guard | crash or hang | `ledger/test_failing_disk.py` |
-| [N452](N452.md) | A store that was given up comes back with its etcd running, and overwrites the new ledger | lost data | `ledger/test_given_up_but_running.py` |
-| [N453](N453.md) | A store that was cut off during a restore never rejoins, and reads as up | crash or hang | `ledger/test_given_up_but_running.py` |
-| [N454](N454.md) | The stores do not go on while one that was given up is paused or hung | crash or hang | `ledger/test_given_up_but_running.py` |
-| [N455](N455.md) | On a starved machine the only sound store is taken for damaged | wrong answer | `ledger/test_slow_start.py` |
-| [N456](N456.md) | `query` says that outcomes are lost when they have only expired | wrong answer | `ledger/test_retention.py` |
-| [N457](N457.md) | Holes whose files were put back close only one at a time | other | `ledger/test_archive_loss.py` |
-| [N458](N458.md) | A restore fails if its store's peer address is taken for a moment | other | `ledger/test_restore_races.py` |
-| [N459](N459.md) | A paused api node repeats `ledger.recovered` after later alerts | wrong answer | `console/notify/test_late_news.py` |
+| [N447](N447.md) | A store whose disk hangs says that it is serving | crash or hang | `ledger/store/test_failing_disk.py` |
+| [N448](N448.md) | A log that the disk cannot read ends its guard again and again | crash or hang | `ledger/store/test_failing_disk.py` |
+| [N449](N449.md) | A damaged folder ends its store's guard again and again, and the ledger waits for a person | crash or hang | `ledger/store/test_damaged_folders.py` |
+| [N450](N450.md) | No backup can be made while the first store's disk hangs | other | `ledger/store/test_failing_disk.py` |
+| [N451](N451.md) | A disk that fails while a guard reads its log or database ends the guard | crash or hang | `ledger/store/test_failing_disk.py` |
+| [N452](N452.md) | A store that was given up comes back with its etcd running, and overwrites the new ledger | lost data | `ledger/store/test_given_up_but_running.py` |
+| [N453](N453.md) | A store that was cut off during a restore never rejoins, and reads as up | crash or hang | `ledger/store/test_given_up_but_running.py` |
+| [N454](N454.md) | The stores do not go on while one that was given up is paused or hung | crash or hang | `ledger/store/test_given_up_but_running.py` |
+| [N455](N455.md) | On a starved machine the only sound store is taken for damaged | wrong answer | `ledger/store/test_slow_start.py` |
+| [N456](N456.md) | `query` says that outcomes are lost when they have only expired | wrong answer | `ledger/archive/test_retention.py` |
+| [N457](N457.md) | Holes whose files were put back close only one at a time | other | `ledger/archive/test_archive_loss.py` |
+| [N458](N458.md) | A restore fails if its store's peer address is taken for a moment | other | `ledger/store/test_restore_races.py` |
+| [N459](N459.md) | A paused api node repeats `ledger.recovered` after later alerts | wrong answer | `api/notify/test_late_news.py` |
 | [N460](N460.md) | A switch whose mirror is overrun is never named, however much it loses | late or missed | `localizer/test_uncopied.py`, `lab/sim/test_policed_fabrics.py` |
 | [N461](N461.md) | A trial wastes the few copies that a policer allows | late or missed | `localizer/test_policed_mirrors.py`, `localizer/test_uncopied.py` |
 | [N462](N462.md) | East-west corruption is said to be on the way down | wrong answer | `localizer/test_uncopied.py` |
 | [N463](N463.md) | Loss of 0.02% pages if it takes its copies too and its switch's mirror has gaps | wrong answer | `lab/sim/test_mirror_gaps.py`, `localizer/test_mirror_gaps.py` |
 | [N481](N481.md) | A ToR without egress copies is not alerted while one of its two uplinks is shut | late or missed | `lab/sim/test_two_causes_or_one.py` |
 | [N482](N482.md) | Without IP-in-IP, a switch that eats most packets one way is called down | wrong answer | `lab/sim/test_two_causes_or_one.py` |
-| [N500](N500.md) | The drill takes two congested ToRs for the two ends of one link | other | `lab/drill/test_checks.py` |
-| [N501](N501.md) | A webhook that answers 500 to everything for 30 s loses `alert.firing` | lost data | `console/notify/test_lost_pages.py` |
-| [N502](N502.md) | `HopsightReceiverFailing` stays silent for a receiver that answers 500, or while one api node is cut off | late or missed | `console/notify/test_lost_pages.py` |
-| [N503](N503.md) | A request that waited behind a thousand connections at a paused api node undoes later changes | wrong answer | `console/test_given_up_requests.py` |
-| [N504](N504.md) | A resolved alert pages again if one api node has a slow path to Alertmanager | wrong answer | `console/notify/test_lost_pages.py` |
-| [N505](N505.md) | A webhook that is newer than the backup is not told of a restore | lost data | `console/notify/test_after_a_loss.py` |
-| [N506](N506.md) | A missing archive file from between a backup and its restore is not told | lost data | `ledger/test_archive_loss.py` |
+| [N500](N500.md) | The drill takes two congested ToRs for the two ends of one link | other | `lab/checks/test_checks.py` |
+| [N501](N501.md) | A webhook that answers 500 to everything for 30 s loses `alert.firing` | lost data | `api/notify/test_lost_pages.py` |
+| [N502](N502.md) | `HopsightReceiverFailing` stays silent for a receiver that answers 500, or while one api node is cut off | late or missed | `api/notify/test_lost_pages.py` |
+| [N503](N503.md) | A request that waited behind a thousand connections at a paused api node undoes later changes | wrong answer | `api/test_given_up_requests.py` |
+| [N504](N504.md) | A resolved alert pages again if one api node has a slow path to Alertmanager | wrong answer | `api/notify/test_lost_pages.py` |
+| [N505](N505.md) | A webhook that is newer than the backup is not told of a restore | lost data | `api/notify/test_after_a_loss.py` |
+| [N506](N506.md) | A missing archive file from between a backup and its restore is not told | lost data | `ledger/archive/test_archive_loss.py` |
 | [N507](N507.md) | An alert for corruption is resolved when its switch's mirror stops | wrong answer | `lab/sim/test_alert_life.py` |
 | [N508](N508.md) | An alert is resolved when its ToR's hosts are taken out of the topology | wrong answer | `topology/test_reload.py` |
 | [N509](N509.md) | A prober that is cut off from only some nodes leaves racks unprobed | late or missed | `prober/test_whole_probers.py` |
 | [N510](N510.md) | After a restore, `query` gives other outcomes for probes that it had already reported | wrong answer | `ledger/test_going_back.py` |
 | [N511](N511.md) | Under a small probe budget, busy hosts are called silent | wrong answer | `lab/sim/test_probe_budget.py`, `lab/sim/test_busy_hosts_at_a_failover.py` |
-| [N512](N512.md) | A request that offers HTTP/2 is served without its body | other | `console/test_strangers.py` |
-| [N513](N513.md) | An archive file with a damaged inode stops the feed, every query and retention | crash or hang | `ledger/test_archive_loss.py` |
+| [N512](N512.md) | A request that offers HTTP/2 is served without its body | other | `api/test_strangers.py` |
+| [N513](N513.md) | An archive file with a damaged inode stops the feed, every query and retention | crash or hang | `ledger/archive/test_archive_loss.py` |
 | [N514](N514.md) | The alert of a shut link ends as if mended when the link leaves the topology, or its far end is renamed | wrong answer | `localizer/test_new_topology.py` |
-| [N515](N515.md) | An analyzer that reaches the probers and the ledger, but no other analyzer, keeps its share of the copies | late or missed | `test_split.py` |
-| [N518](N518.md) | One rejected event blocks a webhook that is limited in rate | lost data | `console/notify/test_awkward_receivers.py` |
-| [N519](N519.md) | A webhook that is down with slow 500s loses `alert.firing` | lost data | `console/notify/test_awkward_receivers.py` |
-| [N520](N520.md) | After a short outage, a webhook that once rejected an event is called failing for good | wrong answer | `console/notify/test_awkward_receivers.py` |
-| [N521](N521.md) | With a slow Alertmanager, `HopsightBlind` pages while one api node sees, or again once it is over | wrong answer | `console/notify/test_restarted_peer.py` |
-| [N522](N522.md) | An offer of HTTP/2 on a connection that closes loses the request's body | other | `console/test_strangers.py` |
-| [N523](N523.md) | `hopsight query` prints odd values wrongly, or ends in a traceback | other | `console/test_sql_answers.py` |
-| [N524](N524.md) | A webhook that is slow to connect to gets one event over and over, and no later one | lost data | `console/notify/test_lost_pages.py` |
-| [N525](N525.md) | A webhook that answers 500 for 45 s around a loss of writes keeps the lost alert open for ever | lost data | `console/notify/test_awkward_receivers.py` |
+| [N515](N515.md) | An analyzer that reaches the probers and the ledger, but no other analyzer, keeps its share of the copies | late or missed | `cluster/test_split.py` |
+| [N518](N518.md) | One rejected event blocks a webhook that is limited in rate | lost data | `api/notify/test_awkward_receivers.py` |
+| [N519](N519.md) | A webhook that is down with slow 500s loses `alert.firing` | lost data | `api/notify/test_awkward_receivers.py` |
+| [N520](N520.md) | After a short outage, a webhook that once rejected an event is called failing for good | wrong answer | `api/notify/test_awkward_receivers.py` |
+| [N521](N521.md) | With a slow Alertmanager, `HopsightBlind` pages while one api node sees, or again once it is over | wrong answer | `api/notify/test_restarted_peer.py` |
+| [N522](N522.md) | An offer of HTTP/2 on a connection that closes loses the request's body | other | `api/test_strangers.py` |
+| [N523](N523.md) | `hopsight query` prints odd values wrongly, or ends in a traceback | other | `api/test_sql_answers.py` |
+| [N524](N524.md) | A webhook that is slow to connect to gets one event over and over, and no later one | lost data | `api/notify/test_lost_pages.py` |
+| [N525](N525.md) | A webhook that answers 500 for 45 s around a loss of writes keeps the lost alert open for ever | lost data | `api/notify/test_awkward_receivers.py` |
 | [N526](N526.md) | A ToR's dead uplink is never alerted if the leaf at its far end has no IP-in-IP | late or missed | `lab/sim/test_no_ip_in_ip.py` |
-| [N529](N529.md) | Two histories get the same generation, and the one that was given up comes back | lost data | `ledger/test_store_rules.py` |
+| [N529](N529.md) | Two histories get the same generation, and the one that was given up comes back | lost data | `ledger/store/test_store_rules.py` |
 | [N530](N530.md) | A black-holed uplink's alert resolves once its leaf has no IP-in-IP and the ToR's mirror stops | wrong answer | `localizer/test_all_clear.py`, `lab/sim/test_unplaced_loss.py` |
 | [N531](N531.md) | Without IP-in-IP, a dead spine that comes back as a black hole gets an all-clear | wrong answer | `lab/sim/test_unplaced_loss.py` |
 | [N533](N533.md) | After a border dies, nearly every ToR reads `partial` for longer than it need | other | `lab/sim/test_simulation.py`, `localizer/test_healthy.py`, `localizer/test_bounded_work.py` |
@@ -386,23 +389,27 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N539](N539.md) | A quiet second fault makes a dead link's page read thirty times milder | wrong answer | `lab/sim/test_two_faults.py` |
 | [N540](N540.md) | A damaged folder of marks stops the archive, and no cure is named | crash or hang | `ledger/test_damaged_day.py` |
 | [N542](N542.md) | Stalled hosts beside an overflowing capture start a mended leaf's clean spell again | other | `lab/sim/test_overflowing_capture.py` |
+| [N543](N543.md) | The demo without root blames a prober's NIC for what its lab dropped | wrong answer | `lab/network/test_processes.py`, `lab/network/test_gateway.py` |
 | [N546](N546.md) | After a restart of everything, a few switches read healthy after 2.7 s of probes, not 3 | other | `localizer/test_healthy.py` |
-| [N547](N547.md) | The cluster says `ready` while an analyzer's start still leaves lost probes undecided | other | `analyzer/test_waiting.py`, `console/test_api.py` |
-| [N548](N548.md) | An api node that has just answered `stale` says that it is not, and makes the next request wait again | other | `console/test_lost_ledger.py` |
-| [N549](N549.md) | A webhook's page that was set aside is not tried again while another switch's hopeless events take its turn | late or missed | `console/notify/test_awkward_receivers.py` |
-| [N552](N552.md) | A page never gets its turn behind its own switch's hopeless events, if their 500s are slow | late or missed | `console/notify/test_awkward_receivers.py` |
-| [N553](N553.md) | A node that cannot reach a webhook keeps holding its events for 5 s while one is set aside | late or missed | `console/notify/test_awkward_receivers.py` |
-| [N554](N554.md) | `trace` says `never sent` of a probe whose prober died before reporting it | wrong answer | `console/test_terminal.py` |
-| [N555](N555.md) | `ack` and `maintenance start` crash for a user ID without a name | crash or hang | `console/test_terminal.py` |
+| [N547](N547.md) | The cluster says `ready` while an analyzer's start still leaves lost probes undecided | other | `analyzer/test_waiting.py`, `api/test_api.py` |
+| [N548](N548.md) | An api node that has just answered `stale` says that it is not, and makes the next request wait again | other | `api/test_lost_ledger.py` |
+| [N549](N549.md) | A webhook's page that was set aside is not tried again while another switch's hopeless events take its turn | late or missed | `api/notify/test_awkward_receivers.py` |
+| [N550](N550.md) | Very short outages that come many times a second are called a black hole | wrong answer | `localizer/test_black_holes.py`, `lab/sim/test_kinds.py` |
+| [N551](N551.md) | A leaf that dies a second after two others of its pod are switched off is paged late or never | late or missed | `lab/sim/test_dead_twins.py` |
+| [N552](N552.md) | A page never gets its turn behind its own switch's hopeless events, if their 500s are slow | late or missed | `api/notify/test_awkward_receivers.py` |
+| [N553](N553.md) | A node that cannot reach a webhook keeps holding its events for 5 s while one is set aside | late or missed | `api/notify/test_awkward_receivers.py` |
+| [N554](N554.md) | `trace` says `never sent` of a probe whose prober died before reporting it | wrong answer | `api/test_terminal.py` |
+| [N555](N555.md) | `ack` and `maintenance start` crash for a user ID without a name | crash or hang | `api/test_terminal.py` |
 | [N556](N556.md) | Short of CPU, a sound spine is paged for its link to a dead leaf | wrong answer | `localizer/test_loud_neighbours.py` |
 | [N557](N557.md) | With one prober, two top switches that die together are not paged | late or missed | `lab/sim/test_dead_twins.py` |
+| [N559](N559.md) | A sound ToR is paged if it stops ending IP-in-IP just as its whole rack is switched off | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N560](N560.md) | An uplink that still loses large packets is resolved once its leaf ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
 | [N561](N561.md) | A bad uplink that is named from its leaf is resolved once that leaf loses IP-in-IP and its mirror | wrong answer | `lab/sim/test_alert_life.py` |
 | [N562](N562.md) | The alert of a dead link into a ToR goes to and fro between the link and the whole switch | wrong answer | `localizer/test_loud_faults.py` |
 | [N570](N570.md) | A damaged day folder in the archive stops every query, and archiving too if it is today's | crash or hang | `ledger/test_damaged_day.py` |
-| [N571](N571.md) | The commands always fail over a slow path | other | `console/test_far_and_refusing_nodes.py` |
-| [N572](N572.md) | One api node that refuses a token stops the client, though another would answer | other | `console/test_far_and_refusing_nodes.py` |
-| [N573](N573.md) | A blank line in `hopsight-restores` ends a restore with a traceback | crash or hang | `ledger/test_restores_file.py` |
+| [N571](N571.md) | The commands always fail over a slow path | other | `api/test_far_and_refusing_nodes.py` |
+| [N572](N572.md) | One api node that refuses a token stops the client, though another would answer | other | `api/test_far_and_refusing_nodes.py` |
+| [N573](N573.md) | A blank line in `hopsight-restores` ends a restore with a traceback | crash or hang | `ledger/store/test_restores_file.py` |
 | [N600](N600.md) | A stalled rack's ToR is named for replies that a border dropped | wrong answer | `analyzer/test_evidence.py`, `localizer/test_stalled_rack_lossy_mirror.py` |
 | [N601](N601.md) | A spine that loses in short outages reads healthy on lucky marked probes | wrong answer | `localizer/test_healthy.py` |
 | [N602](N602.md) | Both ends of a bad link read healthy while its alert is overdue | wrong answer | `localizer/test_healthy.py` |
@@ -421,24 +428,26 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N624](N624.md) | Of two spines that die together, one is alerted late | late or missed | `lab/sim/test_dead_twins.py`, `lab/sim/test_sound_switches.py` |
 | [N625](N625.md) | A true alert for a link is widened to its whole spine | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N626](N626.md) | A page's rate is lowered by the losses of congestion that began after its fault had ended | wrong answer | `lab/sim/test_claims.py` |
-| [N640](N640.md) | A webhook that comes back from 500s between two requests can lose an event | lost data | `console/notify/test_awkward_receivers.py` |
-| [N641](N641.md) | `restore-ledger` fails while the last store is paused or hung | crash or hang | `ledger/test_given_up_but_running.py` |
-| [N642](N642.md) | With a proxy in the environment, `restore-ledger` fails and blames the backup | crash or hang | `ledger/test_given_up_but_running.py` |
-| [N643](N643.md) | Once a lost store's name no longer resolves, giving up two stores never brings the ledger back | crash or hang | `ledger/test_given_up_but_running.py` |
-| [N644](N644.md) | A store that was given up cannot get a new address, if the others start before it | crash or hang | `ledger/test_given_up_but_running.py` |
+| [N640](N640.md) | A webhook that comes back from 500s between two requests can lose an event | lost data | `api/notify/test_awkward_receivers.py` |
+| [N641](N641.md) | `restore-ledger` fails while the last store is paused or hung | crash or hang | `ledger/store/test_given_up_but_running.py` |
+| [N642](N642.md) | With a proxy in the environment, `restore-ledger` fails and blames the backup | crash or hang | `ledger/store/test_given_up_but_running.py` |
+| [N643](N643.md) | Once a lost store's name no longer resolves, giving up two stores never brings the ledger back | crash or hang | `ledger/store/test_given_up_but_running.py` |
+| [N644](N644.md) | A store that was given up cannot get a new address, if the others start before it | crash or hang | `ledger/store/test_given_up_but_running.py` |
 | [N670](N670.md) | With ERSPAN I, a ToR that still loses on its way to its hosts is resolved once they stall or go down | wrong answer | `lab/sim/test_clear_under_a_stall.py` |
 | [N671](N671.md) | A dead ToR is never alerted while its other leaf is drained or off | late or missed | `lab/sim/test_below_a_drained_leaf.py` |
 | [N672](N672.md) | Loss on the last link down to a ToR is never alerted | late or missed | `lab/sim/test_below_a_drained_leaf.py` |
+| [N674](N674.md) | A mended ToR's alert stays open for over 60 s while its host ports are congested | other | `localizer/test_all_clear.py` |
 | [N675](N675.md) | A quiet fault gets an all-clear while its switch's queues are full | wrong answer | `localizer/test_all_clear.py` |
 | [N676](N676.md) | A chip's alert goes to and fro between the chip and the whole switch once that polices IP-in-IP | wrong answer | `lab/sim/test_policed_chip.py` |
 | [N700](N700.md) | Sound leaves are paged when all the ToRs of their pod die together, even in maintenance | wrong answer | `lab/sim/test_dark_pod.py`, `localizer/test_proof.py` |
+| [N701](N701.md) | When all the ToRs of a pod die together, none is alerted | late or missed | `lab/sim/test_dark_pod.py` |
 | [N702](N702.md) | A switch whose fault ends with its maintenance is paged when it is back | wrong answer | `lab/sim/test_alert_life.py`, `localizer/test_explained_alert.py` |
 | [N703](N703.md) | An alert resolves without a word when its class is taken out of `probing.classes` | wrong answer | `localizer/test_new_topology.py` |
-| [N720](N720.md) | After a restore, switches that were mended long ago page anew | wrong answer | `console/notify/test_stale_pages.py`, `lab/sim/test_restored_alerts.py` |
-| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | `console/notify/test_fired_again.py` |
+| [N720](N720.md) | After a restore, switches that were mended long ago page anew | wrong answer | `api/notify/test_stale_pages.py`, `lab/sim/test_restored_alerts.py` |
+| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | `api/notify/test_fired_again.py` |
 | [N722](N722.md) | A guard can end while its key and certificate are being renewed | crash or hang | `security/test_passing_trouble.py` |
 | [N723](N723.md) | After one passing read error, an api node refuses every token until their file changes | crash or hang | `security/test_passing_trouble.py` |
-| [N724](N724.md) | `restore-ledger` waits in silence for an S3 that never answers | other | `ledger/test_silent_archive.py` |
+| [N724](N724.md) | `restore-ledger` waits in silence for an S3 that never answers | other | `ledger/archive/test_silent_archive.py` |
 | [N750](N750.md) | The alert for bit errors that take every large packet goes to and fro between two kinds | wrong answer | `lab/sim/test_kinds.py` |
 | [N751](N751.md) | An alert is updated for a neighbour's black hole, long after its own fault has ended | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N752](N752.md) | A shut link is paged beside a dead border whose rate reads low | wrong answer | `localizer/test_loud_neighbours.py` |
@@ -449,36 +458,45 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N770](N770.md) | A fault's rate is thinned by probes that never met it, and it gets a warning for a page | wrong answer | `localizer/test_what_is_said.py` |
 | [N771](N771.md) | A warning is said again for a new kind while its proof leans towards a page | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N772](N772.md) | A ToR that drops only large packets is called `down` | wrong answer | `localizer/test_what_is_said.py` |
+| [N773](N773.md) | Heavy loss of every size is said to be mainly of large packets | wrong answer | `localizer/test_what_is_said.py` |
 | [N774](N774.md) | A black hole on the way up is said to be east-west only | wrong answer | `localizer/test_what_is_said.py` |
 | [N775](N775.md) | A leaf's random loss is called a black hole for flows that its ToR eats | wrong answer | `localizer/test_black_holes.py` |
 | [N776](N776.md) | A loud black hole goes on being called loss where hosts police their replies | wrong answer | `localizer/test_black_holes.py` |
 | [N777](N777.md) | Background loss gives an east-west fault the direction `down` | wrong answer | `localizer/test_what_is_said.py` |
-| [N811](N811.md) | An api node that cannot reach a webhook holds up event after event by 5 s | late or missed | `console/notify/test_awkward_receivers.py` |
+| [N790](N790.md) | A switch that dies as its twin is switched off in maintenance is not paged | late or missed | `lab/sim/test_dead_twins.py` |
+| [N811](N811.md) | An api node that cannot reach a webhook holds up event after event by 5 s | late or missed | `api/notify/test_awkward_receivers.py` |
 | [N830](N830.md) | Sound ToRs are paged as down when both leaves of their pod drop everything going down | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N831](N831.md) | Sound leaves are paged when all the ToRs of their pod drop large packets, or one class | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N832](N832.md) | A dead ToR's alert is rewritten as a fault of its link to a sound leaf | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N833](N833.md) | A pod that is cut off for one second in four gets no notice, or its sound ToRs are paged | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N834](N834.md) | Sound ToRs are paged when both leaves of their pod drop much of what goes down | wrong answer | `lab/sim/test_cut_off_pod.py` |
+| [N835](N835.md) | When both leaves of a pod drop everything going down, with its copies, none is alerted | late or missed | `lab/sim/test_cut_off_pod.py` |
 | [N850](N850.md) | After a restore, a mended switch still pages anew if there is other trouble nearby | wrong answer | `lab/sim/test_restored_beside_trouble.py` |
-| [N851](N851.md) | A huge `--after-probe` is accepted, and the probers then crash | crash or hang | `ledger/test_operators_slips.py` |
-| [N852](N852.md) | After a restore by root, the store never returns | crash or hang | `ledger/test_operators_slips.py` |
+| [N851](N851.md) | A huge `--after-probe` is accepted, and the probers then crash | crash or hang | `ledger/store/test_operators_slips.py` |
+| [N852](N852.md) | After a restore by root, the store never returns | crash or hang | `ledger/store/test_operators_slips.py` |
 | [N853](N853.md) | `give-up-archive` does not cure an archive whose folder `identity` is damaged | crash or hang | `ledger/test_damaged_day.py` |
-| [N854](N854.md) | A backup's name, or the operator's shell, breaks a backup or a restore | other | `ledger/test_operators_slips.py` |
-| [N855](N855.md) | Ctrl-C is ignored while a restore waits for S3 | crash or hang | `ledger/test_silent_archive.py` |
-| [N856](N856.md) | A restore resolves at Alertmanager an alert whose fault goes on | wrong answer | `console/notify/test_kept_pages.py` |
+| [N854](N854.md) | A backup's name, or the operator's shell, breaks a backup or a restore | other | `ledger/store/test_operators_slips.py` |
+| [N855](N855.md) | Ctrl-C is ignored while a restore waits for S3 | crash or hang | `ledger/archive/test_silent_archive.py` |
+| [N856](N856.md) | A restore resolves at Alertmanager an alert whose fault goes on | wrong answer | `api/notify/test_kept_pages.py` |
 | [N857](N857.md) | Short of CPU, a sound spine is paged for its link to a dead leaf | wrong answer | `localizer/test_link_to_the_dead.py` |
 | [N870](N870.md) | A leaf's loss on its way down is not alerted while its twin ends no IP-in-IP | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N871](N871.md) | Heavy random loss at a leaf is called a black hole | wrong answer | `localizer/test_black_holes.py` |
+| [N872](N872.md) | With one prober, a top switch's loss on its way down is put on its link to that prober | wrong answer | `lab/sim/test_lone_prober.py` |
 | [N873](N873.md) | A switch that drops all of its east-west traffic, and nothing else, is not alerted | late or missed | `lab/sim/test_directions.py` |
 | [N874](N874.md) | A spine's uplink that drops everything is alerted as the whole spine | wrong answer | `lab/sim/test_total_loss.py` |
 | [N875](N875.md) | A top switch with rare outages reads healthy against its marked probes | wrong answer | `localizer/test_healthy.py` |
 | [N891](N891.md) | A flapping fault gets an all-clear if one of its spells falls in a restart of all localizers | wrong answer | `lab/sim/test_failures.py` |
 | [N892](N892.md) | After a restart, a black hole's alert is updated to `loss` | wrong answer | `lab/sim/test_failures.py` |
 | [N900](N900.md) | After a restart, a switch that was switched off long before is paged if its twin is dead | wrong answer | `lab/sim/test_off_across_a_restart.py` |
-| [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `console/notify/test_kept_pages.py` |
+| [N901](N901.md) | A switch that was off and comes back dead is not paged while its twin is dead | late or missed | `lab/sim/test_off_across_a_restart.py` |
+| [N902](N902.md) | If one switch goes off and its twin dies within one gap of hopsight's own, they cannot be told apart | late or missed | `lab/sim/test_off_across_a_restart.py` |
+| [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `api/notify/test_kept_pages.py` |
+| [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
+| [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended | other | `api/notify/test_kept_pages.py` |
+| [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | `localizer/test_shown_details.py` |
 | [N919](N919.md) | On real interfaces a prober falls behind while it waits for the kernel to hand over replies | late or missed | `prober/test_held_messages.py` |
 | [N920](N920.md) | A moment's gap in the copies leaves a switch `partial` for many seconds | late or missed | `localizer/test_healthy.py` |
-| [N921](N921.md) | For up to 4 s after a machine joins, the nodes differ on who is in the cluster, and sound switches read `partial` | late or missed | `test_newcomer.py` |
+| [N921](N921.md) | For up to 4 s after a machine joins, the nodes differ on who is in the cluster, and sound switches read `partial` | late or missed | `cluster/test_newcomer.py` |
 | [N922](N922.md) | One look whose copies came late makes many sound switches read `partial` for a view | late or missed | `localizer/test_healthy.py` |
 | [N923](N923.md) | After a restart, a switch that is off and in maintenance is no longer known to be off | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [N924](N924.md) | After a spell of load, watches keep a prober behind for good, and switches stay `partial` | late or missed | `prober/test_caps.py` |
@@ -488,10 +506,36 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N932](N932.md) | After a restore, a ToR that still cuts its hosts off gets an all-clear | wrong answer | `lab/sim/test_out_of_view_after_a_restore.py` |
 | [N935](N935.md) | A gap of about 2 s still gives a flapping fault an all-clear | wrong answer | `lab/sim/test_failures.py` |
 | [N936](N936.md) | Once a black hole has turned into random loss, its alert goes to and fro between the two kinds | wrong answer | `lab/sim/test_kinds.py`, `localizer/test_black_hole_over.py` |
+| [N937](N937.md) | A short gap can still give a flapping fault an all-clear | wrong answer | `lab/sim/test_failures.py`, `lab/sim/test_flapping_in_a_failover.py` |
+| [N938](N938.md) | A sound ToR can be paged if its hosts drop probes in the very moments in which its mirror fails | wrong answer | `lab/sim/test_claims.py`, `analyzer/test_verdict.py` |
 | [N940](N940.md) | A node that wakes from a pause leaves the old topology, though the probers still run it | late or missed | `topology/test_leaving.py` |
 | [N941](N941.md) | An api node leaves the old topology when the ledger loses its quorum | wrong answer | `topology/test_leaving.py` |
 | [N942](N942.md) | A switch that dies while hopsight is stopped for a change of topology is never paged | late or missed | `ledger/test_ledger.py`, `localizer/test_new_topology.py` |
+| [N943](N943.md) | In a staged change of topology, a pause of the only localizer makes the api nodes change over too soon | wrong answer | `topology/test_leaving.py` |
 | [N945](N945.md) | A ToR that begins to eat everything for its hosts while the stores have no quorum is never paged | late or missed | `lab/sim/test_cut_off_in_a_gap.py` |
+| [N946](N946.md) | A ToR that eats everything for its hosts is not paged if that began before every localizer's start | late or missed | `lab/sim/test_cut_off_in_a_gap.py` |
+| [N947](N947.md) | Outages that eat their copies on a ToR's way to its hosts are not alerted | late or missed | `lab/sim/test_last_hop_outages.py` |
+| [N948](N948.md) | A sound ToR is paged for the replies that its leaf's dead uplink takes | wrong answer | `lab/sim/test_below_a_dead_link.py` |
+| [N949](N949.md) | A switch that is off is paged while the mirrors are dark | wrong answer | `lab/sim/test_dead_or_shut.py` |
+| [N950](N950.md) | A notice of loss at the last hop outlasts its cause by over 20 s | wrong answer | `localizer/test_notices.py` |
+| [N951](N951.md) | A dead ToR is called out of service where mirrors copy no large probes | wrong answer | `localizer/test_notices.py` |
+| [N952](N952.md) | A warning comes 13 s after its fault ended, at an eighth of its rate | wrong answer | `localizer/test_shown_details.py` |
+| [N953](N953.md) | A webhook that always puts off one event gets no later one | late or missed | `api/notify/test_awkward_receivers.py` |
+| [N954](N954.md) | Work at the far end of one bad link holds back the page for another | late or missed | `lab/sim/test_several_links.py` |
+| [N955](N955.md) | A sound spine is paged for what the top switch above it eats | wrong answer | `localizer/test_loud_neighbours.py` |
+| [N956](N956.md) | Short outages on the way up are said to take only east-west traffic | wrong answer | `localizer/test_shown_details.py` |
+| [N957](N957.md) | A switch that was off beside its dead twin is paged as it comes back | wrong answer | `lab/sim/test_off_across_a_restart.py`, `lab/sim/test_side_by_side.py` |
+| [N958](N958.md) | A pod that loopbacks had just been visiting waits for late replies | late or missed | `lab/sim/test_cut_off_pod.py` |
+| [N959](N959.md) | A spine is warned of for what its unlisted twin loses | wrong answer | `lab/sim/test_unlisted_switch.py` |
+| [N960](N960.md) | A ToR is paged for one link and the whole of its other leaf | wrong answer | `lab/sim/test_claims.py` |
+| [N961](N961.md) | A dead link gets an all-clear once both of its ends have proved it | wrong answer | `lab/sim/test_alert_life.py` |
+| [N962](N962.md) | A black hole that turns into random loss keeps its kind, and bit errors change theirs | wrong answer | `lab/sim/test_kinds.py` |
+| [N963](N963.md) | An alert never gains a class that its first proof could not show | other | `lab/sim/test_alert_life.py` |
+| [N964](N964.md) | A sound ToR is paged for its link to a leaf that is already paged as a whole | wrong answer | `lab/sim/test_claims.py` |
+| [N965](N965.md) | Heavy loss on the way to stalled hosts is given a fifth of its rate | wrong answer | `lab/sim/test_stalled_hosts.py` |
+| [N967](N967.md) | Without IP-in-IP, a sound link is paged for a dead spine beside it | wrong answer | `lab/sim/test_unplaced_loss.py` |
+| [N968](N968.md) | A sound ToR is paged as its leaf begins to end IP-in-IP again | wrong answer | `lab/sim/test_unplaced_loss.py` |
+| [N969](N969.md) | Racks behind a dead top switch are said to have hosts that do not answer | wrong answer | `lab/sim/test_dead_border.py` |
 | [N980](N980.md) | A switch with a bad link pages twice when it dies | wrong answer | `lab/sim/test_several_links.py` |
 | [N982](N982.md) | A webhook stalls on alerts that have moved to the archive | late or missed | `api/test_moved_alerts.py` |
 | [N983](N983.md) | `mirror-config` replaces an ACL that a terminal's log or a paste has hidden | wrong answer | `cli/test_switches.py` |
@@ -500,53 +544,54 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
 | [O4](O4.md) | A bad link pages a second time, from its other end, when the leading analyzer dies | wrong answer | `localizer/test_explained_alert.py` |
-| [O6](O6.md) | HopsightLostWrites pages 31 s late | late or missed | `console/notify/test_after_a_loss.py` |
-| [O7](O7.md) | The earlier localizer gives wrong details in its alerts | wrong answer | none |
-| [O8](O8.md) | A store leader that stutters blinds the cluster | late or missed | `ledger/test_stutter.py` |
+| [O6](O6.md) | HopsightLostWrites pages 31 s late | late or missed | `api/notify/test_after_a_loss.py` |
+| [O7](O7.md) | The earlier localizer gives wrong details in its alerts | wrong answer | see its file |
+| [O8](O8.md) | A store leader that stutters blinds the cluster | late or missed | `ledger/store/test_stutter.py` |
 | [O9](O9.md) | False notices after a takeover, and after a ToR's return | wrong answer | `localizer/test_notices.py` |
 | [O10](O10.md) | The return of a cut-off leading analyzer blinds hopsight | other | `lab/sim/test_blindness.py` |
 | [O11](O11.md) | An alert on a ToR that polices IP-in-IP was still open 90 s after its fault | wrong answer | `localizer/test_all_clear.py` |
-| [O12](O12.md) | A probe that was read as answered comes again as insufficient_evidence | wrong answer | `console/notify/test_after_a_loss.py` |
+| [O12](O12.md) | A probe that was read as answered comes again as insufficient_evidence | wrong answer | `api/notify/test_after_a_loss.py` |
 | [O13](O13.md) | `hopsight compile` misses one form of a loop, which a running localizer then compiles | late or missed | `localizer/test_crowding.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
-| [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/test_spreading_damage.py`, `ledger/test_checksums.py` |
-| [R3](R3.md) | Six slow readers shut out all others | other | `console/test_slow_readers.py` |
-| [R4](R4.md) | One event can block a webhook for good | crash or hang | `console/notify/test_crashing_receiver.py` |
-| [R5](R5.md) | A store that tries etcd again gets in the way of a restore | other | `ledger/test_hanging_etcd.py`, `ledger/test_restore_races.py` |
-| [R6](R6.md) | A held-up archiver misses a second restore of the same backup | wrong answer | `ledger/test_held_up_archiver.py` |
+| [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
+| [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |
+| [R4](R4.md) | One event can block a webhook for good | crash or hang | `api/notify/test_crashing_receiver.py` |
+| [R5](R5.md) | A store that tries etcd again gets in the way of a restore | other | `ledger/store/test_hanging_etcd.py`, `ledger/store/test_restore_races.py` |
+| [R6](R6.md) | A held-up archiver misses a second restore of the same backup | wrong answer | `ledger/archive/test_held_up_archiver.py` |
 | [R7](R7.md) | Replayed mirror copies can change an outcome | security | `analyzer/test_replayed_replies.py`, `security/test_forgery.py` |
-| [R8](R8.md) | The fix for I14 breaks the benchmark of flipped bits | other | `ledger/test_archive_loss.py` |
-| [R9](R9.md) | A returning store copies unchecked if one call is slow | lost data | `ledger/test_spreading_damage.py` |
+| [R8](R8.md) | The fix for I14 breaks the benchmark of flipped bits | other | `ledger/archive/test_archive_loss.py` |
+| [R9](R9.md) | A returning store copies unchecked if one call is slow | lost data | `ledger/store/test_spreading_damage.py` |
 | [R10](R10.md) | After a prober's death, a change of topology left the others without an analyzer | late or missed | `analyzer/test_changing_over.py` |
 | [R12](R12.md) | Sound leaves are paged beside a dead border | wrong answer | `lab/sim/test_dead_border.py` |
 | [R13](R13.md) | 5% loss from a top switch to the only prober is missed half of the time | late or missed | `lab/sim/test_ordinary_fabrics.py` |
 | [R14](R14.md) | Every alert gives the same sentence for what was ruled out | wrong answer | `localizer/test_ruled_out.py` |
 | [R15](R15.md) | An alert's chart of loss stays empty for ten seconds | other | `lab/sim/test_rechecks.py` |
-| [S1](S1.md) | A store with one flipped bit is never replaced | lost data | `ledger/test_spreading_damage.py` |
-| [S2](S2.md) | A restart spreads one flipped bit to all three disks | lost data | `ledger/test_spreading_damage.py` |
-| [S3](S3.md) | A restore that is overtaken undoes later writes at the next outage | lost data | `ledger/test_restore_races.py` |
+| [S1](S1.md) | A store with one flipped bit is never replaced | lost data | `ledger/store/test_spreading_damage.py` |
+| [S2](S2.md) | A restart spreads one flipped bit to all three disks | lost data | `ledger/store/test_spreading_damage.py` |
+| [S3](S3.md) | A restore that is overtaken undoes later writes at the next outage | lost data | `ledger/store/test_restore_races.py` |
 | [S4](S4.md) | An outdated `give-up-store` mark lets one old disk lose confirmed writes | lost data | `ledger/test_old_marks.py` |
 | [S5](S5.md) | Sound disks are called damaged for good after a passing trouble | crash or hang | `ledger/test_passing_trouble.py` |
 | [S6](S6.md) | A full archive never frees itself, so probing stops | crash or hang | `ledger/test_passing_trouble.py` |
-| [S7](S7.md) | Two restores in a row leave the stores' disks in different generations | crash or hang | `ledger/test_restore_races.py` |
+| [S7](S7.md) | Two restores in a row leave the stores' disks in different generations | crash or hang | `ledger/store/test_restore_races.py` |
 | [S8](S8.md) | With a full backlog, a total outage of the stores lasts long | late or missed | `ledger/test_passing_trouble.py` |
-| [S9](S9.md) | A long backlog can never be archived, so probing never resumes | crash or hang | `ledger/test_held_up_archiver.py` |
+| [S9](S9.md) | A long backlog can never be archived, so probing never resumes | crash or hang | `ledger/archive/test_held_up_archiver.py` |
 | [S10](S10.md) | An acknowledgement is confirmed from memory just after the ledger has gone back | lost data | `ledger/test_after_going_back.py` |
-| [S11](S11.md) | An archiver that is held up across a restore corrupts the archive's index | wrong answer | `ledger/test_held_up_archiver.py` |
-| [S12](S12.md) | A torn write that lacks its first sector is taken for damage | crash or hang | `ledger/test_torn_log.py` |
+| [S11](S11.md) | An archiver that is held up across a restore corrupts the archive's index | wrong answer | `ledger/archive/test_held_up_archiver.py` |
+| [S12](S12.md) | A torn write that lacks its first sector is taken for damage | crash or hang | `ledger/store/test_torn_log.py` |
 | [S13](S13.md) | `backlog_mb` may exceed etcd's quota | crash or hang | `ledger/test_quota.py` |
-| [S14](S14.md) | A reader with a cursor from before a restore silently skips | lost data | `console/notify/test_after_a_loss.py` |
-| [S15](S15.md) | A backup of a damaged store exits 0 | lost data | `ledger/test_spreading_damage.py` |
+| [S14](S14.md) | A reader with a cursor from before a restore silently skips | lost data | `api/notify/test_after_a_loss.py` |
+| [S15](S15.md) | A backup of a damaged store exits 0 | lost data | `ledger/store/test_spreading_damage.py` |
 | [S16](S16.md) | A store cannot rejoin without room for a second copy | crash or hang | `ledger/test_passing_trouble.py` |
-| [S17](S17.md) | A hole left by a file that was lost during its trimming cannot be closed | other | `ledger/test_retention.py` |
-| [S18](S18.md) | A restore is ignored if its machine's clock is behind | other | `ledger/test_restore_races.py` |
-| [S19](S19.md) | Receivers that follow the runbook drop real alerts after a rollback | wrong answer | `console/notify/test_after_a_loss.py` |
+| [S17](S17.md) | A hole left by a file that was lost during its trimming cannot be closed | other | `ledger/archive/test_retention.py` |
+| [S18](S18.md) | A restore is ignored if its machine's clock is behind | other | `ledger/store/test_restore_races.py` |
+| [S19](S19.md) | Receivers that follow the runbook drop real alerts after a rollback | wrong answer | `api/notify/test_after_a_loss.py` |
 | [S20](S20.md) | Alerts count towards the limits on comparing and on probing | crash or hang | `ledger/test_quota.py` |
 | [S21](S21.md) | An epoch that the stores lose is given again, so probe IDs repeat | lost data | `ledger/test_probe_ids.py` |
-| [S22](S22.md) | An api node whose clock jumps ahead deletes the archive | lost data | `ledger/test_retention.py` |
-| [S24](S24.md) | A trial of store failures ends without a verdict | other | `ledger/test_failures_in_turn.py` |
+| [S22](S22.md) | An api node whose clock jumps ahead deletes the archive | lost data | `ledger/archive/test_retention.py` |
+| [S24](S24.md) | A trial of store failures ends without a verdict | other | `ledger/store/test_failures_in_turn.py` |
 | [S25](S25.md) | A loss of writes can pass unnoticed | lost data | `ledger/test_after_going_back.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
+| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
 | [W4](W4.md) | An all-clear is given for a faulty switch that is off, or a bad link that is shut | wrong answer | `lab/sim/test_alert_life.py` |
 | [W5](W5.md) | Maintenance does not hold back every page | other | `lab/sim/test_alert_life.py` |
@@ -565,18 +610,19 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [W18](W18.md) | The rate of heavy bit errors goes to and fro | wrong answer | `localizer/test_what_is_said.py` |
 | [W19](W19.md) | A leaf's outages above policed ToRs are never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [W20](W20.md) | Lossy mirrors beside faults that eat copies cost 167 s of CPU for 25 s | crash or hang | `localizer/test_bounded_work.py` |
-| [W21](W21.md) | The checker did not look at an alert's direction, class or size | other | `lab/drill/test_checks.py` |
-| [W22](W22.md) | The checker did not count updates, or a second alert for one link | other | `lab/drill/test_checks.py` |
-| [W23](W23.md) | The checker left out two faults on one switch | other | `lab/drill/test_checks.py` |
-| [W24](W24.md) | The checker missed pages during maintenance | other | `lab/drill/test_checks.py` |
-| [W25](W25.md) | A fault that was never alerted counted as merely late | other | `lab/drill/test_checks.py` |
-| [W26](W26.md) | Three of the checker's excuses reached further than their causes | other | `lab/drill/test_checks.py` |
-| [W27](W27.md) | The checker forbade `down` for a black hole that takes everything | other | `lab/drill/test_checks.py` |
-| [W29](W29.md) | The checker demanded an all-clear for a part that no probe can cross | other | `lab/drill/test_checks.py` |
+| [W21](W21.md) | The checker did not look at an alert's direction, class or size | other | `lab/checks/test_checks.py` |
+| [W22](W22.md) | The checker did not count updates, or a second alert for one link | other | `lab/checks/test_checks.py` |
+| [W23](W23.md) | The checker left out two faults on one switch | other | `lab/checks/test_checks.py` |
+| [W24](W24.md) | The checker missed pages during maintenance | other | `lab/checks/test_checks.py` |
+| [W25](W25.md) | A fault that was never alerted counted as merely late | other | `lab/checks/test_checks.py` |
+| [W26](W26.md) | Three of the checker's excuses reached further than their causes | other | `lab/checks/test_checks.py` |
+| [W27](W27.md) | The checker forbade `down` for a black hole that takes everything | other | `lab/checks/test_checks.py` |
+| [W29](W29.md) | The checker demanded an all-clear for a part that no probe can cross | other | `lab/checks/test_checks.py` |
 | [X1](X1.md) | The localizer takes a minute for one second's work | crash or hang | `localizer/test_bounded_work.py` |
 | [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [X3](X3.md) | Stalled hosts and a lossy mirror page a sound ToR | wrong answer | `localizer/test_stalled_rack_lossy_mirror.py`, `lab/sim/test_sound_switches.py` |
 | [X4](X4.md) | Beside a dead or very lossy switch, its sound neighbours are paged | wrong answer | `localizer/test_loud_neighbours.py`, `localizer/test_policed_echoes.py` |
+| [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss | wrong answer | see its file |
 | [X6](X6.md) | A fault that is due a page stays a warning | late or missed | `localizer/test_crowding.py`, `localizer/test_rise_to_critical.py` |
 | [X7](X7.md) | Loss and black holes are taken for each other | wrong answer | `localizer/test_black_holes.py` |
 | [X8](X8.md) | Evidence that the wire does not bear out | wrong answer | `lab/sim/test_what_is_told.py` |
@@ -589,6 +635,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
-| [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | none |
-| [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | none |
+| [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | see its file |
+| [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | see its file |
 | [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |

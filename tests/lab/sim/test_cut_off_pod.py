@@ -110,7 +110,11 @@ def test_one_leaf_with_that_mtu_is_paged() -> None:
 
 def test_and_so_is_the_one_tor_that_does_not_come_back_with_its_pod() -> None:
     record = run(12, DEAD_TOR, *each(TORS[1:], {"at": 2, "for": 4, "kind": "switch_down"}))
-    assert [(alert.switch, alert.kind) for alert in record.claims if alert.seen_at < 11] == [(TORS[0], "down")]
+    claims = [alert for alert in record.claims if alert.seen_at < 11]
+    assert [(alert.switch, alert.kind) for alert in claims if not alert.either] == [(TORS[0], "down")]
+    assert [alert.switch for alert in record.firing] == [TORS[0]]
+    assert not claims[-1].either
+    assert not false_alerts(record)
 
 
 def test_a_tor_that_dies_while_all_of_its_pod_drop_large_packets_is_paged() -> None:

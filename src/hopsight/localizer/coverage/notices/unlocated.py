@@ -106,6 +106,8 @@ class Unlocated:
             is_open = len(twins) > 1 and tuple(twins) not in evidence.twins.both_dead
             found += [twins] * bool(is_open and evidence.known.faults["rate"][near].max() < LOUD)
         for twins in found:
+            if (self._reasons[twins] == Reason.maintenance).all():
+                continue
             names = ", ".join(map(self._site.name_of, twins[:MOST_NAMED]))
             text = f"one of {names} seems dead and another switched off, and no copy shows which"
             yield from (_lasting(twin, text) for twin in twins)
