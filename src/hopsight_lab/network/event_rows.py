@@ -12,6 +12,7 @@ from hopsight_lab.scenario.conditions import (
     ProberLoss,
     Rebalance,
     SwitchLimit,
+    UniformDscp,
 )
 from hopsight_lab.scenario.schema import HostTrouble, LabEvent, MirrorTrouble, SwitchFault
 
@@ -77,7 +78,7 @@ def row_of(event: LabEvent, targets: Targets) -> dict[str, float]:
             fields = {"per_second": event.per_second * event.icmp, "burst": event.burst}
         case MirrorMtu():
             fields = {"max_bytes": event.max_bytes}
-        case ChipDesign():
+        case ChipDesign() | UniformDscp():
             fields = {}
         case _:
             return {}

@@ -132,7 +132,14 @@ class MirrorMtu(Timed):
 class ChipDesign(Timed):
     """How some switch chips work."""
 
-    kind: Literal["early_egress_copy", "interleaved_copies", "cut_through", "uniform_dscp"]
+    kind: Literal["early_egress_copy", "interleaved_copies", "cut_through"]
+    switch: str
+
+
+class UniformDscp(Timed):
+    """A chip that copies the outer DSCP inward as it ends IP-in-IP. Only the variant `uniform` draws it."""
+
+    kind: Literal["uniform_dscp"]
     switch: str
 
 

@@ -29,6 +29,7 @@ from hopsight_lab.scenario.conditions import (
     SwitchLimit,
     SwitchOff,
     Timed,
+    UniformDscp,
 )
 from hopsight_lab.scenario.fabric_file import FabricFile
 
@@ -304,7 +305,7 @@ class ProcessFailure(Timed):
         return self.only is not None or not self.is_total
 
 
-LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | Garbage
+LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | UniformDscp | Garbage
 Event = Annotated[LabEvent | ProcessFailure, Field(discriminator="kind")]
 
 
@@ -414,9 +415,15 @@ class Scenario(Strict):
                 return f"rack: no ToR {rack}"
             case OnHosts(host=str(host)) if not (shape.tier_of(host) == "host" and shape.has(host)):
                 return f"host: no host {host}"
-            case MirrorTrouble() | Congestion() | Rebalance() | SwitchLimit() | MirrorMtu() | ChipDesign() if (
-                not shape.matching(event.switch)
-            ):
+            case (
+                MirrorTrouble()
+                | Congestion()
+                | Rebalance()
+                | SwitchLimit()
+                | MirrorMtu()
+                | ChipDesign()
+                | UniformDscp()
+            ) if not shape.matching(event.switch):
                 return f"switch: no switch {event.switch}"
             case ProcessFailure() if event.process not in (*processes, "store-leader", "all"):
                 return f"process: no process {event.process}"

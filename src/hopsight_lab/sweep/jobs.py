@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 from hopsight.base.inputs import BadInput
 from hopsight_lab.network.event_rows import KINDS
-from hopsight_lab.scenario.conditions import ChipDesign
+from hopsight_lab.scenario.conditions import UniformDscp
 from hopsight_lab.scenario.schema import Event, Scenario, SwitchFault, load_scenario
 from hopsight_lab.sim.campaigns import CAMPAIGNS, draw_scenario
 
@@ -84,7 +84,7 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     elif variant == "experiments":
         kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"experiments": True})
     elif variant == "uniform":
-        designs = [ChipDesign(at=0, kind="uniform_dscp", switch=switches) for switches in random.choice(UNIFORM)]
+        designs = [UniformDscp(at=0, kind="uniform_dscp", switch=switches) for switches in random.choice(UNIFORM)]
         kept = scenario.events = [*scenario.events, *designs]
     elif variant == "alone":
         kept = [*_apart(random.sample(faults, len(faults)), scenario.duration), *others]
