@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (46)
+## Open, or partly fixed (47)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -12,6 +12,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `topology/test_two_topologies.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |
+| [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details_by_experiments.py` |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
