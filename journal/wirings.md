@@ -31,6 +31,10 @@ That switch's death is not paged ([WIRE2](bugs/WIRE2.md)).
 
 After those, 13 runs beside a lossy prober paged each fault within 2.2 s, and broke no check.
 
+**Measured,** on `two-probers-each-under-own-leaf.yaml`: 0.1% loss on each of its 8 switches in each of four ways, one simulated run each. Every switch was healthy beforehand, and no sound one was named.
+31 were paged, the slowest in 5.0 s. One, at a spine's egress on the way up, was not paged in 12 s, and that spine did not read healthy. `probers-in-racks.yaml` had only 24 mixed runs, which named no sound switch.
+On two fabrics whose probers link to every top switch, a run with faults gave the same alerts, evidence and coverage as before.
+
 The core that decides by experiments took each prober for the others' control. So it excused a prober's own switch, which read healthy while it lost 0.1%. Only probers with the same reach are compared now.
 That core still draws a loopback's ways down and up apart, and those that end at another prober's switch are not sent, so it is slower on such a fabric.
 
