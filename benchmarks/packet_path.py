@@ -120,7 +120,7 @@ class Run:
                     refused += len(taken.offsets)
             flights.sent_at[number] = time.monotonic()
             hear(number + 1)
-            while flights.newest_step < (number - SLICES_OUT + 1) * SLICE_STEPS:
+            while flights.newest_step < (number - 1) * SLICE_STEPS:  # more would overflow the far end of a veth
                 time.sleep(0.002)
                 hear(number + 1)
             if number >= SLICES_OUT:

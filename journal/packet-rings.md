@@ -86,4 +86,4 @@ A call can also end between a head and its tail, which the first version of that
 
 ## Not done
 
-`tenth` on veths: the lab has one worker for each prober there. A million NICs. `hopsight plan` from an operator's configuration. Sending from several queues has code, and no test.
+`tenth` on veths: the lab has one worker for each prober there. A million NICs. `hopsight plan` from an operator's configuration.

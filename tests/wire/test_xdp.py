@@ -49,7 +49,7 @@ def isolated(monkeypatch):
         namespaces.isolate()
         for side in SIDES:
             plug(side)
-        if not (opened := open_port([f"to-{side}" for side in SIDES], wanted, 100, senders=1)):
+        if not (opened := open_port([f"to-{side}" for side in SIDES], wanted, 100, senders=2)):
             pytest.skip("AF_XDP cannot be had here")
         with closing(opened):
             test(opened)
@@ -135,12 +135,12 @@ def test_a_second_node_on_the_interface_says_once_why_it_uses_packet_sockets_and
 
 
 class Prober:
-    def __init__(self, site, opened: port.XdpPort) -> None:
+    def __init__(self, site, opened: port.XdpPort, thread: int = 0) -> None:
         rows = [segment(RACKS, 0, 1500, span=6, large=large, **STEADY) for large in (False, True)]
         rows += [segment(SWITCHES, 10, 200, span=6, large=True, visits=5, run=4, **STEADY)]
         self.site, self.plan = site, replace(Plan.of(0, rows), steps=SLICE_STEPS)
         self.uplinks = [Uplink(f"to-{side}", int(site.fabric.address[n]), 2 << 40) for n, side in enumerate(SIDES)]
-        self.sender, self.flights = XdpSender(opened, self.uplinks, 0), Flights(site, 0)
+        self.sender, self.flights = XdpSender(opened, self.uplinks, thread), Flights(site, 0)
         self.round = self.flights.claim(1 << 40, self.plan)
 
     def send(self) -> int:
@@ -172,6 +172,17 @@ def test_frames_leave_by_the_same_uplinks_as_packets_would_with_the_same_bytes(s
         for _ in range(50):  # more than the pool's lots
             assert prober.send() == prober.plan.count and prober.sender.room().in_frames
             assert all(expected) and [Counter(heard(tap)) for tap in taps] == expected
+
+    isolated(test)
+
+
+def test_two_threads_send_at_once_each_on_its_own_queue(site, isolated):
+    def test(opened) -> None:
+        probers, taps = [Prober(site, opened, thread) for thread in range(2)], [tap_on(side) for side in SIDES]
+        with ThreadPoolExecutor(2) as threads:
+            assert list(threads.map(Prober.send, probers)) == [prober.plan.count for prober in probers]
+        assert all(prober.sender.room().in_frames for prober in probers)
+        assert Counter(heard(taps[0]) + heard(taps[1])) == probers[0].that_count() + probers[1].that_count()
 
     isolated(test)
 
