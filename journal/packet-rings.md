@@ -84,6 +84,13 @@ A veth gives each frame a socket buffer, and copies it again before XDP sees it,
 The sender now takes back exactly that probe. Frames that a link does not take within 50 ms are taken back too, and their socket is closed, or they would leave after their batch was sealed.
 A call can also end between a head and its tail, which the first version of that code overlooked.
 
+## Are the answers right?
+
+- `--check` compares each probe's state with the lab's ground truth, under the drill's faults and two that flip bits. In five runs of 20.5 million probes on shared rings, and five on AF_XDP, none differed and every copy was joined.
+  Two earlier runs on AF_XDP gave no answer: the benchmark had overflowed the lab's own end of the veth, which counted that. It now keeps fewer slices in flight, and that end has twice the room.
+- `crashes`, with its kills, pauses and cuts, passed on shared rings. On veths `first` passed, and so did a small drill that kills and pauses a prober and an analyzer. Each was run once.
+- A quiet drill of 18 switches, three runs each in turn: the system took 0.67 to 0.69 cores on rings and 0.77 to 0.82 on today's UDP; the lab, 0.33 to 0.39 and 0.44 to 0.51.
+
 ## Not done
 
-`tenth` on veths: the lab has one worker for each prober there. A million NICs. `hopsight plan` from an operator's configuration.
+`hopsight fleet` on rings between real machines. `tenth` on veths: the lab has one worker for each prober there. A million NICs. `hopsight plan` from an operator's configuration.
