@@ -2,7 +2,42 @@
 
 A fabric of over 2,000 switches is divided into cells, with no setting: at Larkfield, one above the pods and six of pods.
 Each is decided for on a small fabric of its own, in which the other pods are folded into stand-ins.
-With cells alone, `larkfield-production` on 32 cores went from 119 to 201 of 300 faults paged in time.
+With cells alone, `larkfield-production` on 32 cores went from 119 to 201 of 300 faults paged in time; [other changes](suspects-at-size.md) took it to 291-297.
+
+## Why one localizer was not enough
+
+It had become slower since 89bdff4. From bb31d1ec, each look summed the tallies of every watched pod twice, which took 21% of its time. Each look also copied
+every mirror's shares twice, and each review walked the troubled links in Python. 48767d9d compiled those loops and made them touch only what a message names:
+a recorded full-size run then took 0.3 of a core in place of 0.78, with the same alerts and views. On real processes the localizer was still full, with 119 of 300 in time.
+
+## The size of a cell
+
+Cells of 1,000 and of 2,000 switches both paged 113 of 136 faults in time, in the drill's first 65 s. The localizers took 5.5 and 3.8 cores, since every
+cell pays for all that is above the pods. So the default is 2,000, and the two `tenth` drills have one cell.
+
+`benchmarks/cell_load.py --seconds 20` runs each cell's owner on made-up evidence, here on a busy machine:
+
+| switches | cells | cores in all | the busiest | faults in time | healthy |
+| --- | --- | --- | --- | --- | --- |
+| 1,200 | 1 | 0.37 | 0.37 | 3 of 3 | 98.8% |
+| 12,000 | 7 | 2.04 | 0.35 | 15 of 15 | 98.7% |
+
+`tests/localizer/test_cell.py` counts a pod cell's work in fleets of 24 and 192 pods. Some work still grows with the fleet: a cell of spines has a link
+to every pod, an analyzer folds every mirror's health, a prober opens a round for every rack, and every node sends heartbeats to every other.
+
+## The drills on one machine
+
+A virtual machine of 32 AMD EPYC cores, with the lab beside the system and a tracer on. One run each, by the judge, with no false alert. The `tenth` drills had 16 cores each.
+
+| drill | seed | verdict | in time | p50, p99 s | `partial` | system cores | busiest localizer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `tenth` | 1100 | pass | 60 of 60 | 1.3, 3.4 | 0.2% | 3.5 | 0.46 |
+| `tenth-production` | 1103 | pass | 60 of 60 | 1.4, 5.1 | 5.2% | 4.5 | 0.61 |
+| `half-production`, a few commits earlier | its own | pass | 150 of 150 | 2.6, 7.3 | 2.8% | 9.7 | 0.45 |
+| `larkfield-census` | its own | pass | 60 of 60 | 1.9, 7.2 | all: its budget is too small | 7.7 | 0.31 |
+| `larkfield-production` | 4104 | **fail** | 291 of 300 | 3.6, 13.0 | 90% | 16.2 | 0.66 |
+
+At full size the probers' main threads are full: their pace is 30 to 75%, and `healthy` needs 81%. Twelve localizers hold seven cells twice, so two hold two cells.
 
 ## The question for separate machines
 
