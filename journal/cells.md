@@ -21,6 +21,9 @@ cell pays for all that is above the pods. So the default is 2,000, and the two `
 | --- | --- | --- | --- | --- | --- |
 | 1,200 | 1 | 0.37 | 0.37 | 3 of 3 | 98.8% |
 | 12,000 | 7 | 2.04 | 0.35 | 15 of 15 | 98.7% |
+| 58,400 | 39 | 16.83 | **0.86** | 116 of 116 | 98.6% |
+
+In the largest, a cell of pods takes 0.36 of a core, against 0.28. But the nine above the pods take 0.59 to 0.86, so the busiest cell does grow with the fleet.
 
 `tests/localizer/test_cell.py` counts a pod cell's work in fleets of 24 and 192 pods. Some work still grows with the fleet: a cell of spines has a link
 to every pod, an analyzer folds every mirror's health, a prober opens a round for every rack, and every node sends heartbeats to every other.
@@ -44,3 +47,12 @@ At full size the probers' main threads are full: their pace is 30 to 75%, and `h
 On one machine of 32 cores the probers shed the loopbacks that `healthy` needs, so that run cannot say whether 95% of
 sound switches read healthy when the whole plan is sent, nor how fast alerts are when no process waits for a core.
 The smallest cluster that answers it has a machine of 8 cores for each of the 8 probers, and one for the stores and the API.
+
+Those were 9 virtual machines, with 8 analyzers in place of the drill's 6. Each prober's packets stay on its machine. One run each, by the judge:
+
+| drill | seed | in time | p50, p99 s | false | `partial` | probes a second | busiest localizer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `larkfield-production`: **fails** | 5104 | 297 of 300; the worst 21.6 s | 2.9, 9.7 | 0 | 22% | 37 million | 0.57 |
+
+So more cores alone do not pass it. The probers kept a pace of about 90%, but sent 4.7 million a second each against a `max_rate` of 5, and their follow-up
+was nearly always short. Most `partial` ToRs were `loss_not_located`, which [top-ups](top-ups.md) are meant to cure. `hopsight plan` asks for 11 probers, not 8.

@@ -1,8 +1,8 @@
 # CELL1: Under policed mirrors, several cells miss faults that one cell finds
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** none yet. At 40392fce, `hopsight sweep replay production/cells-1:7800013` shows it
+- **Test:** `tests/localizer/test_crowding.py::test_a_cell_leaves_room_at_the_policed_mirror_of_another_cells_suspect`. At 40392fce, `hopsight sweep replay production/cells-1:7800013` shows it
 - **Known issue:** Where mirrors are policed, a fabric of several cells misses quiet faults that one cell finds.
 
 **How it showed.** Every mirror is policed at 20,000 copies a second. Four faults of 0.1% that one cell alerted in 3 to 8 s never got their alert with six cells.
@@ -11,4 +11,5 @@ In the first 12 s, of three such faults one was paged; without the policers, all
 **Likely cause, not proved.** Each cell's `search/room.py` plans for the whole of a policer's limit, though every cell's probes cross the spines and borders.
 Together they overrun those mirrors. Giving each cell the whole allowance of marked probes did not help: none of the three was paged.
 
-**Not tried.** Dividing the limits above the pods among the cells that have trials open.
+**Fix.** Cells tell each other which switches they are trying, and each takes only 15% of the policed mirror of another's suspect.
+In that seed's first faults, cells then had 4 of 5 in time, as one cell had. Just before the fix, three whole days had 27 of 46 in time with cells, and 35 with one.

@@ -3,12 +3,14 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (47)
+## Open, or partly fixed (49)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
-| [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds | late or missed | none yet |
+| [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
+| [CELL2](CELL2.md) | With several cells, a sound ToR was paged | wrong answer | none yet |
+| [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `topology/test_two_topologies.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |

@@ -3,9 +3,9 @@
 - **State:** open
 - **Kind:** other
 - **Test:** `tests/lab/sim/test_simulation.py::test_a_random_scenario_keeps_the_promises[every-kind]`, which is [N124](N124.md)'s; no small scenario was found for the figures below
-- **Known issue:** In a large fleet many sound switches read `partial`: about a quarter in `tenth-production`, 70% in a rolling upgrade with ERSPAN I, and over 90% in `larkfield` on one 32-core machine.
+- **Known issue:** At full size many sound switches read `partial`: 22% in `larkfield-production` on separate machines, and 67 to 90% on one of 32 cores. So did 70% in a rolling upgrade with ERSPAN I.
 
-**Cause.** At full size the probers shed what `healthy` needs ([X13](X13.md)); in the simulator, where they need not, 1 to 3% of `larkfield` reads `partial`. The rest was not traced, and no fix was tried.
+**Cause.** At full size the probers shed what `healthy` needs ([X13](X13.md)); in the simulator, where they need not, 1 to 3% of `larkfield` reads `partial`. With [top-ups](../top-ups.md), `tenth-production` has 5% and `half-production` 3%. [Cells](../cells.md) has the runs on separate machines.
 
 **It does not show in the small.** With 26 switches and ERSPAN I, three leaves were switched off in turn, in maintenance. The median share
 of healthy ones, among the switches not beside those leaves, was at least 80%.

@@ -1,0 +1,10 @@
+# CELL3: With several cells, a leaf beside a lossy spine reads partial for a while
+
+- **State:** open
+- **Kind:** other
+- **Test:** `tests/lab/sim/test_above_the_pods.py::test_a_spine_gets_one_alert_whether_or_not_cells_hear_each_other[the whole spine-True]`
+- **Known issue:** With several cells, a sound leaf beside a lossy spine can read `partial` for 5 s.
+
+**How it showed.** A spine loses 0.2%, and gets its one alert. Of the undisturbed switches' readings 7% are not `healthy`, where 5% are allowed: one leaf's for 5 s, and two borders' once.
+
+**Cause, in part.** One weighing of the leaf's trial doubts it, and a doubt holds for `ACTIVE_S`. Why the spine's known fault did not explain those losses was not traced.
