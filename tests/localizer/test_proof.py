@@ -10,6 +10,8 @@ from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
+from hopsight.localizer.inference.onward import loss_in_view
+from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Proof, _spares_few_links, _were_bound_for_the_dead, check
 from hopsight.localizer.inference.weigh import best_weighing, weigh
 from hopsight.localizer.search.trial import Aim
@@ -373,3 +375,12 @@ def test_what_was_bound_for_dead_tors_counts_against_no_part_of_a_leaf_but_its_l
         (at for at in ports_of(graph, node) if graph.peer[at] == bench.number.get(peer)), NONE
     )
     assert (not _were_bound_for_the_dead(bench.evidence, weighing).all()) == counts
+
+
+def test_the_loss_in_view_of_a_node_with_no_uplink_is_nothing(new_bench):
+    bench = new_bench()
+    bench.drop(TOR, 0.01)
+    bench.probe(bench.to_hosts(TOR), 0.5)
+    weighing = best_weighing(bench.evidence.known, bench.number[TOR], bench.rows_near(TOR), False)
+    weighing.fault["node"], weighing.fault["port"], weighing.fault["pattern"] = len(bench.site.fabric), NONE, RANDOM
+    assert loss_in_view(bench.evidence, weighing) == (0, 0)

@@ -47,7 +47,7 @@ def loss_in_view(evidence: Evidence, weighing: Weighing) -> tuple[float, float]:
     is_reply = (rows["loss"]["nic"] >= 0) & (own["way"] == UP)
     if fault["node"] < evidence.site.fabric.first_tor or fault["port"] != NONE or fault["pattern"] != RANDOM:
         return 0.0, 0.0
-    ports = np.array(ports_of(graph, int(fault["node"]), UPPER))
+    ports = np.array(ports_of(graph, int(fault["node"]), UPPER), np.int64)  # a prober has none
     sound = ports[evidence.known.faults["rate"][graph.peer[ports]] < max(LOUD, FEW * fault["rate"])]
     if len(sound) in (0, len(ports)):
         return 0.0, 0.0
