@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (49)
+## Open, or partly fixed (51)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -50,15 +50,16 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
 | [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s | late or missed | none yet |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice | late or missed | `lab/sim/test_total_loss.py` |
+| [N973](N973.md) | A spine's quiet loss waits on a sound border, beside a lossy one | late or missed | `lab/sim/test_simulation.py` |
 | [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | none yet |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged | late or missed | `lab/sim/test_fabric_files.py` |
+| [WIRE3](WIRE3.md) | Near a prober's own switches, an alert may name a link for a whole switch, or the reverse | wrong answer | none yet |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
-| [WIRE3](WIRE3.md) | Near a prober's own switches, an alert may name a link for a whole switch, or the reverse | wrong answer | none |
 
-## Fixed (572)
+## Fixed (574)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -540,6 +541,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N967](N967.md) | Without IP-in-IP, a sound link is paged for a dead spine beside it | wrong answer | `lab/sim/test_unplaced_loss.py` |
 | [N968](N968.md) | A sound ToR is paged as its leaf begins to end IP-in-IP again | wrong answer | `lab/sim/test_unplaced_loss.py` |
 | [N969](N969.md) | Racks behind a dead top switch are said to have hosts that do not answer | wrong answer | `lab/sim/test_dead_border.py` |
+| [N971](N971.md) | A sound leaf is paged for the losses of a cut-off pod that lack its copy | wrong answer | `lab/sim/test_cut_off_pod.py` |
+| [N972](N972.md) | A deep queue is paged as an outage two seconds after it drains | wrong answer | `lab/sim/test_full_queues.py` |
 | [N980](N980.md) | A switch with a bad link pages twice when it dies | wrong answer | `lab/sim/test_several_links.py` |
 | [N982](N982.md) | A webhook stalls on alerts that have moved to the archive | late or missed | `api/test_moved_alerts.py` |
 | [N983](N983.md) | `mirror-config` replaces an ACL that a terminal's log or a paste has hidden | wrong answer | `cli/test_switches.py` |

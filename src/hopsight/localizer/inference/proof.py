@@ -224,7 +224,7 @@ def _is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) ->
     if fault["pattern"] != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
         return False
     # Only many runs tell a yet deeper one from an outage, so that is asked where they come fast.
-    is_fast = fault["events"] > ENOUGH / FEW * (now - weighing.rows["at"][0])
+    is_fast = fault["events"] > ENOUGH / FEW * np.ptp(weighing.rows["at"])
     has_egress = fault["node"] < len(evidence.site.fabric) and evidence.site.fabric.egress[fault["node"]] != EGRESS_NONE
     missing = float(evidence.mirrors.shares[fault["node"], :, ANY_COPY].max()) if has_egress else 1.0
     if is_fast and outage_odds(evidence.known, fault, evidence.log.since(0), now - 2 * ACTIVE_S, missing) < RIVAL_ODDS:
@@ -705,7 +705,11 @@ def _were_lost_with_their_pod(evidence: Evidence, weighing: Weighing) -> np.ndar
     every, below = np.arange(len(rows)), np.minimum(weighing.hops + is_shown, rows["hops"] - 1)
     weights = rows["path"]["weights"]
     is_between = weights[every, below, EATEN] > weights[every, below - 1, SHOWN] / 2
-    return np.asarray(is_between & evidence.pods.were_cut_off(rows, below) & (weighing.fault["pattern"] != QUEUE))
+    is_so = is_between & evidence.pods.were_cut_off(rows, below)
+    # Some of so many lack the leaf's copy too, and so seem to end a hop sooner.
+    beyond = np.minimum(below + 1, rows["hops"] - 1)
+    is_so |= (weighing.fault["rate"] < FEW * weights[every, beyond, EATEN]) & evidence.pods.were_cut_off(rows, beyond)
+    return np.asarray(is_so & (weighing.fault["pattern"] != QUEUE))
 
 
 def _is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
