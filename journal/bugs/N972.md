@@ -6,4 +6,4 @@
 
 **Cause.** An outage is weighed against a very deep queue only where losses come fast. Their pace was measured up to the present, so it fell once they had stopped, and the question was no longer asked.
 
-**Fix.** It is measured over the losses themselves.
+**Fix.** Where that switch's queue is known to fill, it is measured over the losses themselves. To do so everywhere kept a true outage from being paged.

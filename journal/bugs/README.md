@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (51)
+## Open, or partly fixed (56)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -51,6 +51,11 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s | late or missed | none yet |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice | late or missed | `lab/sim/test_total_loss.py` |
 | [N973](N973.md) | A spine's quiet loss waits on a sound border, beside a lossy one | late or missed | `lab/sim/test_simulation.py` |
+| [N974](N974.md) | Under a tight probe budget, one of several loud faults is alerted late | late or missed | `lab/sim/test_probe_budget.py` |
+| [N975](N975.md) | A ToR's small black hole for replies is not alerted in time | late or missed | `lab/sim/test_simulation.py` |
+| [N976](N976.md) | Behind both kinds of policer, a sound fabric's upper switches do not read healthy | other | `lab/sim/test_policed_fabrics.py` |
+| [N977](N977.md) | With gaps in its copies, a ToR's 0.1% gets only a warning | late or missed | `lab/sim/test_stutters.py` |
+| [N978](N978.md) | Three tests no longer reach the state that they were written for | other | `lab/sim/test_alert_life.py`, `lab/sim/test_claims.py` |
 | [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | none yet |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |

@@ -1,5 +1,7 @@
 """Several bad links of one switch are told as those links, each with its own rate, servers and evidence."""
 
+from itertools import pairwise
+
 import pytest
 
 from hopsight.api.web.views import ladders_of
@@ -79,7 +81,11 @@ def test_a_cable_that_loses_only_during_maintenance_never_pages() -> None:
     work = {"at": 2, "for": 4, "kind": "maintenance", "switch": TOR}
     passing, lasting = link("host-0-1-4", 3, 0.05) | {"for": 1}, link(SECOND, 7, 0.05)
     events = told(9, link(FIRST, 0, 0.02), work, passing, lasting)
-    assert [(peers(event), event.page) for event in events] == [({FIRST}, 1), ({FIRST, SECOND}, 2)]
+    assert [(peers(event), event.page) for event in events[:2]] == [({FIRST}, 1), ({FIRST, SECOND}, 2)]
+    for before, after in pairwise(events[1:]):  # only a first rate that was far too low is told again, with no page
+        assert (peers(after), after.page) == ({FIRST, SECOND}, 2)
+        old, new = ({part.peer: part.loss.estimate for part in event.all_parts}[SECOND] for event in (before, after))
+        assert 2 * old < new < 2 * 0.05
 
 
 def test_work_at_one_links_far_end_does_not_hold_back_the_page_for_another() -> None:

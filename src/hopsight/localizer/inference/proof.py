@@ -224,7 +224,9 @@ def _is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) ->
     if fault["pattern"] != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
         return False
     # Only many runs tell a yet deeper one from an outage, so that is asked where they come fast.
-    is_fast = fault["events"] > ENOUGH / FEW * np.ptp(weighing.rows["at"])
+    known, times = evidence.known.faults[fault["node"]], weighing.rows["at"]
+    until = times[-1] if known["rate"] and known["pattern"] == QUEUE else now  # a queue that has drained was no slower
+    is_fast = fault["events"] > ENOUGH / FEW * (until - times[0])
     has_egress = fault["node"] < len(evidence.site.fabric) and evidence.site.fabric.egress[fault["node"]] != EGRESS_NONE
     missing = float(evidence.mirrors.shares[fault["node"], :, ANY_COPY].max()) if has_egress else 1.0
     if is_fast and outage_odds(evidence.known, fault, evidence.log.since(0), now - 2 * ACTIVE_S, missing) < RIVAL_ODDS:
