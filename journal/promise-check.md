@@ -1,5 +1,51 @@
 # The promises, checked from outside
 
+At `4c9f7383`, in one audit run with several cells and 19 failures of nodes, 38 of 38 faults paged within 4.9 s, no alert was false, and all 38 promises that the run checks held. A run with a restore and lost disks broke only the probe budget (P41); on two starved cores it broke much more.
+It is a smaller check than the one before it: two kinds of run instead of six. Scripted cases beside it found six bugs, of which [N981](bugs/N981.md) and [N985](bugs/N985.md) are open.
+
+## The audit's runs
+
+By someone who wrote none of the system until the fixes below. Every node was a process of its own, on shared-memory rings. The machine was crowded (load 30 to 70 on 32 cores), and the cores include the clients'.
+
+`cells` is `singles` cut to 210 s, with `cell_size: 40`, two more faults on spines, and these nine failures in turn: an analyzer and a prober killed with their disks, an analyzer paused, one cut off,
+a prober paused, the stores' leader back with an old disk, a prober cut off, an analyzer paused for 0.8 s of each second, and the stores' leader cut off.
+
+| run | commit | seed | cores | faults in time | false alerts | true probes | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `cells` | `908017c1` | 98001 | 8 | 36 of 38 | 0 of 39 | 125 of 125 | P5, P19, P29 |
+| `cells` | `4c9f7383` | 98011 | 8 | 38 of 38 | 0 of 39 | 129 of 129 | none |
+| `restores` | `4c9f7383` | 98012 | 2, shared | 9 of 9, allowing for outages | 0 of 10 | 51 of 51 | P3, P4, P5, P6, P8, P37, P40, P41, P42 |
+| `restores`, cut to 222 s, with no full ledger | `4c9f7383` | 98013 | 8 | 9 of 9, likewise | 0 of 11 | 54 of 54 | P41 |
+
+- **The first `cells`.** Beside the stuttering analyzer two pages took 13.8 and 14.4 s, and a `link_shut` notice was late. It now [stands aside](slow-analyzers.md#standing-aside).
+  One `hosts_silent` notice stood for a second, 6 s after a prober came back; the wire shows a host of that rack in a background stall then. That was not mended, and did not come again.
+- **The second `cells`** also read 766,672 sampled outcomes again after everything was killed. The slowest outcome took 8.4 s, the median reading was 91% healthy, and 84 racing acknowledgements made 42.
+- **`restores` on two cores was starved.** The audit's second reader had got only to second 60 when the run ended, so it calls a million outcomes lost (P3, P6, P8, P37). The drill's own second reading has
+  every probe but those around the two meant losses. Two chores were still reading when the ledger went back, and gave up (P42). A changed topology file was not taken up in 65 s (P40); its check runs under `nice`.
+  Readiness took 18.8 s (P4), a stuttering prober blinded it for a moment (P5), and one fault paged again only after 10.9 s (P37). The budget was passed by 8% for a second (P41, [N318](bugs/N318.md)).
+- **On eight cores** only that last remained: 173 probes of 150. All 2,034,353 outcomes and 20 alert events that a disk had kept stood through both losses, lasting faults paged again within 4.5 s, and the new topology showed in 13.4 s.
+  The drill's own verdict knows nothing of meant losses, and fails both runs.
+
+Not checked at all: `together`, `changes`, `crowded`, AF_XDP, `preflight`, `import-netbox`, the console in a browser, and P36, P43, P44 and P46. P39 held only in the starved run.
+
+## Cases by hand
+
+On real processes, with 16 to 30 switches, a real Alertmanager and a signed webhook; once each, at commits from `908017c1` to `4c9f7383`.
+
+| case | promises | result |
+| --- | --- | --- |
+| Exclude a faulty rack, a faulty port's host, and all but one host of a faulty ToR, for a minute; pause; restart both analyzers; a ToR dies meanwhile; `only` another pod | P52 | held: all three alerts stayed open, and the dead ToR paged 6.4 s after `resume`. Four more such cases held in the simulator |
+| Pause while a prober is frozen | P51 | **broken**, by 98 probes ([N985](bugs/N985.md)) |
+| Release `5743450` with five open alerts, two acknowledgements and maintenance, stopped and started as the new one on the same disks and file | P58 | held: no second page, both cursors good, no metric or JSON field gone from 8 routes, and the old commands read the new API |
+| Four acknowledged alerts grow as their cell's analyzer is killed; all analyzers restart; a restore; `cell_size` changes | P53 to P56 | each growth paged, in 1.1 to 8.7 s, and a stale acknowledgement got 409. **Broken** by extra pages ([N980](bugs/N980.md), mended; [N981](bugs/N981.md)). Looking for those in the simulator showed a page with no probes (P15; [N984](bugs/N984.md), mended) |
+| 2,200 events three days old; the archive unmounted; a new webhook; restores from before and after their move | P57 | feed, cursors, `query` and Alertmanager held. **Broken** at webhooks ([N982](bugs/N982.md), mended) |
+| `topology apply` during a pause with two nodes down; then a restore from before it | P40 | held; the restore brought back the old topology and the pause |
+| EOS configurations as logged or pasted; six containerlab files | P59 | **broken**: an ACL was replaced ([N983](bugs/N983.md), mended). Empty sections and numeric names were refused, and a `macvlan` link was left out untold (mended) |
+
+Following a probe through ARCHITECTURE.md misled in two places, both mended: it left out where cells enter the path, and said that only a proof under a second old can fire an alert, where the limit is 5 s.
+
+## The check before, at release 0.1.0
+
 In six runs, at `f20e5c7` and `307659f`, 140 of 143 faults were alerted in time, none of 151 alerts was false, all 562 listed probes were true, and nothing that a disk had kept was seen to be lost or changed. Of the 50 promises, 43 held, five are broken, and two were not checked.
 
 - Beside an analyzer that was paused for 0.8 s of each second, and whose capture overflowed, three faults of 0.1% were paged after 13 to 14 s (P5, P19; [O5](bugs/O5.md)).
@@ -9,7 +55,7 @@ In six runs, at `f20e5c7` and `307659f`, 140 of 143 faults were alerted in time,
 
 P1, P15 and P16 held in these runs, but [N918](bugs/N918.md), which broke them last time, is not fixed. Nor is [N916](bugs/N916.md), which did not show.
 
-## What was run
+### What was run
 
 `python -m audit RUN --seed SEED`, once each, by someone who wrote none of the system. [promises.md](../docs/promises.md) describes the runs, and
 [promise-list.md](../docs/promise-list.md) has the list. Every node was a process of its own. Each run had a network namespace and 12 cores, clients included, which were on average 41 to 79% busy. That is less room than last time.
@@ -28,7 +74,7 @@ The drill's verdict knows nothing of the meant losses in `rollbacks` and `restor
 In `together` it calls 3,430 outcomes late, by up to 12.1 s. The one that it names was sent 2.7 s before a store was killed as another came back empty. The stores then had no quorum, which only the audit counts as an outage.
 In `singles` the drill's reader had no `/coverage` for 3.1 s, and 3 s are allowed, while an analyzer was cut off. That is new, and was not traced. Both api nodes answered the audit's readers twice in that time, within 0.6 s.
 
-## The last check
+### Promise by promise
 
 What is marked *earlier* rests only on the check at `d36042b`.
 
@@ -68,7 +114,7 @@ What is marked *earlier* rests only on the check at `d36042b`.
 | P43 demo, tests and deploy steps | not checked | *Earlier:* `make runtime`, `make demo` and the commands beside it ran without root; `make test` and the deploy steps were not run |
 | P46 full size | not checked | |
 
-### Promises that the list lacks
+#### Promises that the list lacks
 
 The check at `d36042b` found three in the documents. None was checked anew.
 
@@ -76,7 +122,7 @@ The check at `d36042b` found three in the documents. None was checked anew.
 - The console says Live, Blind or Stale, and in the last two draws no switch as healthy (console). Not checked.
 - The commands and the Python client go to the next api node when one is dead, paused, cut off or refuses the token (security, `--help`). Checked only by the audit's runs of `status` and `trace`.
 
-### The rules
+#### The rules
 
 A tester found rules that were weaker than their promises, and a second reader judged them. Now every listed probe must be true (P15); there is no grace for P25 or P26; the budget holds in any one second (P41);
 `HopsightBlind` comes between 12 and 13 s (P31); Alertmanager has an alert in 2 s and keeps it (P35); racing acknowledgements get one answer (P23); a notice needs a cause in the last 20 s (P29); a new topology may blind for a start
@@ -87,7 +133,7 @@ No rule has changed since the check before.
 Still weaker than the words: the audit looks for stale news (P20) only in the feed, and not at the pager; it does not run Prometheus's rules; `hosts_overloaded` is not checked; `ambiguous_loss` needs only some recent fault; and no store fails in the middle of another's copy.
 A drill cannot cut an analyzer's control network alone, or the path between two nodes.
 
-## Earlier checks
+### Earlier checks
 
 | commit | runs | what broke |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (56)
+## Open, or partly fixed (57)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -57,6 +57,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N977](N977.md) | With gaps in its copies, a ToR's 0.1% gets only a warning | late or missed | `lab/sim/test_stutters.py` |
 | [N978](N978.md) | Three tests no longer reach the state that they were written for | other | `lab/sim/test_alert_life.py`, `lab/sim/test_claims.py` |
 | [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | none yet |
+| [N985](N985.md) | A prober that was frozen sends a few probes into a pause | other | none yet |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged | late or missed | `lab/sim/test_fabric_files.py` |
