@@ -116,8 +116,8 @@ class Probing(Strict):
     max_gbit: float = Field(50, gt=0, le=10_000, description="cap on one prober's large probes")
     max_rate: int = Field(5_000_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
     cell_size: int | None = Field(2000, ge=1, description="divide the fabric into cells of so many switches at most")
-    # Needs fewer mirror copies, but pages later and lacks features. Off until it is shown to page more faults in time,
-    # and to be as free of false statements as the other core. Turn it on only to compare them. journal/experiments.md
+    # Halves the mirror copies, and pages more faults in time on plain gear. Off as it makes more false statements than
+    # the other core, and lacks features. Turn it on only to compare the two. journal/experiments.md
     experiments: bool = Field(False, description="decide by a controlled experiment on each suspect")
 
     @field_validator("classes")
