@@ -53,6 +53,9 @@ Those were 9 virtual machines, with 8 analyzers in place of the drill's 6. Each 
 | drill | seed | in time | p50, p99 s | false | `partial` | probes a second | busiest localizer |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `larkfield-production`: **fails** | 5104 | 297 of 300; the worst 21.6 s | 2.9, 9.7 | 0 | 22% | 37 million | 0.57 |
+| `larkfield-day`: **fails** | 1105 | 30 of 30 | 2.0, 3.6 | 0 | 13% | 38 million | 0.37 |
+| `larkfield-production` with 11 probers, by the drill's own checks: **fails** | 6104 | 297 of 300; the worst 11.8 s | 3.0, 9.8 | 0 | 44% | 38 million | 0.58 |
 
 So more cores alone do not pass it. The probers kept a pace of about 90%, but sent 4.7 million a second each against a `max_rate` of 5, and their follow-up
 was nearly always short. Most `partial` ToRs were `loss_not_located`, which [top-ups](top-ups.md) are meant to cure. `hopsight plan` asks for 11 probers, not 8.
+But 11 on the same machines sent no more, and their mean pace fell to 57-72%; why was not traced. That run also had [an alert with a wrong class](bugs/CELL4.md).

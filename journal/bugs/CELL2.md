@@ -7,3 +7,4 @@
 
 **How it showed.** `tor-0-2` was paged at 33.6 s for 3.5% loss, while hosts were overloaded or silent. The wire bore out none of the alert's three probes.
 With one cell the same seed had no false alert. The cause was not traced.
+With [CELL1](CELL1.md)'s fix that seed has no false alert, but its draws differ, so nothing shows that the cause is gone.
