@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 import time
@@ -82,3 +83,12 @@ def test_one_command_runs_all_of_a_machines_localizers_and_restarts_one_that_die
         finally:
             machine.kill()
     assert soon(lambda: not any(each.laddr.port in ports and each.pid for each in psutil.net_connections("tcp")))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may raise a priority")
+def test_analyzers_run_ahead_of_the_probers_that_load_them(tmp_path):
+    with Cluster(Scenario.model_validate({"duration": 1, "fabric": SHAPE}), tmp_path).nodes as nodes:
+        nodes.start("analyzer-0", "prober-0")
+        leaders = [psutil.Process(group) for group in nodes.process_groups()]
+        nice = {leader.cmdline()[3]: leader.nice() for leader in leaders}
+    assert nice["analyzer"] < nice["prober"]

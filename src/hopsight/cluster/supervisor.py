@@ -19,6 +19,8 @@ from hopsight.base.config import load_config
 ROLES = "store", "api", "analyzer", "prober"
 STOP_GRACE_S = 3.0
 POLL_S = 0.005
+# Measured (journal/analyzers-first.md). A prober that is short of CPU sends less, but an analyzer can only fall behind.
+ANALYZER_NICE = -10
 
 
 def group_members(groups: Collection[int]) -> dict[int, list[psutil.Process]]:
@@ -73,6 +75,12 @@ class ProcessGroup:
             stderr=subprocess.DEVNULL,
             start_new_session=True,
         )
+
+    def favour(self, nice: int) -> None:
+        """Lets it run ahead of others, if we may. Linux may share the CPU among sessions first, so both are set."""
+        with suppress(OSError):
+            os.setpriority(os.PRIO_PGRP, self.id, nice)
+            Path(f"/proc/{self.id}/autogroup").write_text(str(nice))
 
     def send(self, number: signal.Signals) -> None:
         with suppress(ProcessLookupError):
@@ -209,6 +217,8 @@ class Supervisor:
             **({"PYTHONPATH": str(self.checkout / "src")} if self.checkout else {}),
         }
         self._groups[name, command] = ProcessGroup(arguments, self._log_dir / f"{log}.log", environment)
+        if role == "analyzer":
+            self._groups[name, command].favour(ANALYZER_NICE)
 
     def _keys(self, names: Collection[str]) -> list[tuple[str, str]]:
         return [key for key in self._groups if not names or key[0] in names]
