@@ -23,6 +23,9 @@ Only three modules had such a clash. One import broke the new layers: the API re
 | `lab/`, `lab/drill/checks/`, `audit/` | `hopsight_lab/`, `hopsight_lab/checks/`, `hopsight_lab/audit/` |
 | `Post`, `Clerk`, `letters` | `Peers`, `LedgerClient`, `received` |
 
+Ten seeds each of `production`, `innocent` and `real-gear` gave the same findings before and after. But the script also renamed the configuration's key
+`mailbox`, which those runs could not show. The samples of stored releases caught it, and the key has its old name.
+
 Older journal entries keep the old names.
 
 ## What was left, and what it costs

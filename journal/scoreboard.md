@@ -28,6 +28,40 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 62fe8a07, against 5743450, at full size
+
+`larkfield-production` on virtual machines of 32 EPYC cores, by the acceptance judge. **Every run fails.** None had a false alert.
+`5743450` and `711c087c` ran alternately. `62fe8a07` ran afterwards on a fresh machine, alone, with the same seeds.
+`711c087c` had cells and rings, but also a crash in the localizer and analyzers that [fell behind](analyzers-first.md).
+
+| commit | seed | in time, of 300 | p50 s | p99 s | `partial` | `unobserved` | million probes a second | system cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5743450 | 8101 | 20 | never | never | 60% | 40% | 17.9 | 16.1 |
+| 5743450 | 8102 | 25 | never | never | 57% | 43% | 17.2 | 15.9 |
+| 5743450 | 8103 | 21 | never | never | 59% | 41% | 17.1 | 16.3 |
+| 711c087c | 8101 | 23 | never | never | 97% | 3% | 20.3 | 18.0 |
+| 711c087c | 8102 | 1 | never | never | 82% | 18% | 16.8 | 17.0 |
+| 711c087c | 8103 | 50 | never | never | 97% | 3% | 20.5 | 18.0 |
+| 62fe8a07 | 8101 | 273 | 3.9 | never | 98% | 0 | 18.0 | 17.8 |
+| 62fe8a07 | 8102 | 276 | 3.8 | 20.3 | 97% | 0 | 20.2 | 18.1 |
+| 62fe8a07 | 8103 | 280 | 3.5 | 15.8 | 97% | 0 | 20.2 | 18.2 |
+
+The host withheld 204 CPU-seconds in the second run of `711c087c`, and 116 in the first of `62fe8a07`, where the lab also began six events late.
+In each run of `62fe8a07`, two to five alerts stayed open too long. The judge counted 3 to 9 wrong outcomes, within its allowance; the release had 2 to 9.
+The README's other rows are from [cells.md](cells.md), at commits between `a4898697` and `711c087c` or shortly before.
+
+### 3093722b, against 5743450, in the simulator
+
+The same unused seeds, from 7800000. What this sweep found was [mended afterwards](closing-the-list.md), and it has not been run since.
+
+| campaign | runs | due | in time, old | in time, new | sound switches named, old | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| production | 40 | 661 | 86.99% | 86.69% | 0 | 0 |
+| real-gear | 16 | 237 | 89.45% | 88.61% | 0 | 0 |
+| beside-loud | 16 | 16 | 93.75% | 93.75% | 0 | 0 |
+| innocent | 24 | 0 | | | 0 | 1 |
+| flickering-mirrors | 16 | 0 | | | 1 | 0 |
+
 ### f5da21e, against 09edf84
 
 What [N920](bugs/N920.md) cost. The same 161 unused seeds, from 9410000, in the same simulator, which does not run the code that N921 changed.

@@ -27,3 +27,6 @@ All timed tests were over after about 6 minutes, and none failed for timing.
   They now collect after each test.
 - xdist starts a test only once the worker has its next one too, so each worker is dealt two groups, the second in reverse order.
 - A module with a module-scoped fixture or a `@cache` stays on one worker, or its costly set-up would be repeated.
+
+On an idle machine at `62fe8a07`, with about 3,450 tests, `bash .ci/run` took 15 min 39 s, set-up and lint included. That misses the aim of 12 minutes.
+No timed test failed. The simulations that pin a seed are the fragile part: each change that moved the draws made about twenty of them fail.

@@ -51,6 +51,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
 | [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s | late or missed | none yet |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice | late or missed | `lab/sim/test_total_loss.py` |
+| [N990](N990.md) | Beside a dead spine, a dead link's alert gives a quarter of its rate | wrong answer | `lab/sim/test_side_by_side.py` |
 | [N973](N973.md) | A spine's quiet loss waits on a sound border, beside a lossy one | late or missed | `lab/sim/test_simulation.py` |
 | [N974](N974.md) | Under a tight probe budget, one of several loud faults is alerted late | late or missed | `lab/sim/test_probe_budget.py` |
 | [N975](N975.md) | A ToR's small black hole for replies is not alerted in time | late or missed | `lab/sim/test_simulation.py` |
