@@ -69,7 +69,7 @@ class Traffic:
         sent = flights.claim(BATCH, self.plan)
         assert sent is not None
         lots = Writer(self.site, 0).slice([sent], 0, flights.ring.rows, 1.0)
-        return flights, [Packets(data.copy(), trains.copy()) for (data, trains), _ in lots]
+        return flights, [Packets(lot.data.copy(), lot.trains.copy()) for lot, _ in lots]
 
 
 def spoil(true: list[bytes], chance: Random) -> bytes:

@@ -59,7 +59,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N977](N977.md) | With gaps in its copies, a ToR's 0.1% gets only a warning | late or missed | `lab/sim/test_stutters.py` |
 | [N978](N978.md) | Three tests no longer reach the state that they were written for | other | `lab/sim/test_alert_life.py`, `lab/sim/test_claims.py` |
 | [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | none yet |
-| [N985](N985.md) | A prober that was frozen sends a few probes into a pause | other | none yet |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged | late or missed | `lab/sim/test_fabric_files.py` |
@@ -552,6 +551,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N971](N971.md) | A sound leaf is paged for the losses of a cut-off pod that lack its copy | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N972](N972.md) | A deep queue is paged as an outage two seconds after it drains | wrong answer | `lab/sim/test_full_queues.py` |
 | [N980](N980.md) | A switch with a bad link pages twice when it dies | wrong answer | `lab/sim/test_several_links.py` |
+| [N985](N985.md) | A prober that was frozen sends a few probes into a pause | other | `prober/test_large_probes.py`, `wire/test_xdp.py` |
 | [N982](N982.md) | A webhook stalls on alerts that have moved to the archive | late or missed | `api/test_moved_alerts.py` |
 | [N983](N983.md) | `mirror-config` replaces an ACL that a terminal's log or a paste has hidden | wrong answer | `cli/test_switches.py` |
 | [N984](N984.md) | An alert that grows after an acknowledgement and a restart lists no probes | wrong answer | `lab/sim/test_several_links.py` |

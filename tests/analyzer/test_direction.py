@@ -53,5 +53,5 @@ def test_the_copy_shows_its_direction(switch, header, sender, receiver, packet, 
     copy = bytes(IP(src=ADDRESSES[switch], dst="192.0.2.1") / header / Ether(src=sender, dst=receiver) / packet)
     records, tokens, discards = np.zeros(2, COPY), np.zeros(2, np.uint32), np.zeros(len(DISCARDS), np.int64)
     tables = address_table(FABRIC.address), Gear.of(FABRIC), address_table(FABRIC.prober_address)
-    assert read_copies(*pack([copy]), *tables, PORT, records, tokens, 0, discards) == 1
+    assert read_copies(*pack([copy])[:2], *tables, PORT, records, tokens, 0, discards) == 1
     assert bool(records[0]["flags"] & EGRESS) == Decoder(PORT, FABRIC).decode(1, copy).egress == is_leaving

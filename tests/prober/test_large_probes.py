@@ -1,7 +1,9 @@
 """Large probes in frames, and from several threads: the packets are the same as ever."""
 
 import math
+import time
 from collections import Counter
+from contextlib import closing
 from dataclasses import replace
 from threading import Event
 
@@ -12,7 +14,7 @@ from hopsight.cluster.messages import PROMPT, UNSENT
 from hopsight.plan.rounds import BASELINE, RACKS, SWITCHES, THRIFTY, Avoided, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet, Slice
-from hopsight.prober.rows import Round
+from hopsight.prober.rows import SLICE_S, Round
 from hopsight.prober.sender import Sender
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Share, Writer
@@ -21,7 +23,8 @@ from hopsight.wire.lab_link import LabSender
 from hopsight.wire.octets import word_sum
 from hopsight.wire.probe import digest, has_bad_checksum, inspect_syn, write_head, write_pattern
 from hopsight.wire.shared_rings import Bank, InPlaceSender, Receiver, Shape
-from hopsight.wire.trains import Packets, pack, unpack
+from hopsight.wire.trains import Packets, TrainReceiver, TrainSender, pack, unpack
+from hopsight_lab.cluster.ports import Ports
 
 STEADY = {"purpose": BASELINE, "marked": False, "every": THRIFTY}
 ROWS = [
@@ -90,6 +93,27 @@ def test_probes_that_find_no_lab_are_not_counted_as_sent_or_lost(site, tmp_path)
     result = outlet.send(Slice([sent], 0, 0.0))
     assert result.failures and not result.blind_failures
     assert set(sent.rows["state"].tolist()) == {UNSENT} and not outlet.writer.loopbacks.any()
+
+
+@pytest.mark.parametrize("wire", ["rings", "udp"])
+def test_a_send_that_is_under_way_at_its_batchs_deadline_goes_no_further(site, wire):
+    """The outlet's clock stands still, as if its process had been frozen just after reading it."""
+    flights, sent = round_of(site, [segment(RACKS, 0, 80, span=6)], 1)
+    if wire == "rings":
+        bank, _ = Bank.create(Shape(1, 1 << 10, 4 << 20))
+        sender, receiver = InPlaceSender(bank, 0, -1), Receiver(bank, 1000)
+    else:
+        with closing(Ports()) as ports:
+            receiver = TrainReceiver(address := f"127.0.0.1:{ports.take()}")
+        sender = TrainSender(address, paced=True)
+    writer, due_at = Writer(site, 0, next_room=getattr(sender, "room", None)), time.monotonic() + 0.1
+    sent.deadline = due_at + SLICE_S / 2
+    assert not Outlet(writer, flights.ring.rows, sender.send, lambda: 0.0).send(Slice([sent], 0, due_at)).blind_failures
+    assert set(sent.rows["state"][sent.rows["step"] > SLICE_STEPS / 2].tolist()) == {UNSENT}
+    counted, arrived, give_up_at = np.flatnonzero(sent.rows["state"] != UNSENT).tolist(), [], time.monotonic() + 60
+    while (lot := receiver.receive()) or (len(arrived) < len(counted) and time.monotonic() < give_up_at):
+        arrived += [int.from_bytes(packet[40:48]) - sent.first for packet in unpack(lot)] if lot else []
+    assert sorted(arrived) == counted
 
 
 class HeldWire:

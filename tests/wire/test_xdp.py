@@ -176,6 +176,18 @@ def test_frames_leave_by_the_same_uplinks_as_packets_would_with_the_same_bytes(s
     isolated(test)
 
 
+@pytest.mark.parametrize("by_xdp", [True, False], ids=["AF_XDP", "packet sockets"])
+def test_nothing_leaves_after_its_batchs_deadline_though_the_send_began_before(site, isolated, by_xdp):
+    def test(opened) -> None:
+        prober, taps = Prober(site, opened), [tap_on(side) for side in SIDES]
+        prober.round.deadline = time.monotonic()
+        if not by_xdp:
+            prober.sender._lots = None
+        assert prober.send() == 0 and not heard(taps[0]) + heard(taps[1])
+
+    isolated(test)
+
+
 def test_two_threads_send_at_once_each_on_its_own_queue(site, isolated):
     def test(opened) -> None:
         probers, taps = [Prober(site, opened, thread) for thread in range(2)], [tap_on(side) for side in SIDES]

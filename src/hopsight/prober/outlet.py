@@ -45,7 +45,7 @@ class Outlet:
         for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at):
             if self._now() > deadline:  # it was paused
                 return Sent(sent, failures, False, self._now(), blind)
-            taken = self._send(packets)
+            taken = self._send(Packets(packets.data, packets.trains, deadline))
             sent, failures, blind = sent + probes, failures + (not taken), blind + (taken is False)
             if isinstance(taken, Refused):
                 self.writer.take_back(work.rounds, taken.offsets, self._rows)

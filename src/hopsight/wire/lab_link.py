@@ -105,7 +105,7 @@ class LabSender:
         return (self._sender.room() if self._sender else None) or self._spare
 
     def send(self, packets: Packets) -> bool | Refused:
-        return bool(self._sender and self._sender.send(packets)) or Refused(offsets_of(packets.trains))
+        return self._sender.send(packets) if self._sender else Refused(offsets_of(packets.trains))
 
     def close(self) -> None:
         self._line.close()

@@ -44,12 +44,15 @@ def write_word(file, word):
 
 
 @hot
-def send_on_time(socket, messages, times, start, stop, timespec):
-    """Sends messages from `start`, none before its time. Returns the first that the kernel refused, or `stop`."""
+def send_on_time(socket, messages, times, start, stop, send_by, timespec):
+    """Sends messages from `start`, none before its time. Returns `stop`, or the first that the kernel refused or that
+    had not left at `send_by`."""
     while start < stop:
         now, due = wait_until(times[start], timespec), start + 1
         while due < stop and times[due] <= now:
             due += 1
+        if read_clock(timespec) > send_by:
+            break
         taken = _send(socket, np.int64(messages.ctypes.data) + MESSAGE_BYTES * start, due - start, 0)
         if taken <= 0:
             break

@@ -78,12 +78,12 @@ class UplinkSender:
         choices, train, done, refused = self.choices(), 0, 0, list[int]()
         while train < len(packets.trains):
             filled, train, done = _address(
-                *packets, train, done, packets.data.ctypes.data, *choices,
+                packets.data, packets.trains, train, done, packets.data.ctypes.data, *choices,
                 self._link_addresses, self._messages, self._vectors, self._times,
             )  # fmt: skip
-            sent = 0
+            sent, file = 0, self.socket.fileno()
             while sent < filled:
-                sent = send_on_time(self.socket.fileno(), self._messages, self._times, sent, filled, self._timespec)
+                sent = send_on_time(file, self._messages, self._times, sent, filled, packets.send_by, self._timespec)
                 if sent < filled:
                     refused.append(self._vectors.item(sent, 0) - packets.data.ctypes.data)
                 sent += 1

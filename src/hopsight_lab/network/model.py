@@ -48,7 +48,7 @@ class Network:
         self._is_cut = zeros(len(self._number), bool, shared=True)
         self._liking = np.random.default_rng([scenario.seed, 0, 1]).random((len(fabric), len(self.analyzers)))
         self.become(0)
-        self._carry = _compiled(loops.carry, self._tables, np.zeros(1, SENDER), *pack([b"example"]), NO_TAILS, 0.0)
+        self._carry = _compiled(loops.carry, self._tables, np.zeros(1, SENDER), *pack([b"any"])[:2], NO_TAILS, 0.0)
         self._release_replies = _compiled(loops.release_replies, self._tables, 0.0)
         self._release_copies = _compiled(loops.release_copies, self._tables, 0.0)
         self.steer(self.analyzers)

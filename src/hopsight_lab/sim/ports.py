@@ -44,7 +44,7 @@ class Ports:
             self._departures.carry_until(now)
             for receiver, packets in self._network.due(now):
                 if self._is_open(LAB, receiver):
-                    self._waiting[receiver].append(Packets(*_keep(*packets)))
+                    self._waiting[receiver].append(Packets(*_keep(packets.data, packets.trains)))
 
     def catch_up(self) -> None:
         """Carries what has left the probers by now, before the network changes."""

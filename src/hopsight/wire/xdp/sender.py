@@ -68,7 +68,8 @@ class XdpSender:
         refused, times = list[int](), packets.trains["arrived_at"]
         for trains in np.split(packets.trains, 1 + np.flatnonzero(np.diff(times))):
             time.sleep(max(0.0, trains["arrived_at"][0] - time.monotonic()))
-            refused += self._send_now(trains) if self._reopen() else offsets_of(trains)
+            may_go = self._reopen() and time.monotonic() <= packets.send_by
+            refused += self._send_now(trains, packets.send_by) if may_go else offsets_of(trains)
         if self._lots:
             self._lots.hold(self._sent.tolist())
         return Refused(refused) if refused else True
@@ -82,7 +83,7 @@ class XdpSender:
             self._lots = None
         return self._lots is not None
 
-    def _send_now(self, trains: np.ndarray) -> list[int]:
+    def _send_now(self, trains: np.ndarray, send_by: float) -> list[int]:
         producers, _, slots = self._rings.parts
         before = producers[:-1, 0].copy()
         describe_all(
@@ -90,15 +91,15 @@ class XdpSender:
         )
         added = producers[:-1, 0] - before
         self._sent += added
-        return [offset for ring in np.flatnonzero(added).tolist() for offset in self._hand_over(ring)]
+        return [offset for ring in np.flatnonzero(added).tolist() for offset in self._hand_over(ring, send_by)]
 
-    def _hand_over(self, ring: int) -> list[int]:
+    def _hand_over(self, ring: int, send_by: float) -> list[int]:
         """Returns once the interface has taken every frame, or will not: with the offsets of those that did not go."""
         producers, consumers, _ = self._rings.parts
         end, refused, file = producers.item(ring, 0), list[int](), self._sockets[ring].fileno()
         taken, stuck_at = consumers.item(ring, 0), time.monotonic() + STUCK_S
         while taken != end:
-            asked_at, failure = time.monotonic(), _kick(file)
+            failure = _kick(file) if (asked_at := time.monotonic()) <= send_by else errno.ETIME
             before, taken = taken, consumers.item(ring, 0)
             if taken != before:
                 stuck_at = time.monotonic() + STUCK_S
