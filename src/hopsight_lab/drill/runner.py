@@ -50,7 +50,7 @@ def run_drill(
     old: Path | None = None,
     wire: Wire = "rings",
 ) -> None:
-    """`scenario` is that of the file, but maybe with another seed. Nodes run the checkout `old` until they restart."""
+    """`scenario` is the file's, maybe with another seed or decider. Nodes run the checkout `old` until they restart."""
     for index, event in enumerate(scenario.events):
         if isinstance(event, ProcessFailure) and event.needs_simulator:
             raise BadInput(f"events.{index}: only `hopsight simulate` has flaky, one-way and partial cuts")
@@ -61,6 +61,8 @@ def run_drill(
         _spare_others_files(out, given, isinstance(scenario.fabric, FabricFile))
     fields = yaml.safe_load(given)
     changes: dict[str, Any] = {"seed": scenario.seed} if fields.get("seed", 0) != scenario.seed else {}
+    if scenario.probing.experiments:
+        changes["probing"] = fields.get("probing", {}) | {"experiments": True}
     if isinstance(scenario.fabric, FabricFile):  # the record must stay readable when that file changes
         (out / files.TOPOLOGY).write_text(scenario.fabric.topology.model_dump_json())
         changes["fabric"] = {"file": files.TOPOLOGY}

@@ -82,7 +82,8 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     if how == "cells" and kind.isdigit() and int(kind):
         kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"cell_size": int(kind)})
     elif variant == "experiments":
-        kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"experiments": True})
+        kept = scenario.events
+        scenario.decide_by_experiments()
     elif variant == "uniform":
         designs = [UniformDscp(at=0, kind="uniform_dscp", switch=switches) for switches in random.choice(UNIFORM)]
         kept = scenario.events = [*scenario.events, *designs]
