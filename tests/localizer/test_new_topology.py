@@ -13,6 +13,7 @@ from hopsight.cluster.messages import LARGE, SORTS
 from hopsight.ledger.remembered import Fact, Memory
 from hopsight.localizer.events import SIGNED, Events
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.facts import Facts
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, SIDE
 from hopsight.localizer.keeper import Keeper
@@ -26,7 +27,7 @@ GROWN = {"borders": 3}
 def remembered_by(bench, *stored: Memory) -> Memory:
     """What its localizer hands out once it has read those records."""
     keeper = Keeper(bench.site, SimpleNamespace(ask=lambda _, then: then([*stored])))
-    keeper.begin(bench.evidence, bench.now - 1)
+    keeper.begin(Facts(bench.evidence), bench.now - 1)
     assert not keeper.hand_out()
     for at in (bench.now - 1, bench.now):
         keeper.tick(at)

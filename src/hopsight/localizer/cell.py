@@ -74,10 +74,6 @@ class Edge:
         """The host that a routed probe was for."""
         return self._site.fabric.nic_host[int(loss["nic"])]
 
-    def nics(self) -> tuple[np.ndarray, list[str]]:
-        """For each of the fleet's NICs: the ToR that it is under here, and its host."""
-        return self._site.fabric.nic_switch, self._site.fabric.nic_host
-
     def orders(self, orders: Orders, now: float) -> dict[str, Orders]:
         """For each prober."""
         return dict.fromkeys(orders.probers, orders)
@@ -132,9 +128,6 @@ class CellEdge(Edge):
 
     def host_of(self, loss: np.void) -> str | None:
         return self._paths.host(loss)
-
-    def nics(self) -> tuple[np.ndarray, list[str]]:
-        return self._folding.node_of[self._folding.fleet.nic_switch], self._folding.fleet.nic_host
 
     def _health(self, health: MirrorHealth) -> MirrorHealth:
         """A host that has moved to another cell's ToR is taken to be under its listed one, until `view` names it."""

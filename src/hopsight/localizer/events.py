@@ -1,9 +1,6 @@
 """What an alert says of a proved fault: no more than was shown."""
 
 import time
-import weakref
-from functools import lru_cache, partial
-from typing import Any
 
 import numpy as np
 
@@ -33,6 +30,7 @@ from hopsight.localizer.inference import either
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, odds_against
+from hopsight.localizer.naming import Naming
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, FEW, FULL_SHARE, LOUD, PRECISE_ODDS, RECENT_S, SILENT_S
 from hopsight.topology.fabric import EGRESS_ALL
@@ -63,12 +61,11 @@ class Events:
     def __init__(self, evidence: Evidence, edge: Edge | None = None) -> None:
         self._evidence, self._site, self._edge = evidence, evidence.site, edge or Edge(evidence.site)
         self._dscps = [traffic.dscp for traffic in self._site.probing.classes.values()]
-        own = weakref.proxy(self)  # a cycle would keep the evidence long after it was dropped
-        self._servers_below = lru_cache(maxsize=None)(partial(Events._count_servers, own))
-        self._ports: dict[tuple, int] = {}  # by node and `Part.place`
+        self.naming = Naming(self._site, evidence.links.ancestors)
+        self.port_of, self.servers_of = self.naming.port_of, self.naming.servers_of
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
-        site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])
+        site, fault, node = self._site, proof.fault, int(proof.fault["node"])
         worst, listed, hops = self._by_routed_probes(proof, now) or (proof.extent.worst, *self._listed(proof, now))
         interval = Loss.measured(worst["events"], worst["events"] / worst["rate"])
         event = AlertEvent(
@@ -78,7 +75,6 @@ class Events:
             kind=self.kind(proof, proof.lost_at - silent_s, now),
             severity="critical" if proof.is_critical else "warning",
             at=time.time(),
-            servers_affected=self._servers_below(node),
             traffic_class=None if proof.extent.traffic == ANY else list(site.probing.classes)[proof.extent.traffic],
             large_packets=proof.extent.spares_small,
             congestion_ruled_out=bool(fault["pattern"] != QUEUE),
@@ -89,33 +85,18 @@ class Events:
             ruled_out=self._ruled_out(proof.fault, listed),
             either=either.of_proof(self._evidence, fault, listed, now),
             signature=self._signature(fault, aim),
+            **self.naming.of_link(node, int(fault["port"])),
         )
         if event.either and any(cause.kind == "full_queue" for cause in event.either.causes):
             event.congestion_ruled_out = False
         event.direction = direction_for(event.kind, self._direction(proof))  # type: ignore[assignment]
         event.chip = self.chip_of(proof) if fault["precise"] > 2 * PRECISE_ODDS else None
-        if (port := int(fault["port"])) != NONE:
-            peer = int(graph.peer[port])
-            event.peer, event.servers_affected = (
-                site.name_of(peer),
-                self._servers_below(peer if side_of(graph, port) else node),
-            )
-            members, far_port = self._interfaces(port), int(graph.far_port[port])
-            event.interface, event.bundle = (None, members) if len(members) > 1 else (members[0], [])
-            event.peer_interfaces = self._interfaces(far_port) if peer < len(site.fabric) else []
         return event
 
-    def of_group(self, group: either.Group) -> dict[str, Any]:
-        """The fields of its page's `Part`. Its `loss` is of the probes that were sent the way of the group."""
+    def lost_probes(self, rows: np.ndarray) -> list[LostProbe]:
         nowhere = np.zeros(1, FAULT)[0]
         nowhere["port"] = NONE
-        return {
-            "kind": "down",
-            "either": group.either,
-            "servers_affected": self._servers_below((group.above or group.stopped)[0]),
-            "loss": Loss.measured(len(group.rows), len(group.rows)),
-            "evidence": [self._lost_probe(nowhere, row, int(row["seen_at"])) for row in group.rows],
-        }
+        return [self._lost_probe(nowhere, row, int(row["seen_at"])) for row in rows]
 
     def _signature(self, fault: np.void, aim: Aim) -> list[int]:
         dscp = self._dscps[aim.cell // SORTS if fault["traffic"] == ANY else fault["traffic"]]
@@ -127,13 +108,6 @@ class Events:
             dscp,
             self._site.fabric.fingerprint,
         ]
-
-    def _interfaces(self, port: int) -> list[str]:
-        """Several for a bundle, which the graph has as one port."""
-        fabric, row = self._site.fabric, int(self._site.listed[port])
-        own = fabric.ports(int(self._site.graph.owner[port]))
-        is_member = (fabric.port_kind[own] == fabric.port_kind[row]) & (fabric.port_peer[own] == fabric.port_peer[row])
-        return [fabric.port_name[own.start + at] or f"port {at}" for at in np.flatnonzero(is_member).tolist()]
 
     def read_signature(self, node: int, event: Part) -> tuple[np.void, Aim]:
         """The fault that an alert stands for. If its part cannot be found, the whole switch is followed."""
@@ -190,39 +164,14 @@ class Events:
         if slot < BY_CHIP:
             return int(places.first[node]) + (slot * (WAY + way) if slot < BY_SIDE else SIDE + 2 * stage + side), NONE
         if kind == BY_PORT:
-            ports = [at for at in self._ports_named(node, event) if at in ports_of(site.graph, node, side)]
+            ports = [at for at in self.naming.ports_named(node, event) if at in ports_of(site.graph, node, side)]
         else:
             ports = [at for at in ports_of(site.graph, node, side) if site.graph.chip[at] == event.chip]
         place = int(places.of_port[ports[0], (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]) if ports else NONE
         return (NONE, NONE) if place == NONE else (place + stage, ports[0])
 
-    def _ports_named(self, node: int, event: Part) -> list[int]:
-        """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface."""
-        site, ports = self._site, ports_of(self._site.graph, node)
-        to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == event.peer]
-        to_peer.sort(key=lambda at: event.interface not in self._interfaces(at))  # a host may have two NICs there
-        named = {event.interface, *event.bundle}
-        return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] in named]
-
-    def port_of(self, node: int, part: Part) -> int:
-        """NONE unless it is a link that the topology has."""
-        if (key := (node, part.place)) not in self._ports:
-            self._ports[key] = next(iter(self._ports_named(node, part)), NONE) if part.peer else NONE
-        return self._ports[key]
-
-    def servers_of(self, node: int, parts: list[Part]) -> int:
-        """Those whose traffic can cross any of them, each counted once."""
-        graph, ports = self._site.graph, [self.port_of(node, part) for part in parts]
-        lower_ends = {int(graph.peer[port]) if port != NONE and side_of(graph, port) else node for port in ports}
-        return self._servers_below(node) if node in lower_ends else self._servers_below(*sorted(lower_ends))
-
     def why_unproved(self, node: int, event: AlertEvent) -> str | None:
-        """For an alert that ends though its link, or its class of traffic, was not probed."""
-        if event.peer and not self._ports_named(node, event):
-            return f"the topology no longer has its link to {event.peer}, and its other links are clean"
-        if gone := [dscp for dscp in event.signature[DSCP_AT:-1] if dscp not in self._dscps]:
-            return f"probing.classes no longer has DSCP {gone[0]}, which it was losing, and the other classes are clean"
-        return None
+        return self.naming.why_unproved(node, event, event.signature[DSCP_AT:-1])
 
     def chip_of(self, proof: Proof) -> int | None:
         """The line chip that fits best, if one does; however narrowly."""
@@ -232,7 +181,7 @@ class Events:
     def of_whole_switch(self, event: AlertEvent, node: int, first: np.void, now: float) -> AlertEvent:
         """For two faults that are not both links. The alert may leave out neither; nor give the second's rate while
         the first costs the switch's traffic far more."""
-        whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self._servers_below(node)}
+        whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self.naming.servers_below(node)}
         event = event.model_copy(update=WIDEST | whole)
         if event.loss and self.cost_of_link(first, now) > FEW * event.loss.estimate:
             event.loss = Loss.measured(first["events"], first["events"] / first["rate"])
@@ -407,12 +356,3 @@ class Events:
             host=host,
             link=link,
         )
-
-    def _count_servers(self, *ends: int) -> int:
-        """Each end is a switch, or a NIC as in `Graph.peer`."""
-        site, (tors, hosts) = self._site, self._edge.nics()
-        is_below = np.isin(tors, ends)
-        for end in (end for end in ends if end < site.fabric.first_tor):
-            is_below |= np.unpackbits(self._evidence.links.ancestors[end].view(np.uint8), bitorder="little")[tors] > 0
-        own = {site.name_of(end) for end in ends if end >= site.nodes}
-        return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or 1

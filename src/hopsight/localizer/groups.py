@@ -6,15 +6,19 @@ proved of that switch. If a fault is later proved there, `Alerting` updates the 
 
 import math
 import time
+from collections.abc import Iterator
+from typing import Protocol
 
+import numpy as np
 import structlog
 
-from hopsight.base.records import AlertEvent
+from hopsight.base.records import AlertEvent, Loss
+from hopsight.base.records import Evidence as LostProbe
 from hopsight.localizer.alerts import AlertWriter
-from hopsight.localizer.events import Events
-from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.inference.either import Group, groups
+from hopsight.localizer.causes import Group
+from hopsight.localizer.naming import Naming
 from hopsight.localizer.tuning import ACTIVE_S, QUIET_S, RECENT_S, SILENT_S
+from hopsight.plan.site import Site
 
 LASTING_S = 1.0  # chosen: a loud fault nearby, which could take the same probes, is proved in less
 LEAST_LISTED = 3  # given: an alert rests on several probes
@@ -22,9 +26,25 @@ LEAST_LISTED = 3  # given: an alert rests on several probes
 log = structlog.get_logger()
 
 
+class Stops(Protocol):
+    """What a decider knows of switches that have stopped."""
+
+    def groups(self, now: float) -> Iterator[Group]: ...
+
+    def is_forwarding(self, node: int, now: float) -> bool: ...
+
+    def is_off(self, node: int, now: float) -> bool: ...
+
+
+class Words(Protocol):
+    naming: Naming
+
+    def lost_probes(self, rows: np.ndarray) -> list[LostProbe]: ...
+
+
 class GroupPages:
-    def __init__(self, evidence: Evidence, events: Events, writer: AlertWriter) -> None:
-        self._site, self._evidence, self._events, self._writer = evidence.site, evidence, events, writer
+    def __init__(self, site: Site, stops: Stops, words: Words, writer: AlertWriter) -> None:
+        self._site, self._stops, self._words, self._writer = site, stops, words, writer
         self._found_since: dict[int, float] = {}  # for each switch of a group that is due a page
         self._settled_since: dict[str, float] = {}  # for each open page whose switches are all accounted for
         self._worked_at: dict[str, float] = {}  # when each switch was last in maintenance
@@ -38,7 +58,7 @@ class GroupPages:
         self._reviewed_at, writer = now, self._writer
         self._worked_at |= dict.fromkeys(writer.maintenance, now)
         pages = [said for name in writer.open_switches() if (said := writer.open(name)) and said.is_of_group]
-        found = [group for group in groups(self._evidence, now) if self._site.scope.owned[group.suspects].any()]
+        found = [group for group in self._stops.groups(now) if self._site.scope.owned[group.suspects].any()]
         due = [group for group in found if not self._is_planned(group, now)]
         self._found_since = {node: self._found_since.get(node, now) for group in due for node in group.suspects}
         suspects = {self._site.name_of(node) for group in found for node in group.suspects}
@@ -69,7 +89,10 @@ class GroupPages:
         name = told.switch if told else min(free, key=lambda name: writer.open(name) is not None)
         if len(group.rows) < LEAST_LISTED or not self._site.scope.owned[nodes[name]]:
             return
-        event = AlertEvent(switch=name, seq=0, state="firing", at=time.time(), page=1, **self._events.of_group(group))
+        event = AlertEvent(switch=name, seq=0, state="firing", at=time.time(), page=1, kind="down", either=group.either)
+        event.servers_affected = self._words.naming.servers_below((group.above or group.stopped)[0])
+        event.loss = Loss.measured(len(group.rows), len(group.rows))  # of the probes that were sent the group's way
+        event.evidence = self._words.lost_probes(group.rows)
         if said := writer.open(name):
             event.state, event.page, event.grew = "updated", max(said.page, 1) + (not told), None if told else "scope"
         if writer.write(event, now):
@@ -77,16 +100,16 @@ class GroupPages:
 
     def _end(self, said: AlertEvent, now: float) -> tuple[str, float] | None:
         """Why the page is over, and how long that must have been so. A switch that is off shows nothing by itself."""
-        evidence, number = self._evidence, self._site.fabric.number
+        number = self._site.fabric.number
         states: dict[str, list[str]] = {"paged for itself": [], "forwarding again": [], "out of service": []}
         paged, passing, off = states.values()
         for name in filter(number.__contains__, said.suspects):
             own, node = self._writer.open(name), number[name]
             if own and not own.is_of_group and own.share_lost > 1 / 2:
                 paged.append(name)
-            elif evidence.mirrors.passed_at[node] > now - SILENT_S:
+            elif self._stops.is_forwarding(node, now):
                 passing.append(name)
-            elif node in evidence.unreachable and evidence.is_away(node, now) and evidence.is_shown_off(node, now):
+            elif self._stops.is_off(node, now):
                 off.append(name)
             else:
                 return None

@@ -1,22 +1,32 @@
 """Keeps what a localizer cannot measure again, through a pause, a restart, a takeover, a restore and a new topology.
 
 A switch that has stopped shows nothing of what it did before, and that is often all that tells a fault from sound gear.
-So each new `Evidence` is told the facts in `ledger/remembered.py`, and they are kept up to date from it.
+So a decider that starts afresh is told the facts in `ledger/remembered.py`, and keeps them up to date.
 """
 
 import math
 from functools import partial
+from typing import Protocol
 
 import numpy as np
 
 from hopsight.cluster.messages import LedgerClient
 from hopsight.ledger.remembered import Fact, Memory
-from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.tuning import SILENT_S
 from hopsight.plan.site import Site
 
 NOTE_S = 0.5  # chosen: as often as views are published. A reading that failed is tried again as soon
 LASTING = Fact.mirrored | Fact.reached  # true of the past, so a backup's word for them is good
+
+
+class Observer(Protocol):
+    """A decider's evidence. `facts` has the flags of each switch."""
+
+    def recall(self, facts: np.ndarray, began_at: float) -> None: ...
+
+    def note(self, facts: np.ndarray, now: float) -> bool:
+        """Updates them, and returns whether probes are passing. A fact ends only on evidence against it."""
+        ...
 
 
 class Keeper:
@@ -32,9 +42,9 @@ class Keeper:
         self._has_recalled = self._has_watched = False
         self._due_at = math.inf
 
-    def begin(self, evidence: Evidence, now: float) -> None:
+    def begin(self, observer: Observer, now: float) -> None:
         """Call it whenever the localizer starts afresh. Others may have seen more meanwhile, so the ledger is asked."""
-        self._evidence, self._began_at, self._due_at, self._has_recalled = evidence, now, now, False
+        self._observer, self._began_at, self._due_at, self._has_recalled = observer, now, now, False
 
     def tick(self, now: float) -> None:
         if now < self._due_at:
@@ -54,22 +64,18 @@ class Keeper:
 
     def take_in(self, memories: list[Memory]) -> None:
         """The last record that names a switch stands. But what this process saw itself is newer than a backup."""
-        fabric, evidence, reached = self._fabric, self._evidence, self._facts & Fact.reached.value
+        fabric, reached = self._fabric, self._facts & Fact.reached.value
         for memory in memories:
             if memory.is_outdated and self._has_watched:
                 continue
             nodes = np.array([fabric.number.get(name, -1) for name in memory.names], int)
             (low, high), facts = self._racks[nodes].T, memory.facts & (LASTING.value if memory.is_outdated else 0xFF)
-            _put(facts, Fact.mirrored, False, memory.addresses != fabric.address[nodes])
-            _put(facts, Fact.reached, False, (memory.racks[:, 0] > high) | (memory.racks[:, 1] < low))
+            put(facts, Fact.mirrored, False, memory.addresses != fabric.address[nodes])
+            put(facts, Fact.reached, False, (memory.racks[:, 0] > high) | (memory.racks[:, 1] < low))
             self._facts[nodes[nodes >= 0]] = facts[nodes >= 0]
         self._facts |= reached
         self._has_recalled, self._record = True, b""
-        evidence.mirrors.take_over(self._has(Fact.mirrored), self._began_at)
-        evidence.starved.were_reached[: len(fabric)] = self._has(Fact.reached)
-        evidence.links.had_forwarded[: len(fabric)] = self._has(Fact.forwarded)
-        evidence.links.take_over(np.flatnonzero(self._has(Fact.off)[: fabric.first_tor]).tolist())
-        evidence.gaps.were_dead = {*np.flatnonzero(self._has(Fact.dead)).tolist()}
+        self._observer.recall(self._facts, self._began_at)
 
     def hand_out(self) -> bytes:
         """For `Coverage.memory`. Empty until the ledger's record has been read, lest that be replaced by less."""
@@ -78,28 +84,15 @@ class Keeper:
             self._record = Memory(self._names, self._facts[own], self._fabric.address[own], self._racks[own]).encode()
         return self._record if self._has_recalled else b""
 
-    def _has(self, fact: Fact) -> np.ndarray:
-        return self._facts & fact.value > 0
-
     def _note(self, now: float) -> None:
-        """A fact ends only on evidence against it, and never because no probes come."""
-        evidence, facts, count = self._evidence, self._facts.copy(), len(self._fabric)
-        if np.isinf(evidence.mirrors.copied_at.max()):  # no mirror has stopped until the first copies come
-            evidence.mirrors.take_over(self._has(Fact.mirrored), now)
-        is_passing = evidence.mirrors.passed_at[:count] > now - SILENT_S
-        _put(facts, Fact.mirrored, evidence.would_show_death()[:count], slice(None))
-        _put(facts, Fact.reached, True, np.isfinite(evidence.links.reached_at[:count]))
-        _put(facts, Fact.dead, True, [*evidence.gaps.dead])
-        away = [node for node in evidence.unreachable if node < self._fabric.first_tor and evidence.is_away(node, now)]
-        _put(facts, Fact.off, True, [node for node in away if evidence.is_shown_off(node, now)])
-        _put(facts, Fact.off, False, evidence.is_dead(now)[:count])
-        _put(facts, Fact.off | Fact.dead, False, is_passing)
-        evidence.links.note_forwarding(evidence.can_loop)
-        _put(facts, Fact.forwarded, evidence.links.had_forwarded[:count], slice(None))
-        self._has_watched |= now - self._began_at > SILENT_S and bool(is_passing.any())
+        self._has_watched |= self._observer.note(facts := self._facts.copy(), now) and now - self._began_at > SILENT_S
         if not np.array_equal(facts, self._facts):
             self._facts, self._record = facts, b""
 
 
-def _put(facts: np.ndarray, fact: Fact, is_so: np.ndarray | bool, where: np.ndarray | list[int] | slice) -> None:
+def has(facts: np.ndarray, fact: Fact) -> np.ndarray:
+    return facts & fact.value > 0
+
+
+def put(facts: np.ndarray, fact: Fact, is_so: np.ndarray | bool, where: np.ndarray | list[int] | slice) -> None:
     facts[where] = np.where(is_so, facts[where] | fact.value, facts[where] & (0xFF ^ fact.value))

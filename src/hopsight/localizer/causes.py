@@ -1,0 +1,100 @@
+"""Where two causes bring the same packets, an alert says what is true of both, and lists them. These are its words.
+
+tests/lab/sim/test_same_packets.py shows the same bytes for each pair, and journal/two-causes.md has the reasons.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.base.records import Cause, CauseKind, Either
+from hopsight.plan.site import Site
+from hopsight.topology.fabric import EGRESS_ALL
+from hopsight.topology.graph import UPPER, ports_of
+
+NAMED = 3  # chosen: switches that a sentence names
+
+
+class Group(NamedTuple):
+    """Switches that have stopped, where nothing shows which switch is at fault."""
+
+    stopped: list[int]
+    above: list[int]  # that may instead be dropping everything for them
+    either: Either
+    rows: np.ndarray  # some of the losses
+
+    @property
+    def suspects(self) -> list[int]:
+        """The likeliest first: one faulty switch is likelier than several."""
+        return self.above + self.stopped if len(self.above) == 1 else self.stopped + self.above
+
+
+def swallowing_tor(site: Site, tor: int) -> Either:
+    """It copies all that it is sent, and nothing comes back."""
+    sound = _cause(site, "hosts_and_ip_in_ip", [tor], "it ends no IP-in-IP and its hosts are off or silent")
+    causes = [_cause(site, "fault", [tor], "it drops everything"), sound]
+    return Either(seen=f"nothing leaves {site.name_of(tor)}", causes=causes)
+
+
+def unreachable(site: Site, node: int, may_be_off: bool, may_be_hosts: bool) -> Either | None:
+    """None if it can only be dead."""
+    is_tor = node >= site.fabric.first_tor
+    text = "its mirror and its hosts stopped together" if is_tor else "the mirrors and hosts there stopped together"
+    others = [_cause(site, "switched_off", [node], "it was switched off")] * may_be_off
+    others += [_cause(site, "hosts_and_mirror", [node], text)] * may_be_hosts
+    seen = f"{site.name_of(node)} and its {'rack' if is_tor else 'racks'} are unreachable"
+    return Either(seen=seen, causes=[_cause(site, "fault", [node], "it is dead"), *others]) if others else None
+
+
+def dead_link(site: Site, ends: list[int]) -> Cause:
+    return _cause(site, "link", ends, "the link between {} drops everything")
+
+
+def outages_or_queue(site: Site, ends: list[int]) -> Either:
+    queue = _cause(site, "full_queue", ends, "a queue that drops nearly everything while it is full")
+    return Either(causes=[_cause(site, "fault", ends, "short outages"), queue])
+
+
+def link_to_only_prober(site: Site, node: int, prober: int) -> Either:
+    link = _cause(site, "link", [node, prober], "the fault is on that link")
+    return Either(causes=[link, _cause(site, "fault", [node], "anywhere in {}, which no other prober tests")])
+
+
+def stopped_twins(site: Site, stopped: list[int], rows: np.ndarray) -> Group:
+    """They share their traffic, and some of that dies."""
+    texts = "one is dead and another was switched off", "more than one is dead"
+    causes = [_cause(site, "fault", stopped, text) for text in texts]
+    return Group(stopped, [], Either(seen=f"{_names(site, stopped)} are unreachable", causes=causes), rows)
+
+
+def cut_off(
+    site: Site, stopped: list[int], above: list[int], rows: np.ndarray, may_be_off: bool, may_be_hosts: bool
+) -> Group:
+    """They are all that lies just below those above, which are still sent probes for them."""
+    drop = "{} drop" + "s" * (len(above) == 1) + " everything for them"
+    causes = [_cause(site, "fault", stopped, "they are dead"), _cause(site, "fault", above, drop)]
+    if may_be_off:
+        causes[0].text = "at least one of them is dead"
+        causes.append(_cause(site, "switched_off", stopped, "they were all switched off"))
+    if may_be_hosts:
+        causes.append(_cause(site, "hosts_and_mirror", stopped, "their mirrors and hosts stopped together"))
+    either = Either(seen=f"{_names(site, stopped)} are unreachable, with their racks", causes=causes)
+    return Group(stopped, above, either, rows)
+
+
+def looks_dead_if_off(site: Site, node: int) -> bool:
+    """Probes that have no way left are dropped at the first switch. Only its egress copies show that they stayed."""
+    above = site.graph.peer[ports_of(site.graph, node, UPPER)]
+    return bool(site.graph.level[node] == 1 and (site.fabric.egress[above] != EGRESS_ALL).any())
+
+
+def _cause(site: Site, kind: CauseKind, nodes: Iterable[int], text: str) -> Cause:
+    nodes = [int(node) for node in nodes]
+    return Cause(kind=kind, switches=[*map(site.name_of, nodes)], text=text.format(_names(site, nodes)))
+
+
+def _names(site: Site, nodes: list[int]) -> str:
+    names = [*map(site.name_of, nodes)]
+    *others, last = names if len(names) <= NAMED + 1 else [*names[:NAMED], f"{len(names) - NAMED} more"]
+    return f"{', '.join(others)} and {last}" if others else last

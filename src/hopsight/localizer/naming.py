@@ -1,0 +1,82 @@
+"""How an alert names a part of a switch, and how that part is found again from those names."""
+
+from typing import Any
+
+import numpy as np
+
+from hopsight.base.records import Part
+from hopsight.plan.site import Site
+from hopsight.topology.graph import NONE, ports_of, side_of
+
+
+class Naming:
+    def __init__(self, site: Site, ancestors: np.ndarray) -> None:
+        """`ancestors` is from `graph.ancestry`."""
+        self._site, self._ancestors = site, ancestors
+        self._ports: dict[tuple, int] = {}  # by node and `Part.place`
+        self._servers: dict[tuple[int, ...], int] = {}
+
+    def of_link(self, node: int, port: int) -> dict[str, Any]:
+        """The fields of a `Part` for that port's link, or for the whole switch if the port is NONE."""
+        site, graph = self._site, self._site.graph
+        if port == NONE:
+            return {"servers_affected": self.servers_below(node)}
+        peer, members = int(graph.peer[port]), self._interfaces(port)
+        return {
+            "peer": site.name_of(peer),
+            "servers_affected": self.servers_below(peer if side_of(graph, port) else node),
+            "interface": None if len(members) > 1 else members[0],
+            "bundle": members if len(members) > 1 else [],
+            "peer_interfaces": self._interfaces(int(graph.far_port[port])) if peer < len(site.fabric) else [],
+        }
+
+    def _interfaces(self, port: int) -> list[str]:
+        """Several for a bundle, which the graph has as one port."""
+        fabric, row = self._site.fabric, int(self._site.listed[port])
+        own = fabric.ports(int(self._site.graph.owner[port]))
+        is_member = (fabric.port_kind[own] == fabric.port_kind[row]) & (fabric.port_peer[own] == fabric.port_peer[row])
+        return [fabric.port_name[own.start + at] or f"port {at}" for at in np.flatnonzero(is_member).tolist()]
+
+    def ports_named(self, node: int, event: Part) -> list[int]:
+        """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface."""
+        site, ports = self._site, ports_of(self._site.graph, node)
+        to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == event.peer]
+        to_peer.sort(key=lambda at: event.interface not in self._interfaces(at))  # a host may have two NICs there
+        named = {event.interface, *event.bundle}
+        return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] in named]
+
+    def port_of(self, node: int, part: Part) -> int:
+        """NONE unless it is a link that the topology has."""
+        if (key := (node, part.place)) not in self._ports:
+            self._ports[key] = next(iter(self.ports_named(node, part)), NONE) if part.peer else NONE
+        return self._ports[key]
+
+    def servers_of(self, node: int, parts: list[Part]) -> int:
+        """Those whose traffic can cross any of them, each counted once."""
+        graph, ports = self._site.graph, [self.port_of(node, part) for part in parts]
+        lower_ends = {int(graph.peer[port]) if port != NONE and side_of(graph, port) else node for port in ports}
+        return self.servers_below(node) if node in lower_ends else self.servers_below(*sorted(lower_ends))
+
+    def why_unproved(self, node: int, part: Part, dscps: list[int]) -> str | None:
+        """For an alert that ends though its link, or the class of traffic with one of those DSCPs, was not probed."""
+        if part.peer and not self.ports_named(node, part):
+            return f"the topology no longer has its link to {part.peer}, and its other links are clean"
+        if gone := sorted({*dscps} - {traffic.dscp for traffic in self._site.probing.classes.values()}):
+            return f"probing.classes no longer has DSCP {gone[0]}, which it was losing, and the other classes are clean"
+        return None
+
+    def servers_below(self, *ends: int) -> int:
+        if ends not in self._servers:
+            self._servers[ends] = self._count_servers(*ends)
+        return self._servers[ends]
+
+    def _count_servers(self, *ends: int) -> int:
+        """Each end is a switch, or a NIC as in `Graph.peer`."""
+        site, folding = self._site, self._site.scope.folding
+        fleet = folding.fleet if folding else site.fabric
+        tors, hosts = folding.node_of[fleet.nic_switch] if folding else fleet.nic_switch, fleet.nic_host
+        is_below = np.isin(tors, ends)
+        for end in (end for end in ends if end < site.fabric.first_tor):
+            is_below |= np.unpackbits(self._ancestors[end].view(np.uint8), bitorder="little")[tors] > 0
+        own = {site.name_of(end) for end in ends if end >= site.nodes}
+        return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or 1
