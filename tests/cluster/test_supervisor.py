@@ -62,6 +62,27 @@ def test_a_node_is_paused_killed_and_metered_together_with_its_etcd(tmp_path):
         assert not nodes.crashed()
 
 
+def test_no_thread_of_a_node_runs_once_it_is_paused(tmp_path):
+    scenario = Scenario.model_validate({"duration": 1, "fabric": SHAPE, "cluster": {"stores": 1}})
+    with Cluster(scenario, tmp_path).nodes as nodes:
+        nodes.start("store-0")
+        (group,) = nodes.process_groups()
+
+        def serving() -> list[psutil.Process]:
+            listeners = {each.pid for each in psutil.net_connections("tcp") if each.status == psutil.CONN_LISTEN}
+            return [each for each in group_members({group})[group] if each.pid in listeners and each.name() == "etcd"]
+
+        assert soon(serving)
+        (etcd,) = serving()
+        os.sched_setscheduler(etcd.pid, os.SCHED_BATCH, os.sched_param(0))  # so it does not run as soon as it is woken
+        for _ in range(100):
+            nodes.pause("store-0")
+            assert etcd.status() == psutil.STATUS_STOPPED
+            assert {psutil.Process(thread.id).status() for thread in etcd.threads()} == {psutil.STATUS_STOPPED}
+            nodes.resume("store-0")
+            time.sleep(0.01)
+
+
 def test_one_command_runs_all_of_a_machines_localizers_and_restarts_one_that_dies(tmp_path):
     scenario = Scenario.model_validate({"duration": 1, "fabric": SHAPE, "cluster": {"localizers": 2}})
     cluster = Cluster(scenario, tmp_path)

@@ -51,6 +51,17 @@ def peak_rss_mb(processes: Iterable[psutil.Process]) -> float:
     return total_kb / 1024
 
 
+def can_run(process: psutil.Process) -> bool:
+    """Whether any of its threads has yet to stop or end."""
+    halted = psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP, psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD
+    with suppress(psutil.Error):
+        for thread in process.threads():
+            with suppress(psutil.Error):
+                if psutil.Process(thread.id).status() not in halted:
+                    return True
+    return False
+
+
 class ProcessGroup:
     """A command and all that it starts. None of them outlives this process, however it ends."""
 
@@ -142,7 +153,7 @@ class Supervisor:
     def kill(self, *names: str) -> None:
         """SIGKILL for these nodes, or for all. They are frozen first, so that they fail in the same instant."""
         with self._lock:
-            self.pause(*names)
+            self._send(signal.SIGSTOP, names)
             self._bury(self._keys(names))
 
     def restart(self, *names: str) -> None:
@@ -151,7 +162,13 @@ class Supervisor:
             self.start(*names)
 
     def pause(self, *names: str) -> None:
-        self._send(signal.SIGSTOP, names)
+        """Returns once they have stopped: the signal reaches one thread, and the others run on until that one does."""
+        with self._lock:
+            self._send(signal.SIGSTOP, names)
+            members = [process for group in self._members(self._keys(names)).values() for process in group]
+            deadline = time.monotonic() + STOP_GRACE_S  # a thread that waits in the kernel may never get to stop
+            while any(map(can_run, members)) and time.monotonic() < deadline:
+                time.sleep(POLL_S)
 
     def resume(self, *names: str) -> None:
         self._send(signal.SIGCONT, names)
