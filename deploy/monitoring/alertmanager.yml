@@ -13,6 +13,14 @@ route:
         # Quiet loss and congestion. If one becomes critical, it is resolved here and pages above.
         - matchers: [severity="warning"]
           receiver: network-tickets
+        # Pages also have `pod`, `tier`, `scope` and the servers' `team`. To make one server's cable a ticket:
+        # - matchers: [scope="host_port"]
+        #   receiver: network-tickets
+    # Trouble that is no switch alert, such as a server's bad cable or a shut link. It has those four labels too.
+    - matchers: [source="hopsight", alertname="HopsightNotice"]
+      receiver: network-tickets
+      group_by: [alertname, kind, switch, host]
+      group_wait: 1m # most notices of busy servers are over by then
     # From hopsight itself, and 30 s later from Prometheus too: one group, so one incident.
     - matchers: [alertname="HopsightBlind"]
       group_wait: 0s

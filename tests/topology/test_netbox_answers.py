@@ -13,7 +13,7 @@ import pytest
 
 from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.inventory import PROBER_TAG, Selection
-from hopsight.topology.netbox import import_netbox
+from hopsight.topology.netbox import by_tenant, import_netbox
 from hopsight.topology.replace import replace_topology
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 
@@ -194,3 +194,10 @@ def test_a_primary_address_in_place_of_a_loopbacks_is_told_of(netbox: NetBox) ->
 def test_a_switchs_bundles_are_kept(netbox: NetBox) -> None:
     netbox.site("bundles")
     assert netbox.with_notes()[0]["rack-1"].bundles == {"PortChannel1": ["Ethernet100", "Ethernet96"]}
+
+
+def test_devices_are_listed_by_their_tenant(netbox: NetBox) -> None:
+    devices = netbox.tables["devices"]
+    for device in devices:
+        device["tenant"] = {"slug": "search"} if device["id"] in (2, 7) else None
+    assert by_tenant(netbox.url, "token", ["site"]) == {"search": [devices[1]["name"], devices[6]["name"]]}

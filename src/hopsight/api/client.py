@@ -59,6 +59,10 @@ class Refused(Exception):
     """The API said no: an unknown switch or probe, no alert to acknowledge, a bad cursor, or the wrong token."""
 
 
+class Missing(Refused):
+    """There is no such thing."""
+
+
 class Denied(Refused):
     """A node refused the token, and no other took it. Each has its own copy of the tokens file."""
 
@@ -129,18 +133,18 @@ class Client:
         return CoverageReport.model_validate(self._freshest("/coverage"))
 
     def switches(self) -> list[SwitchCoverage]:
-        rows = self._ask("GET", "/switches", good=lambda reply: not reply.json()[0]["stale"]).json()
+        rows = self.ask("GET", "/switches", good=lambda reply: not reply.json()[0]["stale"]).json()
         return [SwitchCoverage.model_validate(row) for row in rows]
 
     def switch(self, name: str) -> SwitchReport:
-        return SwitchReport.model_validate(self._freshest(f"/switches/{_in_path(name)}"))
+        return SwitchReport.model_validate(self._freshest(f"/switches/{in_path(name)}"))
 
     def probe(self, probe_id: int) -> ProbeReport:
-        return ProbeReport.model_validate(self._ask("GET", f"/probes/{probe_id}", MAX_PATIENCE_S).json())
+        return ProbeReport.model_validate(self.ask("GET", f"/probes/{probe_id}", MAX_PATIENCE_S).json())
 
     def alerts(self) -> AlertPage:
         """The events of the open alerts, and the feed's cursor at that moment."""
-        return AlertPage.model_validate(self._ask("GET", "/alerts").json())
+        return AlertPage.model_validate(self.ask("GET", "/alerts").json())
 
     def ack(self, switch: str, by: str, note: str = "", seq: int | None = None, at: float | None = None) -> AlertEvent:
         """Returns the durable `acknowledged` event. Safe to repeat. `seq` and `at` are the last seen event's."""
@@ -148,11 +152,11 @@ class Client:
             seen = [(event.seq, event.at) for event in self.alerts().events if event.switch == switch]
             seq, at = seen[-1] if seen else (NO_ALERT_SEQ, None)
         body = Acknowledgement(by=by, note=note, seq=seq, at=at).model_dump()
-        path = f"/alerts/{_in_path(switch)}/ack"
-        return AlertEvent.model_validate(self._ask("POST", path, BULK_PATIENCE_S, json=body).json())
+        path = f"/alerts/{in_path(switch)}/ack"
+        return AlertEvent.model_validate(self.ask("POST", path, BULK_PATIENCE_S, json=body).json())
 
     def maintenance(self) -> list[Maintenance]:
-        return [Maintenance.model_validate(work) for work in self._ask("GET", "/maintenance").json()]
+        return [Maintenance.model_validate(work) for work in self.ask("GET", "/maintenance").json()]
 
     def start_maintenance(self, switch: str, by: str, note: str = "", for_s: float = MAINTENANCE_S) -> Maintenance:
         reply = self._change_maintenance("PUT", switch, json={"by": by, "note": note, "for_s": for_s})
@@ -163,17 +167,17 @@ class Client:
 
     def _change_maintenance(self, method: str, switch: str, **request: Any) -> httpx.Response:
         """A paused node carries out our request when it wakes, so the request says what it must not undo."""
-        as_of = self._ask("GET", "/maintenance", BULK_PATIENCE_S).headers[AS_OF_HEADER]
-        path = f"/maintenance/{_in_path(switch)}"
-        return self._ask(method, path, BULK_PATIENCE_S, params={"as_of": as_of}, **request)
+        as_of = self.ask("GET", "/maintenance", BULK_PATIENCE_S).headers[AS_OF_HEADER]
+        path = f"/maintenance/{in_path(switch)}"
+        return self.ask(method, path, BULK_PATIENCE_S, params={"as_of": as_of}, **request)
 
     def probing(self) -> ProbingReport:
-        return ProbingReport.model_validate(self._ask("GET", "/probing", BULK_PATIENCE_S).json())
+        return ProbingReport.model_validate(self.ask("GET", "/probing", BULK_PATIENCE_S).json())
 
     def change_probing(self, asked: ProbingRequest) -> ProbingReport:
         """2 s after it returns, no probe leaves against it. Safe to repeat."""
-        as_of = {"as_of": self._ask("GET", "/probing", BULK_PATIENCE_S).headers[AS_OF_HEADER]}
-        reply = self._ask("POST", "/probing", BULK_PATIENCE_S, CONFIRM_AFTER_S, params=as_of, json=asked.model_dump())
+        as_of = {"as_of": self.ask("GET", "/probing", BULK_PATIENCE_S).headers[AS_OF_HEADER]}
+        reply = self.ask("POST", "/probing", BULK_PATIENCE_S, CONFIRM_AFTER_S, params=as_of, json=asked.model_dump())
         return ProbingReport.model_validate(reply.json())
 
     def topology(self) -> TopologyReport:
@@ -183,18 +187,18 @@ class Client:
         self, text: bytes, is_json: bool, by: str, note: str = "", allow_removals: bool = False
     ) -> TopologyReport:
         """Returns once the ledger has it, before the nodes have changed to it. Safe to repeat."""
-        as_of = self._ask("GET", "/topology", BULK_PATIENCE_S).headers[AS_OF_HEADER]
+        as_of = self.ask("GET", "/topology", BULK_PATIENCE_S).headers[AS_OF_HEADER]
         query = {"as_of": as_of, "by": by, "note": note, "allow_removals": allow_removals}
         request: dict[str, Any] = {
             "params": query,
             "content": text,
             "headers": {"content-type": f"application/{'json' if is_json else 'yaml'}"},
         }
-        return TopologyReport.model_validate(self._ask("PUT", "/topology", BULK_PATIENCE_S, CHECK_S, **request).json())
+        return TopologyReport.model_validate(self.ask("PUT", "/topology", BULK_PATIENCE_S, CHECK_S, **request).json())
 
     def alert_page(self, cursor: str = "", wait_s: float = 0) -> AlertPage:
         query = {"cursor": cursor, "wait_s": wait_s}
-        return AlertPage.model_validate(self._ask("GET", "/feeds/alerts", PATIENCE_S, wait_s, params=query).json())
+        return AlertPage.model_validate(self.ask("GET", "/feeds/alerts", PATIENCE_S, wait_s, params=query).json())
 
     def outcome_page(
         self,
@@ -209,7 +213,7 @@ class Client:
         selection = {"sample": sample, "partition": partition, "partitions": partitions, "ranges": sample == 1}
         query = {"cursor": cursor, "wait_s": wait_s, **selection}
         try:
-            reply = self._ask("GET", "/feeds/outcomes", BULK_PATIENCE_S, wait_s, params=query)
+            reply = self.ask("GET", "/feeds/outcomes", BULK_PATIENCE_S, wait_s, params=query)
         except Lost as hole:
             if on_hole is None:
                 raise
@@ -286,9 +290,9 @@ class Client:
         return _read(lambda at: self.outcome_page(at, 0, sample, partition, partitions, on_hole), cursor)
 
     def _freshest(self, path: str) -> dict[str, Any]:
-        return self._ask("GET", path, good=lambda reply: not reply.json()["stale"]).json()
+        return self.ask("GET", path, good=lambda reply: not reply.json()["stale"]).json()
 
-    def _ask(
+    def ask(
         self,
         method: str,
         path: str,
@@ -297,6 +301,7 @@ class Client:
         good: Callable[[httpx.Response], bool] = lambda _: True,
         **request: Any,
     ) -> httpx.Response:
+        """The first answer that is `good`, or else any. `wait_s` is how long it is due to take."""
         patience_s = self._stretched_s.pop(path, patience_s)
         first, second_best, denial, problems = self._preferred, None, None, {}
         tries = [((first + turn) % len(self._urls), patience_s) for turn in range(len(self._urls))]
@@ -345,7 +350,7 @@ def _url_of(address: str, token: str | None, authority: Path | None) -> str:
     return url
 
 
-def _in_path(name: str) -> str:
+def in_path(name: str) -> str:
     """Left as they are, `.` and `..` would lead to another route."""
     return quote(name, safe="", errors="replace").replace(".", "%2E")
 
@@ -355,7 +360,7 @@ def _refusal(reply: httpx.Response) -> Refused:
         return Lost(_detail(reply), HoleReport.model_validate(reply.json()["hole"]))
     with suppress(ValueError, KeyError, TypeError):
         return WentBack(_detail(reply), WentBackReport.model_validate(reply.json()["went_back"]))
-    return Refused(_detail(reply))
+    return (Missing if reply.status_code == 404 else Refused)(_detail(reply))
 
 
 def _tell(news: WentBack, on_going_back: OnGoingBack) -> str:

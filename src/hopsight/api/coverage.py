@@ -242,6 +242,13 @@ class Picture:
         is_measured = len(self._view.port_floors) and not self.blind and STATES[self._states[tor]] != "unobserved"
         return float(f"{self._view.port_floors[tor]:.2g}") if is_measured else 1
 
+    def floors(self) -> tuple[np.ndarray, np.ndarray]:
+        """For every switch: the least loss that its probes could have shown, and its `port_floor`."""
+        is_measured = (self._states != STATES.index("unobserved")) & (
+            len(self._view.port_floors) > 0 and not self.blind
+        )
+        return self._view.floors, np.where(is_measured, self._view.port_floors if is_measured.any() else 1, 1)
+
     def left_out(self, switch: str) -> SwitchCoverage:
         said = {"coverage": "unobserved", "reason": LEFT_OUT, "why": WHY_LEFT_OUT, "floor": 1, "stale": self.stale}
         return SwitchCoverage.model_validate({"switch": switch, "tier": "", "pod": ""} | said)

@@ -11,10 +11,13 @@ import uvicorn
 
 from hopsight.api.fabrics import Fabrics
 from hopsight.api.late_requests import LateRequests
+from hopsight.api.notify.notices import NoticeNotifier
 from hopsight.api.notify.notifiers import notifiers_for
 from hopsight.api.probing import with_probing
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.protocol import BoundedProtocol
+from hopsight.api.repair.app import with_repair
+from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.routes import ApiNode, create_app, served
 from hopsight.api.topology import with_topology
 from hopsight.api.tracker import Tracker
@@ -75,19 +78,23 @@ def run(config: Config, name: str) -> None:
         ledger = stack.enter_context(closing(Ledger(config)))
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology))
-        notifiers = notifiers_for(config.notify, ledger, history, tracker)
+        repairs, notify = RepairKeeper(config, ledger, tracker), config.notify
+        notifiers = notifiers_for(notify, ledger, history, tracker, repairs)
+        warners = [NoticeNotifier(name, peer, notify, tracker, repairs) for name, peer in notify.alertmanagers.items()]
         in_loop = AlertFeed(history), OutcomeFeed(history), LateRequests(ledger, tracker)
         node = ApiNode(
-            name, config, history, tracker, archiver.start(config, ledger, name), ledger, notifiers, *in_loop
+            name, config, history, tracker, archiver.start(config, ledger, name), ledger, notifiers, repairs, *in_loop
         )
         stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)
         node.tracker.start()
-        for notifier in notifiers:
+        stack.callback(repairs.stop)
+        repairs.start()
+        for notifier in (*notifiers, *warners):
             stack.callback(notifier.stop)
             notifier.start()
-        app = served(with_console(with_topology(with_probing(create_app(node)))), node)
+        app = served(with_console(with_topology(with_probing(with_repair(create_app(node))))), node)
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
             app,

@@ -36,6 +36,7 @@ from hopsight.api.readers.turns import (
     PICTURES,
 )
 from hopsight.api.readers.unsent import UnsentLimit
+from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.schema import (
     AS_OF_HEADER,
     Acknowledgement,
@@ -67,10 +68,10 @@ from hopsight.topology.fabric import Fabric
 
 _STATUS_CODES = {LedgerUnavailable: 503, NewerRecord: 503, NotOpen: 409, Overtaken: 409, BadCursor: 410, Hole: 410}
 _MEANINGS = {
-    400: "The sample or the partition makes no sense.",
+    400: "A sample, a partition, a time or a pattern makes no sense.",
     401: "The token is missing, unknown or revoked.",
     403: "The token is a viewer's, and this needs an operator's.",
-    404: "There is no such switch, or the probe has no outcome yet or is past its retention.",
+    404: "There is no such switch, link or host; or the probe has no outcome yet or is past its retention.",
     409: "There is no such open alert, or it became critical meanwhile; or another change came first.",
     410: "The ledger `went_back`; the cursor is past the feed's end or its retention; or the archive has a `hole`.",
     503: "This node cannot reach the ledger or the archive. Try another; every request is safe to repeat.",
@@ -86,6 +87,7 @@ class ApiNode:
     archiver: Archiver
     ledger: Ledger
     notifiers: list[Notifier]
+    repairs: RepairKeeper
     alert_feed: AlertFeed
     outcome_feed: OutcomeFeed
     late_requests: LateRequests

@@ -1,5 +1,8 @@
 """Alerts in the on-call engineer's words."""
 
+import math
+from collections.abc import Sequence
+
 from hopsight.base.controls import Change, Rule
 from hopsight.base.records import AlertEvent, Evidence, Part
 
@@ -108,3 +111,21 @@ def describe_rule(rule: Rule) -> str:
 def describe_change(change: Change) -> str:
     places = ", ".join(f"{place.scope} {place.name}" for place in change.places)
     return " ".join(filter(None, [change.action, str(change.limit or ""), places])) + f", {change.signature}"
+
+
+def percent(share: float) -> str:
+    return f"{float(f'{100 * share:.2g}'):f}".rstrip("0").rstrip(".") + "%"
+
+
+def counted(number: int, one: str, many: str = "") -> str:
+    return f"{number:,} {one if number == 1 else many or one + 's'}"
+
+
+def listed(names: Sequence[str], most: int = 3) -> str:
+    return ", ".join(names[:most]) + (f" and {len(names) - most:,} more" if len(names) > most else "")
+
+
+def duration(seconds: float) -> str:
+    if seconds < 120:
+        return f"{math.ceil(round(seconds, 1)) or 1} s"
+    return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f}".removesuffix(".0") + " h"

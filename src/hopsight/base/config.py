@@ -115,6 +115,7 @@ class Probing(Strict):
     budget: float | None = Field(None, ge=0.001, description="cap on probes a second for each NIC, fleet average")
     max_gbit: float = Field(50, gt=0, le=10_000, description="cap on one prober's large probes")
     max_rate: int = Field(5_000_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
+    delay_samples: int = Field(20_000, ge=0, le=200_000, description="replies a second that each prober times")
     cell_size: int | None = Field(2000, ge=1, description="divide the fabric into cells of so many switches at most")
     # Halves the mirror copies, and pages more faults in time on plain gear. Off as it makes more false statements than
     # the other core, and lacks features. Turn it on only to compare the two. journal/experiments.md
@@ -252,6 +253,8 @@ class Notify(Strict):
     # in production, or an alert reaches only those who are looking. journal/notifications.md
     alertmanagers: dict[str, Alertmanager] = Field({}, description="every peer, never a load balancer before them")
     labels: dict[LabelName, str] = Field({}, description="added to what Alertmanager is sent")
+    host_labels: list[LabelName] = Field(["team"], description="those of the servers behind an alert, to route it on")
+    muted_notices: list[str] = Field([], description="kinds of notice that Alertmanager is not sent; `*` for all")
     console_url: HttpUrl | None = Field(None, description="where people reach the console, for links")
     webhooks: dict[str, Webhook] = Field({}, description="the ledger keeps each one's progress under its name")
 
@@ -260,6 +263,47 @@ class Notify(Strict):
             for field, value in receiver:
                 if isinstance(value, Path):
                     setattr(receiver, field, folder / value)
+
+
+_OPENCONFIG = "interfaces_interface_state"
+
+
+class PortQueries(Strict):
+    """PromQL, in which `$ports` stands for the matchers of some ports. These fit gnmic's names for OpenConfig."""
+
+    link_down: str = f'{_OPENCONFIG}_oper_status{{$ports,oper_status!="UP"}}'
+    link_up: str = f'{_OPENCONFIG}_oper_status{{$ports,oper_status="UP"}}'
+    shut: str = f'{_OPENCONFIG}_admin_status{{$ports,admin_status="DOWN"}}'
+    discards: str = f"rate({_OPENCONFIG}_counters_out_discards{{$ports}}[2m])"
+    fcs_errors: str = f"rate({_OPENCONFIG}_counters_in_fcs_errors{{$ports}}[2m])"
+
+    @field_validator("*")
+    @classmethod
+    def _names_ports(cls, query: str) -> str:
+        if "$ports" not in query:
+            raise ValueError("needs `$ports` among its matchers")
+        return query
+
+
+class PortCounters(Receiver):
+    token_file: Path | None = Field(None, description="sent as a bearer token; for basic auth, use the URL")
+    switch_label: LabelName = Field("source", description="has the switch's name, perhaps with a domain or a port")
+    interface_label: LabelName = "interface_name"
+    queries: PortQueries = PortQueries()
+
+
+class Repair(Strict):
+    least_paths: float = Field(
+        0.5, gt=0, le=1, description="a drain is safe if each rack keeps this share of its paths"
+    )
+    # Gains both ends' link state, discards and FCS errors on an alert; there is no figure to measure. Off because only
+    # the site knows its Prometheus. Name it wherever that has the switches' counters. journal/port-counters.md
+    prometheus: PortCounters | None = None
+
+    def anchor(self, folder: Path) -> None:
+        if source := self.prometheus:
+            source.token_file = source.token_file and folder / source.token_file
+            source.ca_file = source.ca_file and folder / source.ca_file
 
 
 class Config(Strict):
@@ -282,6 +326,7 @@ class Config(Strict):
     archive: Archive = Archive()
     security: Security = Security()
     notify: Notify = Notify()
+    repair: Repair = Repair()
     # Gains the console's controls for injecting faults; there is no figure to measure. Off because a real network has
     # no lab. `hopsight demo` and `up` set it, and nobody else needs to. No journal entry weighs it; the console's is
     # journal/console.md
@@ -385,6 +430,7 @@ def load_config(path: Path) -> Config:
     config.archive.path = config.home / config.archive.path
     config.security.anchor(_current_folder(path))
     config.notify.anchor(folder)
+    config.repair.anchor(folder)
     config.lab = config.lab and folder / config.lab
     config.rings = config.rings and folder / config.rings
     return config

@@ -9,12 +9,14 @@ import typer
 
 from hopsight.base.inputs import BadInput
 from hopsight.cli import (
+    between,
     drill,
     fleet,
     gear,
     inventory,
     keys,
     lab,
+    labels,
     local,
     maintenance,
     plan,
@@ -36,6 +38,8 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.add_typer(queries.app)
+app.add_typer(between.app)
+app.add_typer(labels.app, name="labels", rich_help_panel=queries.PANEL)
 app.add_typer(maintenance.app, name="maintenance", rich_help_panel=queries.PANEL)
 app.add_typer(probing.app, name="probing", rich_help_panel=queries.PANEL)
 app.add_typer(gear.app)

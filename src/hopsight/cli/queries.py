@@ -170,10 +170,12 @@ def switch(
     name: SwitchName, apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json: AsJson = False
 ) -> None:
     """Show how well a switch is watched, and its last alert with the evidence, or why it has none yet."""
-    from hopsight.cli import display
+    from hopsight.cli import answers, display
 
     with connect(apis, config_file) as client:
-        (display.show_json if as_json else display.show_switch)(client.switch(name))
+        (display.show_json if as_json else display.show_switch)(report := client.switch(name))
+        if report.coverage == "faulty" and not as_json:
+            answers.show_surroundings(client, name)
 
 
 @app.command(rich_help_panel=PANEL)

@@ -42,7 +42,17 @@ TOPOLOGY_RETIRED = CHECKED + b"topology-retired/"  # fingerprint -> the last sea
 TOPOLOGY_PART = b"hopsight/topology-part/"  # fingerprint/checksum/offset -> bytes
 
 MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON; it stays after its expiry
-MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # switch -> nothing; put at each start and end
+LINK_MAINTENANCE = b"hopsight/link-maintenance/"  # switch, NUL, peer -> Work, likewise
+MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # either name -> nothing; put at each start and end
+
+LABEL = b"hopsight/label/"  # KEY=VALUE -> Label
+LABELS_CHANGED = b"hopsight/labels-changed"  # a new value at each change
+TIMELINE = b"hopsight/timeline/"  # width/start/fingerprint -> Stretch: see repairs/timeline.py
+TIMELINE_SWITCHES = b"hopsight/timeline-switches/"  # fingerprint -> a hash of each switch's name and wiring
+VERIFYING = b"hopsight/verifying/"  # ID -> Verification, until it has its result
+VERIFY_COUNTS = b"hopsight/verify-counts/"  # ID/sender -> what became of one prober's probes, likewise
+VERIFIED = b"hopsight/verified/"  # ID -> its result
+DELAY = b"hopsight/delay/"  # prober -> its last DelayReport
 
 CONTROLS = b"hopsight/controls"  # Controls: see controls.py
 CONTROLS_LOG = CONTROLS + b"-log/"  # number -> Change

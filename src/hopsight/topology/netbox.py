@@ -1,5 +1,7 @@
 """Fetching a site from NetBox. `inventory.py` makes a topology of its rows."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import pynetbox
@@ -14,35 +16,61 @@ TIMEOUT_S, PAGE = 120, 1000
 CABLE_FIELDS = "connected_endpoints,connected_endpoints_type,connected_endpoints_reachable"
 
 
+class _OutOfOrder(Exception):
+    pass
+
+
 class _Impatient(requests.adapters.HTTPAdapter):
     def send(self, request: Any, *args: Any, **options: Any) -> Any:
         options["timeout"] = TIMEOUT_S
         return super().send(request, *args, **options)
 
 
-def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyFile, list[str]]:
-    """Also says what was left out or guessed. The BadInput has a line for each thing to mend in NetBox."""
+@contextmanager
+def _asking(url: str, token: str) -> Iterator[Any]:
     api = pynetbox.api(url, token=token)
     for scheme in ("http://", "https://"):
         api.http_session.mount(scheme, _Impatient())
-
-    def rows(endpoint: Any, fields: str, **filters: object) -> list[Row]:
-        """Each page begins after the last ID. By offsets, a row that went meanwhile would take another with it."""
-        found: list[Row] = []
-        while True:
-            last = found[-1]["id"] if found else 0
-            page = endpoint.filter(fields=fields, ordering="id", id__gt=last, limit=PAGE, offset=0, **filters)
-            if not (more := [dict(record) for record in page]):
-                return found
-            if more[0]["id"] <= last:
-                raise BadInput(f"{url}: it does not list its rows in order of ID")
-            found += more
-
     try:
-        devices = rows(
+        yield api
+    except _OutOfOrder as error:
+        raise BadInput(f"{url}: it does not list its rows in order of ID") from error
+    except (pynetbox.RequestError, pynetbox.ContentError, requests.RequestException) as error:
+        raise BadInput(f"{url}: {error}") from error
+    except (AttributeError, LookupError, TypeError) as error:
+        raise BadInput(f"{url}: its answer is not as NetBox's should be: {error!r}") from error
+
+
+def _rows(endpoint: Any, fields: str, **filters: object) -> list[Row]:
+    """Each page begins after the last ID. By offsets, a row that went meanwhile would take another with it."""
+    found: list[Row] = []
+    while True:
+        last = found[-1]["id"] if found else 0
+        page = endpoint.filter(fields=fields, ordering="id", id__gt=last, limit=PAGE, offset=0, **filters)
+        if not (more := [dict(record) for record in page]):
+            return found
+        if more[0]["id"] <= last:
+            raise _OutOfOrder
+        found += more
+
+
+def by_tenant(url: str, token: str, sites: list[str]) -> dict[str, list[str]]:
+    """The names of the active devices, by the slug of their tenant."""
+    found: dict[str, list[str]] = {}
+    with _asking(url, token) as api:
+        for device in _rows(api.dcim.devices, "id,name,tenant", site=sites, status="active"):
+            if device["name"] and device["tenant"]:
+                found.setdefault(device["tenant"]["slug"], []).append(device["name"])
+    return found
+
+
+def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyFile, list[str]]:
+    """Also says what was left out or guessed. The BadInput has a line for each thing to mend in NetBox."""
+    with _asking(url, token) as api:
+        devices = _rows(
             api.dcim.devices, "id,name,role,location,primary_ip4,tags", site=selection.sites, status="active"
         )
-        interfaces = rows(
+        interfaces = _rows(
             api.dcim.interfaces,
             f"id,name,device,lag,mac_address,{CABLE_FIELDS}",
             site=selection.sites,
@@ -50,7 +78,7 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
             enabled=True,
             mgmt_only=False,
         )
-        addresses = rows(
+        addresses = _rows(
             api.ipam.ip_addresses,
             "id,address,assigned_object",
             family=4,
@@ -58,14 +86,10 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
             assigned_object_type="dcim.interface",
         )
         # This filter also finds the devices of a role's child roles.
-        switches = rows(api.dcim.devices, "id", site=selection.sites, status="active", role=selection.switch_roles)
-        management = rows(api.dcim.interfaces, "id", site=selection.sites, mgmt_only=True)
+        switches = _rows(api.dcim.devices, "id", site=selection.sites, status="active", role=selection.switch_roles)
+        management = _rows(api.dcim.interfaces, "id", site=selection.sites, mgmt_only=True)
         inventory = Inventory(selection, devices, interfaces, addresses, ids_of(switches), ids_of(management))
         described = inventory.topology()
-    except (pynetbox.RequestError, pynetbox.ContentError, requests.RequestException) as error:
-        raise BadInput(f"{url}: {error}") from error
-    except (AttributeError, LookupError, TypeError) as error:
-        raise BadInput(f"{url}: its answer is not as NetBox's should be: {error!r}") from error
     if problems := inventory.problems + _mistakes(described):
         raise BadInput("\n".join(f"{url}: {problem}" for problem in problems))
     return described, inventory.notes

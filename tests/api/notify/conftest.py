@@ -159,6 +159,12 @@ def tools(tmp_path: Path) -> Iterator[Tools]:
         yield Tools(tmp_path, stack)
 
 
+@pytest.fixture(scope="module")
+def module_tools(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Tools]:
+    with ExitStack() as stack:
+        yield Tools(tmp_path_factory.mktemp("tools"), stack)
+
+
 @pytest.fixture
 def notify(desk, tools: Tools):
     """Restarts the desk's api nodes with this `notify` section."""

@@ -23,13 +23,16 @@ import time
 from contextlib import suppress
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
-from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
-from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Notifier
+import httpx
+
+from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Notifier, bearer
+from hopsight.api.notify.routing import Posted, Routing
+from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.tracker import Tracker
 from hopsight.api.wording import describe_congestion, describe_event, describe_fault, describe_growth
-from hopsight.base.config import Alertmanager, Notify, read_secret
+from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 from hopsight.ledger.alerts.summaries import PAGE
@@ -53,21 +56,26 @@ SAME_MOMENT_S = 0.1
 PROBES_LISTED = 10
 IN_DOUBT = "The ledger has lost this alert, and hopsight is checking whether its fault goes on. It said: "
 FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
-PAUSED = "HopsightPaused"
-
-Posted = dict[str, Any]  # an alert as Alertmanager's API has it
+PAUSED, NOTICE = "HopsightPaused", "HopsightNotice"
+OURS = urlencode({"filter": ["source=hopsight", f"alertname!={NOTICE}"]}, doseq=True)  # for those, see notices.py
 
 
 class AlertmanagerNotifier(Notifier):
     kind = "alertmanager"
     longest_retry_s = 1.0
 
-    def __init__(self, name: str, peer: Alertmanager, settings: Notify, history: History, tracker: Tracker) -> None:
+    def __init__(
+        self,
+        name: str,
+        peer: Alertmanager,
+        settings: Notify,
+        history: History,
+        tracker: Tracker,
+        repairs: RepairKeeper | None = None,
+    ) -> None:
         super().__init__(name, peer)
-        self._url, self._settings = f"{str(peer.url).rstrip('/')}/api/v2/alerts", settings
-        self._history, self._tracker = history, tracker
-        token = read_secret(peer.token_file, "token_file").decode() if peer.token_file else None
-        self._headers = {"authorization": f"Bearer {token}"} if token else {}
+        (self._url, self._headers), self._settings = endpoint_of(peer), settings
+        self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
         self._pages_at = math.inf  # unless a node sees before then
@@ -111,6 +119,7 @@ class AlertmanagerNotifier(Notifier):
             faults += self._resolved_again(alerts, held, peer_now)
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         faults += _renewed([alert for alert in _named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
+        faults = self._routing.dress(faults, alerts)
         self._send(
             [*faults, *self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
         )
@@ -136,11 +145,10 @@ class AlertmanagerNotifier(Notifier):
     def _read_peer(self) -> tuple[list[Posted], float]:
         """Our open alerts there, and its clock, rounded down: it ignores a resolution that is dated in its future."""
         asked_at = time.monotonic()
-        headers, body = self._get(f"{self._url}?filter={quote('source=hopsight')}", self._headers)
+        headers, body = self._get(f"{self._url}?{OURS}", self._headers)
         self._request_s = time.monotonic() - asked_at
-        held = [alert for alert in json.loads(body) if self._is_ours(alert["labels"])]
-        date = headers.get("date")
-        peer_now = parsedate_to_datetime(date).timestamp() if date else time.time()
+        held = [alert for alert in self._routing.strip(json.loads(body)) if self._is_ours(alert["labels"])]
+        peer_now = clock_of(headers)
         self._rounded_off_s = min(max(time.time() - peer_now, 0), 1)  # by our clock, as far as the two agree
         return held, peer_now
 
@@ -198,7 +206,7 @@ class AlertmanagerNotifier(Notifier):
         known = {_content(alert) for alert in _lasting(held, peer_now)}
         news = {key: alert for key, alert in firing.items() if _content(alert) not in known}
         self._left = (news.keys() & there.keys() if is_slow else set()) - self._left
-        return [*(news[key] for key in news.keys() - self._left), *(_resolved(old, peer_now) for old in over)]
+        return [*(news[key] for key in news.keys() - self._left), *(as_resolved(old, peer_now) for old in over)]
 
     def _resolved_again(self, alerts: AlertState, held: list[Posted], peer_now: float) -> list[Posted]:
         """Each page of the alerts that ended while the peer was away, or too soon before for it to have told the pager.
@@ -207,7 +215,7 @@ class AlertmanagerNotifier(Notifier):
         recent = (switch for switch, alert in alerts.last.items() if alert.last.at > since)
         ended = (each for switch in recent for each in alerts.alerts_of(switch) if each.state == "resolved")
         pages = {
-            _key(labels): _resolved(self._fault(alert, labels, peer_now), peer_now)
+            _key(labels): as_resolved(self._fault(alert, labels, peer_now), peer_now)
             for alert in ended
             if alert.last.at > since
             for labels in (self._fault_labels(alerts, e.switch, e) for e in alert.events if e.state in CLAIMS)
@@ -234,8 +242,8 @@ class AlertmanagerNotifier(Notifier):
         posted = {
             "labels": labels,
             "annotations": _annotations(alert),
-            "startsAt": _timestamp(min(alert.raised.at, peer_now)),
-            "endsAt": _timestamp(peer_now + FIRING_LIFE_S),
+            "startsAt": timestamp(min(alert.raised.at, peer_now)),
+            "endsAt": timestamp(peer_now + FIRING_LIFE_S),
         }
         if console := self._settings.console_url:
             page = f"alert/{quote(alert.fired.switch, safe='')}/{alert.fired.seq}"
@@ -248,7 +256,7 @@ class AlertmanagerNotifier(Notifier):
         exact_now = peer_now + self._rounded_off_s
         if not blindness:
             self._saw_at, self._expects_beat = now, True
-            over = (_resolved(alert, peer_now) for alert in _named(BLIND, held) if not picture.pause)
+            over = (as_resolved(alert, peer_now) for alert in _named(BLIND, held) if not picture.pause)
             next_is_late_s = max(0.0, REQUESTS_FOR_A_BEAT * self._request_s + 1 - BLIND_FOR_S)
             self._beat_due_at, self._peer_ahead_s = now + next_is_late_s + BEAT_OVERDUE_S, exact_now - now
             return [self._heartbeat(peer_now, exact_now + next_is_late_s), *over]
@@ -279,7 +287,7 @@ class AlertmanagerNotifier(Notifier):
         """No page, since a person asked for it; but a pause that is forgotten must show somewhere."""
         if pause := self._tracker.picture().pause:
             return [self._health_alert(PAUSED, "warning", f"No switch is watched: {pause}", peer_now, HEARTBEAT_LIFE_S)]
-        return [_resolved(alert, peer_now) for alert in _named(PAUSED, held)]
+        return [as_resolved(alert, peer_now) for alert in _named(PAUSED, held)]
 
     def _loss(self, peer_now: float) -> list[Posted]:
         """It lapses by itself. An operator who restored a backup need not be woken to hear of it."""
@@ -292,13 +300,23 @@ class AlertmanagerNotifier(Notifier):
         return {
             "labels": self._labels(alertname, severity=severity),
             "annotations": {"summary": summary},
-            "startsAt": _timestamp(peer_now),
-            "endsAt": _timestamp(peer_now + life_s),
+            "startsAt": timestamp(peer_now),
+            "endsAt": timestamp(peer_now + life_s),
         }
 
     def _labels(self, alertname: str, **own: str) -> dict[str, str]:
         labels = self._settings.labels | own | {"alertname": alertname, "source": "hopsight"}
         return {name: value for name, value in labels.items() if value}  # as the peer keeps them
+
+
+def endpoint_of(peer: Alertmanager) -> tuple[str, dict[str, str]]:
+    """Its alerts' URL, and the headers for it."""
+    return f"{str(peer.url).rstrip('/')}/api/v2/alerts", bearer(peer.token_file)
+
+
+def clock_of(headers: httpx.Headers) -> float:
+    date = headers.get("date")
+    return parsedate_to_datetime(date).timestamp() if date else time.time()
 
 
 def _named(alertname: str, alerts: list[Posted]) -> list[Posted]:
@@ -320,9 +338,9 @@ def _lasting(alerts: list[Posted], peer_now: float) -> list[Posted]:
 
 def _renewed(alerts: list[Posted], peer_now: float) -> list[Posted]:
     """Those that are due, or do not yet say that they are in doubt. One that lapsed would read as an all-clear."""
-    lasting, life = _lasting(alerts, peer_now), {"endsAt": _timestamp(peer_now + FIRING_LIFE_S)}
+    lasting, life = _lasting(alerts, peer_now), {"endsAt": timestamp(peer_now + FIRING_LIFE_S)}
     due = (alert for alert in alerts if alert not in lasting or _in_doubt(alert) != alert["annotations"])
-    return [_resolved(alert, peer_now) | life | {"annotations": _in_doubt(alert)} for alert in due]
+    return [as_resolved(alert, peer_now) | life | {"annotations": _in_doubt(alert)} for alert in due]
 
 
 def _in_doubt(alert: Posted) -> dict[str, str]:
@@ -334,9 +352,9 @@ def _content(alert: Posted) -> str:
     return json.dumps([alert.get(field) or None for field in ("labels", "annotations", "generatorURL")], sort_keys=True)
 
 
-def _resolved(alert: Posted, peer_now: float) -> Posted:
+def as_resolved(alert: Posted, peer_now: float) -> Posted:
     kept = {field: alert[field] for field in ("labels", "annotations", "generatorURL") if field in alert}
-    return kept | {"startsAt": _timestamp(min(_unix_s(alert["startsAt"]), peer_now)), "endsAt": _timestamp(peer_now)}
+    return kept | {"startsAt": timestamp(min(_unix_s(alert["startsAt"]), peer_now)), "endsAt": timestamp(peer_now)}
 
 
 def _annotations(alert: Alert) -> dict[str, str]:
@@ -357,7 +375,7 @@ def _annotations(alert: Alert) -> dict[str, str]:
     return {name: str(value) for name, value in values.items() if value not in (None, "")}
 
 
-def _timestamp(unix_s: float) -> str:
+def timestamp(unix_s: float) -> str:
     return datetime.fromtimestamp(unix_s, UTC).isoformat(timespec="milliseconds")
 
 

@@ -6,12 +6,13 @@ import threading
 from abc import ABC, abstractmethod
 from collections import Counter
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from typing import Any
 
 import httpx
 import structlog
 
-from hopsight.base.config import Receiver
+from hopsight.base.config import Receiver, read_secret
 from hopsight.base.inputs import BadInput
 from hopsight.ledger.client import LedgerUnavailable
 
@@ -51,6 +52,17 @@ class _Deadline(ExitStack):
             line.shutdown(socket.SHUT_RDWR)
 
 
+def trust_for(receiver: Receiver) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=receiver.ca_file)
+    except OSError as error:
+        raise BadInput(f"{receiver.ca_file}: ca_file: {error.strerror}") from error
+
+
+def bearer(token_file: Path | None) -> dict[str, str]:
+    return {"authorization": f"Bearer {read_secret(token_file, 'token_file').decode()}"} if token_file else {}
+
+
 class Notifier(ABC):
     kind: str
     longest_retry_s: float
@@ -61,10 +73,7 @@ class Notifier(ABC):
         self.trouble: str | None = None  # why the last attempt failed, as a sentence for the operator
         self._has_ledger = True
         self._stopped = threading.Event()
-        try:
-            trust = ssl.create_default_context(cafile=receiver.ca_file)
-        except OSError as error:
-            raise BadInput(f"{receiver.ca_file}: ca_file: {error.strerror}") from error
+        trust = trust_for(receiver)
         unshared = httpx.Limits(max_keepalive_connections=0)  # each call's deadline begins with its connection
         self._http = httpx.Client(timeout=REQUEST_S, verify=trust, limits=unshared, headers={"user-agent": "hopsight"})
 

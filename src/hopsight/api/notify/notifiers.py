@@ -3,6 +3,7 @@
 from hopsight.api.notify.alertmanager import AlertmanagerNotifier
 from hopsight.api.notify.notifier import Notifier
 from hopsight.api.notify.webhooks import WebhookNotifier
+from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Notify
 from hopsight.ledger.alerts.deliveries import Deliveries
@@ -10,12 +11,14 @@ from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
 
 
-def notifiers_for(settings: Notify, ledger: Ledger, history: History, tracker: Tracker) -> list[Notifier]:
+def notifiers_for(
+    settings: Notify, ledger: Ledger, history: History, tracker: Tracker, repairs: RepairKeeper
+) -> list[Notifier]:
     """Not yet started. Raises BadInput if a secret or a certificate cannot be read."""
     deliveries = Deliveries(ledger.etcd)
     return [
         *(
-            AlertmanagerNotifier(name, peer, settings, history, tracker)
+            AlertmanagerNotifier(name, peer, settings, history, tracker, repairs)
             for name, peer in settings.alertmanagers.items()
         ),
         *(

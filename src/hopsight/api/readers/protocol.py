@@ -32,7 +32,7 @@ class _Parser(httptools.HttpRequestParser):
 
 class BoundedProtocol(HttpToolsProtocol):
     _request_bytes = 0  # of the request that is arriving
-    _is_topology = False  # that request is one, so it may be long, and take long while it keeps coming
+    _is_long = False  # that request puts a topology or a label, so it may take long while it keeps coming
     _deadline: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
@@ -49,12 +49,12 @@ class BoundedProtocol(HttpToolsProtocol):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
-        if self._is_topology:
+        if self._is_long:
             self._stop_waiting()
         self._start_waiting()
         self._request_bytes += len(data)
         super().data_received(data)
-        if self._request_bytes > (MOST_TOPOLOGY_BYTES if self._is_topology else MOST_REQUEST_BYTES):
+        if self._request_bytes > (MOST_TOPOLOGY_BYTES if self._is_long else MOST_REQUEST_BYTES):
             self.transport.abort()
 
     def on_headers_complete(self) -> None:
@@ -66,13 +66,14 @@ class BoundedProtocol(HttpToolsProtocol):
             lines = [b"%s: %s" % header for header in self.headers if header[0] != b"upgrade"]
             parser.head_without_offer = b"\r\n".join([first, *lines, b"", b""])
         else:
-            self._is_topology = (method, self.url.partition(b"?")[0]) == (b"PUT", b"/topology") and not self.pipeline
+            lists_hosts = self.url.partition(b"?")[0] == b"/topology" or self.url.startswith(b"/labels/")
+            self._is_long = method == b"PUT" and lists_hosts and not self.pipeline
             super().on_headers_complete()
 
     def on_message_complete(self) -> None:
         if self._parser.head_without_offer:
             return
-        self._request_bytes, self._is_topology = 0, False
+        self._request_bytes, self._is_long = 0, False
         # Uvicorn times an idle connection from the end of an answer, and stops if more of the request comes after it.
         if self.cycle and not self.cycle.response_complete:
             self._stop_waiting()

@@ -2,6 +2,7 @@
 
 from hopsight.api.coverage import Picture
 from hopsight.api.web.schema import Nic
+from hopsight.api.wording import percent
 from hopsight.base.records import PORT_MEMORY_S, Notice
 
 SILENCES = "hosts_off", "hosts_silent"
@@ -53,10 +54,6 @@ def answer(verdict: str, nics: list[Nic], notices: list[Notice], switch_floor: f
     links, floor = "links" if len(nics) > 1 else "link", max(nic.floor for nic in nics)
     return (
         "No fault was found, within these bounds. Every switch above it is healthy, with probes enough to show "
-        f"{_percent(switch_floor)} loss one way. Its own {links} lost under {_percent(floor)} over about "
+        f"{percent(switch_floor)} loss one way. Its own {links} lost under {percent(floor)} over about "
         f"{PORT_MEMORY_S:.0f} s. Less loss than that is not ruled out."
     )
-
-
-def _percent(share: float) -> str:
-    return f"{float(f'{100 * share:.2g}'):g}%"

@@ -31,7 +31,8 @@ export async function request(path, { method = "GET", body, patienceMs = 10_000 
   const stillCurrent = token === sessionStorage.getItem("token");
   if ([401, 403].includes(reply.status) && stillCurrent) askForToken(reply.status, token);
   const { detail } = await reply.json().catch(() => ({}));
-  throw new Refusal(typeof detail === "string" ? detail : (detail?.[0]?.msg ?? reply.statusText));
+  const refusal = new Refusal(typeof detail === "string" ? detail : (detail?.[0]?.msg ?? reply.statusText));
+  throw Object.assign(refusal, { status: reply.status });
 }
 
 export const read = async (path, options) => (await request(path, options)).json();
@@ -39,3 +40,16 @@ export const read = async (path, options) => (await request(path, options)).json
 export const withQuery = (path, query) => `${path}?${new URLSearchParams(query)}`;
 
 export const explain = (error) => (error instanceof Refusal ? error.message : "the API did not answer");
+
+/** For a part of a view that has a source of its own. Each call gives {data, problem}, and asks again if that is due. */
+export function follow(path, everyMs) {
+  let [latest, dueAt] = [{}, 0];
+  return () => {
+    if (performance.now() >= dueAt) {
+      dueAt = Infinity;
+      read(path).then((data) => ({ data }), (error) => ({ problem: explain(error) }))
+        .then((found) => ([latest, dueAt] = [found, performance.now() + everyMs]));
+    }
+    return latest;
+  };
+}

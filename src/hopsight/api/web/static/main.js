@@ -1,16 +1,19 @@
 // Picks the view that the URL names, keeps its data coming, and says so when it stops coming.
 //
 // A view is {title, element, draw(world, data)}. `source` is where its data comes from, if it has any of its own;
-// with `isFinal`, that is asked only until it gives data that cannot change.
+// with `isFinal`, that is asked only until it gives data that cannot change. With `hasForm` it is drawn even
+// without its data, and is given the `problem`.
 
-import { explain, read } from "./api.js";
+import { Refusal, explain, read } from "./api.js";
 import { fill, h } from "./dom.js";
 import { href } from "./parts.js";
 import { alertView } from "./views/alert.js";
+import { betweenView } from "./views/between.js";
 import { fabricView, overviewView } from "./views/overview.js";
 import { labView } from "./views/lab.js";
 import { hostView, probeView, searchView, switchView } from "./views/lookup.js";
 import { probingView } from "./views/probing.js";
+import { timelineView } from "./views/timeline.js";
 import { capital, span } from "./words.js";
 import { World } from "./world.js";
 
@@ -18,6 +21,7 @@ const WORLD_EVERY_MS = 400, VIEW_EVERY_MS = 1000, WATCHDOG_EVERY_MS = 250;
 const VIEWS = new Map(Object.entries({
   "": overviewView, fabric: fabricView, probing: probingView, lab: labView, search: searchView,
   alert: alertView, switch: switchView, host: hostView, probe: probeView,
+  between: betweenView, timeline: timelineView,
 }));
 
 const world = new World();
@@ -27,7 +31,7 @@ let page; // {view, data, problem}
 
 function named(hash) {
   try {
-    const [kind, ...names] = hash.replace(/^#\/?/, "").split("/").map(decodeURIComponent);
+    const [kind, ...names] = hash.replace(/^#\/?|\?.*/gs, "").split("/").map(decodeURIComponent);
     return (VIEWS.get(kind) ?? overviewView)(...names);
   } catch {
     return overviewView();
@@ -38,7 +42,7 @@ async function open() {
   const mine = (page = { view: named(location.hash) });
   const { source, isFinal } = mine.view;
   for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.hash === (location.hash || "#/") ? "page" : null;
+    link.ariaCurrent = link.hash === (location.hash.split("?")[0] || "#/") ? "page" : null;
   }
   scrollTo(0, 0);
   draw();
@@ -47,6 +51,7 @@ async function open() {
       [mine.data, mine.problem] = [await read(source, { patienceMs: isFinal ? 30_000 : 2000 }), null];
     } catch (error) {
       mine.problem = explain(error);
+      if (mine.view.hasForm && error instanceof Refusal && [400, 404, 422].includes(error.status)) return draw();
     }
     draw();
     await sleep(VIEW_EVERY_MS);
@@ -57,12 +62,12 @@ function draw() {
   const { view, data, problem } = page;
   drawFrame();
   // With the API gone, the last data stays up under the warning. Otherwise nothing would say that it is old.
-  if (!world.overview || (view.source && !data) || (problem && !world.stale)) {
+  if (!world.overview || (!view.hasForm && ((view.source && !data) || (problem && !world.stale)))) {
     main.replaceChildren(h("p.nothing", problem ? `${capital(problem)}.` : "Loading…"));
     return;
   }
   if (!view.element.isConnected) main.replaceChildren(view.element);
-  view.draw(world, data);
+  view.draw(world, data, problem);
 }
 
 function drawFrame() {
@@ -99,7 +104,7 @@ search.addEventListener("submit", (event) => {
   search.reset();
 });
 addEventListener("keydown", (event) => {
-  if (event.key !== "/" || event.target.matches("input, select")) return;
+  if (event.key !== "/" || event.target.matches("input, select, textarea")) return;
   event.preventDefault();
   search.elements.text.focus();
 });

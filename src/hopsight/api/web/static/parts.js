@@ -1,7 +1,7 @@
 // Pieces that several views share.
 
 import { h } from "./dom.js";
-import { capital, moment, sentence } from "./words.js";
+import { capital, moment, sentence, span } from "./words.js";
 
 export const href = (...parts) => `#/${parts.map(encodeURIComponent).join("/")}`;
 
@@ -46,3 +46,31 @@ export const untestedRows = (untested) => untested.length > 0 && [
   h("h3", "Healthy says nothing of"), h("ul.rows", untested.map((text) => h("li", capital(text))))];
 
 export const isAboutHosts = ({ kind }) => kind.startsWith("host") || kind === "last_hop_loss";
+
+const VERDICT_MARKS = {
+  network: "faulty", maybe: "faulty", unsafe: "faulty", failed: "faulty", port: "partial", hosts: "partial", running: "partial",
+  clear: "healthy", safe: "healthy", passed: "healthy",
+};
+
+export const answer = (verdict, text) => h("p.answer", mark(VERDICT_MARKS[verdict] ?? "unobserved"), text);
+
+export const listCard = (title, texts) => texts.length > 0 && card(title, h("ul.rows", texts.map((text) => h("li", capital(text)))));
+
+export const table = (heads, rows) => rows.length > 0 && h("table",
+  h("thead", h("tr", heads.map((head) => h("th", head)))),
+  h("tbody", rows.map((cells) => h("tr", cells.map((cell, at) => h("td", { "data-head": heads[at] }, cell))))));
+
+export const labelLinks = (labels) => Object.keys(labels).length > 0 && links(Object.entries(labels), ([name, servers]) =>
+  h("a.label", { href: `#/between?${new URLSearchParams({ hosts: name })}` }, name, h("small", servers.toLocaleString("en"))));
+
+export const eventTag = ({ source, kind }) => source === "alert" ? severityTag({ severity: kind }) : h("span.tag", capital(source));
+
+export const eventWords = (event) =>
+  event.source === "alert" ? h("a", { href: href("alert", event.switch, event.seq) }, event.text)
+  : [event.source !== "maintenance" && [subject(event), " "], event.text];
+
+export const eventTimes = ({ spans }) => quiet(
+  `From ${moment(spans[0][0])}, for ${span(spans.reduce((sum, [start, end]) => sum + end - start, 0))}`, spans.length > 1 && ` in ${spans.length} spells`);
+
+export const eventRows = (events, withTimes) =>
+  h("ul.rows", events.map((event) => h("li", eventTag(event), h("div", h("p", eventWords(event)), withTimes && eventTimes(event)))));

@@ -19,3 +19,5 @@ export function span(seconds) {
 }
 
 export const sentence = (line) => `${line.fault}, for ${span(line.open_s)}; ${line.affected}`;
+
+export const byNumber = new Intl.Collator("en", { numeric: true }).compare;

@@ -2,6 +2,7 @@
 
 import { explain, request } from "../api.js";
 import { fill, h } from "../dom.js";
+import { choice, field } from "../forms.js";
 import { card, link, quiet } from "../parts.js";
 import { percent } from "../words.js";
 
@@ -12,11 +13,8 @@ const FAULTS = {
 };
 const KINDS = { ...FAULTS, host_stall: "Its servers' CPUs surge" };
 
-const field = (label, control) => h("label", label, control);
 const text = (name) => h("input", { name, required: true, spellcheck: "false", autocomplete: "off" });
 const number = (name, value, max) => h("input", { name, value, max, type: "number", min: 0, step: "any", required: true });
-const choice = (name, options) =>
-  h("select", { name }, Object.entries(options).map(([value, label]) => h("option", { value }, label)));
 
 function fault({ kind, target, share, direction, seconds }) {
   const partial = !["switch_down", "mirror_off"].includes(kind);

@@ -2,9 +2,10 @@
 
 import { withQuery } from "../api.js";
 import { fill, h } from "../dom.js";
+import { hrefWith } from "../forms.js";
 import { hopName, legs, rung } from "../ladder.js";
-import { alertRows, card, facts, href, link, links, mark, noticeRows, quiet, untestedRows } from "../parts.js";
-import { capital, percent } from "../words.js";
+import { alertRows, answer, card, facts, href, link, links, listCard, mark, noticeRows, quiet, untestedRows } from "../parts.js";
+import { byNumber, capital, percent } from "../words.js";
 
 const OUTCOMES = {
   answered: "It was answered in time.",
@@ -12,14 +13,12 @@ const OUTCOMES = {
   network_timeout: "It, or its reply, was lost in the network.",
   insufficient_evidence: "No reply came, and the copies do not show why.",
 };
-const PORT_NOTICES = {
+export const PORT_NOTICES = {
   hosts_off: "Nothing leaves the switch for it",
   hosts_silent: "No answer",
   host_port_silent: "No answer, though another of its ports answers",
   last_hop_loss: "Loses probes",
 };
-const BY_NUMBER = new Intl.Collator("en", { numeric: true }).compare;
-const VERDICT_MARKS = { network: "faulty", port: "partial", maybe: "faulty", hosts: "partial", unknown: "unobserved", clear: "healthy" };
 
 /** A view with no form in it, so it can be worked out afresh at each draw. */
 function plainView(title, source, content, isFinal) {
@@ -34,6 +33,7 @@ const markedSwitch = (world) => (name) => h("span", mark(world.meaningOf(name).c
 export const searchView = (text) => plainView("Search", withQuery("console/search", { q: text }), (_, matches) => {
   const exact = matches.filter((match) => match.exact);
   if (exact.length === 1) location.replace(href(exact[0].kind, exact[0].name));
+  if (!matches.length && /[\s,=*?[]/.test(text)) location.replace(hrefWith("between", { hosts: text }));
   return [
     heading("Search", text),
     card("Best matches",
@@ -57,7 +57,7 @@ export const switchView = (name) => plainView(name, withQuery("console/switch", 
     card("Wiring",
       found.above.length > 0 && [h("h3", "Above"), links(found.above, markedSwitch(world))],
       found.below.length > 0 && [h("h3", "Below"), links(found.below, markedSwitch(world))],
-      found.hosts.length > 0 && [h("h3", "Servers"), links(found.hosts.toSorted(BY_NUMBER), (host) => link("host", host))]),
+      found.hosts.length > 0 && [h("h3", "Servers"), links(found.hosts.toSorted(byNumber), (host) => link("host", host))]),
   ];
 });
 
@@ -67,16 +67,17 @@ function portState(world, { notice, floor }) {
 }
 
 export const hostView = (name) => plainView(name, withQuery("console/host", { name }), (world, host) => {
-  const [verdict, answer] = world.stale ? ["unknown", "hopsight cannot say: this page is stale."] : [host.verdict, host.answer];
+  const [verdict, words] = world.stale ? ["unknown", "hopsight cannot say: this page is stale."] : [host.verdict, host.answer];
   return [
     heading("Server", name),
-    card("Is it the network?", h("p.answer", mark(VERDICT_MARKS[verdict]), answer), alertRows(host.alerts), noticeRows(host.notices)),
+    card("Is it the network?", answer(verdict, words), alertRows(host.alerts), noticeRows(host.notices),
+      h("p", h("a", { href: hrefWith("between", { hosts: name, since: "1h" }) }, "Ask about the past, or about more servers"))),
     host.gaps.length > 0 && card("Not fully seen on its paths",
       h("ul.rows", host.gaps.map((gap) => h("li", markedSwitch(world)(gap.switch), capital(gap.why))))),
     card("Its ports",
       h("ul.rows", host.nics.map((nic) =>
         h("li", h("span.name", nic.address), "on", markedSwitch(world)(nic.switch), h("span", nic.interface), portState(world, nic))))),
-    card("Not tested", h("ul.rows", host.untested.map((text) => h("li", capital(text))))),
+    listCard("Not tested", host.untested),
   ];
 });
 

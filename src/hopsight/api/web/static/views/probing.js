@@ -3,6 +3,7 @@
 import { nameField } from "../acknowledge.js";
 import { explain, request } from "../api.js";
 import { fill, h } from "../dom.js";
+import { choice, field } from "../forms.js";
 import { card, quiet } from "../parts.js";
 import { capital, moment } from "../words.js";
 
@@ -11,9 +12,6 @@ const KINDS = { exclude: "Exclude", limit: "Limit", only: "Probe only (pods)" };
 const SCOPES = { pod: "Pod", rack: "Rack (its ToR)", host: "Host" };
 const EFFECTS = { exclude: "is excluded", only: "is among the only ones probed" };
 
-const field = (label, control) => h("label", label, control);
-const choice = (name, options) =>
-  h("select", { name }, Object.entries(options).map(([value, label]) => h("option", { value }, label)));
 const signature = ({ by, note, at }) => quiet(`By ${by}, ${moment(at)}`, note && `: ${note}`);
 const effect = ({ kind, limit }) => EFFECTS[kind] ?? `is limited to ${limit} probes a second for each NIC`;
 

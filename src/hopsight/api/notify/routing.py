@@ -1,0 +1,89 @@
+"""The labels on which Alertmanager can route a page: its pod, tier and scope, and those of the servers behind it.
+
+To Alertmanager other labels are another alert. So a page keeps those with which it first got there, and the notifier
+never sees them: they are taken off what the peer holds, and put back on what is sent. `routing` names them, since
+another hopsight that shares the peer may have the same names among its `notify.labels`.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any
+
+from hopsight.api.repair.happenings import faulty_places
+from hopsight.api.repair.keeper import RepairKeeper
+from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.wiring import Place
+from hopsight.api.wording import listed
+from hopsight.base.config import Notify
+from hopsight.base.records import AlertEvent
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.topology.fabric import Fabric
+
+ROUTING, BEHIND = "routing", "behind"  # a label, and an annotation
+MOST_VALUES, TOO_MANY = 8, "many"
+
+Posted = dict[str, Any]  # an alert as Alertmanager's API has it
+
+
+def scope_of(claim: AlertEvent, fabric: Fabric) -> str:
+    """That of its widest part."""
+    if claim.is_of_group:
+        return "group"
+    if width := max(part.width for part in claim.all_parts):
+        return ("chip", "switch")[width - 1]
+    links = (part.peer in fabric.number or part.peer in fabric.prober_names for part in claim.all_parts)
+    return "link" if any(links) else "host_port"
+
+
+def routing_of(
+    known: Labels, settings: Notify, switch: str, scope: str, places: Sequence[Place]
+) -> tuple[dict[str, str], dict[str, str]]:
+    """Labels, and annotations."""
+    fabric = known.wiring.fabric
+    labels = {"scope": scope}
+    if (number := fabric.number.get(switch)) is not None:
+        labels |= {"pod": fabric.pods[number], "tier": fabric.tiers[number]}
+    behind = [*known.among(known.wiring.hosts_behind(places))] if known.names else []
+    for key in settings.host_labels:
+        values = sorted(name.removeprefix(f"{key}=") for name in behind if name.startswith(f"{key}="))
+        labels.setdefault(key, TOO_MANY if len(values) > MOST_VALUES else ",".join(values))
+    return {name: value for name, value in labels.items() if value}, {
+        BEHIND: listed(behind, MOST_VALUES)
+    } if behind else {}
+
+
+class Routing:
+    """For one notifier's thread."""
+
+    def __init__(self, settings: Notify, repairs: RepairKeeper | None) -> None:
+        self._settings, self._repairs = settings, repairs
+        self._held: dict[frozenset, list[tuple[dict[str, str], dict[str, str]]]] = {}
+
+    def strip(self, held: list[Posted]) -> list[Posted]:
+        self._held = defaultdict(list)
+        for alert in held:
+            labels, annotations = alert["labels"], alert.setdefault("annotations", {})
+            taken = {
+                name: labels.pop(name) for name in (*labels.get(ROUTING, "").split(","), ROUTING) if name in labels
+            }
+            self._held[frozenset(labels.items())].append(
+                (taken, {BEHIND: annotations.pop(BEHIND)} if BEHIND in annotations else {})
+            )
+        return held
+
+    def dress(self, faults: list[Posted], alerts: AlertState) -> list[Posted]:
+        """Two api nodes may each have been first with other labels. Both are then kept up, and end together."""
+        return [
+            fault | {"labels": labels | fault["labels"], "annotations": annotations | fault.get("annotations", {})}
+            for fault in faults
+            for labels, annotations in self._held.get(frozenset(fault["labels"].items())) or [self._new(fault, alerts)]
+        ]
+
+    def _new(self, fault: Posted, alerts: AlertState) -> tuple[dict[str, str], dict[str, str]]:
+        if not (self._repairs and (alert := alerts.last.get(fault["labels"].get("switch")))):
+            return {}, {}
+        known, claim = self._repairs.last_labels, alert.raised
+        scope, places = scope_of(claim, known.wiring.fabric), faulty_places(claim, known.wiring)
+        labels, annotations = routing_of(known, self._settings, claim.switch, scope, places)
+        labels = {name: value for name, value in labels.items() if name not in fault["labels"]}
+        return labels | {ROUTING: ",".join(sorted(labels))} if labels else {}, annotations

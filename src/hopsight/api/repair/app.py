@@ -1,0 +1,21 @@
+"""Adds the routes of this folder to the API."""
+
+from fastapi import FastAPI, Request, Response
+from fastapi.responses import JSONResponse
+
+from hopsight.api.repair import routes
+from hopsight.api.repair.wiring import BadQuestion, NotFound
+
+
+def with_repair(app: FastAPI) -> FastAPI:
+    for module in (routes,):
+        app.include_router(module.router)
+    for refusal in (NotFound, BadQuestion):
+        app.add_exception_handler(refusal, _refuse)
+    return app
+
+
+async def _refuse(_: Request, error: Exception) -> Response:
+    """The message may quote the request, and so half a surrogate pair."""
+    detail = str(error).encode(errors="replace").decode()
+    return JSONResponse({"detail": detail}, 404 if isinstance(error, NotFound) else 400)

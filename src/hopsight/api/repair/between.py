@@ -1,0 +1,166 @@
+"""Is it the network? The answer for a set of hosts, from what was seen on their paths. No I/O."""
+
+import numpy as np
+
+from hopsight.api.repair.labels import Labels, Selection
+from hopsight.api.repair.paths import Paths
+from hopsight.api.repair.recorder import REWIRED, Seen
+from hopsight.api.repair.schema import BetweenReport, Event, Gap, NicReport
+from hopsight.api.web import host as host_page
+from hopsight.api.wording import counted, duration, percent
+from hopsight.base.records import PORT_MEMORY_S, Reason
+from hopsight.ledger.repairs.stretch import Happening, seconds_within
+from hopsight.topology.names import dotted, interface_of_nic
+
+MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
+UNLOCATED = "ambiguous_loss", "unobserved_loss", "slow_replies", "standing_queue"
+UNRECORDED_S = 0.01  # less is rounding
+LEADS = {
+    "network": "Very likely. An alert names a switch or a link that they are plugged into.",
+    "port": "It may be. Probes vanish at some of their own ports: at the switch's end, in the cable, or in the NIC.",
+    "maybe": "It may be. Some of their traffic can cross a part that loses or delays probes.",
+    "hosts": "hopsight cannot say. It found no fault on their paths, but some servers answer late or not at all.",
+    "unknown": "hopsight cannot say. It knows of no fault on their paths, but has not seen them all well.",
+}
+STALE = "hopsight cannot say: it is blind, or this api node has no fresh analysis."
+UNTESTED = [
+    "loss on one link between switches that is slight in the mean over its switch's links",
+    "delay: see `hopsight delay`",
+    *host_page.UNTESTED[1:],
+]
+_WHY = {1 << reason: (reason.name, reason.sentence) for reason in Reason if reason != Reason.watched}
+_WHY[int(REWIRED)] = "rewired", "the topology then lacked it, or gave it other uplinks or hosts"
+
+
+def answer(
+    labels: Labels, chosen: Selection, paths: Paths, seen: Seen, span: tuple[float, float] | None, is_stale: bool
+) -> BetweenReport:
+    """Without a `span`, `seen` is of the present."""
+    fabric, found = paths.wiring.fabric, sorted(seen.happenings.values(), key=_urgency)
+    crossed, (nics, port_floor) = seen.switches[paths.is_crossed], _nics(paths, seen, found)
+    unrecorded_s = max(0.0, span[1] - span[0] - seconds_within(seen.recorded, *span)) if span else 0.0
+    unrecorded_s *= unrecorded_s > UNRECORDED_S or not seen.recorded
+    is_whole = not (crossed["gaps"].any() or unrecorded_s or is_stale)
+    report = BetweenReport(
+        stale=is_stale,
+        verdict="unknown",
+        answer="",
+        since=span[0] if span else None,
+        until=span[1] if span else None,
+        hosts=len(chosen.hosts),
+        nics=len(paths.nics),
+        switches=len(crossed),
+        links=np.count_nonzero(paths.has_link),
+        unknown_hosts=chosen.unknown[:MOST_EVENTS],
+        labels=dict([*labels.among(chosen.hosts).items()][:MOST_NAMES]),
+        events=[Event.of(happening) for happening in found[:MOST_EVENTS]],
+        more_events=max(0, len(found) - MOST_EVENTS),
+        worst_nics=[nic.model_copy(update={"floor": 1}) for nic in nics] if unrecorded_s else nics,
+        floor=float(f"{crossed['floor'].max():.3g}") if is_whole else 1,
+        port_floor=1 if unrecorded_s else port_floor,
+        gaps=_gaps(fabric.names, seen.switches["reasons"] * (paths.is_crossed & (seen.switches["gaps"] != 0))),
+        gaps_s=round(seconds_within(seen.with_gaps, *span), 1) if span else 0,
+        unrecorded_s=round(unrecorded_s, 2),
+        untested=[*["their traffic with any other host"] * (len(chosen.hosts) > 1), *UNTESTED, *seen.untested],
+    )
+    is_clear = report.floor < 1 and report.port_floor < 1 and not chosen.unknown
+    if not is_stale:
+        report.verdict = _trouble(paths, found, nics) or ("clear" if is_clear else "unknown")  # type: ignore[assignment]
+    report.answer = STALE if is_stale else " ".join(_sentences(report, chosen, float(crossed["floor"].max())))
+    return report
+
+
+def _urgency(happening: Happening) -> tuple:
+    is_trouble = happening.kind in (*UNLOCATED, *host_page.PORT_TROUBLE)
+    return happening.source != "alert", happening.kind != "critical", not is_trouble, -happening.spans[-1][1]
+
+
+def _trouble(paths: Paths, found: list[Happening], nics: list[NicReport]) -> str | None:
+    fabric, kinds = paths.wiring.fabric, {happening.kind for happening in found}
+    alerted = [p for happening in found if happening.source == "alert" for p in happening.places if paths.crosses(p)]
+    applies = {
+        "network": any(
+            fabric.number.get(end, -1) >= fabric.first_tor for place in alerted if place[3] for end in place[:2]
+        ),
+        "port": kinds.intersection(host_page.PORT_TROUBLE) or any(nic.is_lone_silent for nic in nics),
+        "maybe": alerted or kinds.intersection(UNLOCATED),
+        "hosts": kinds.intersection(host_page.OF_HOSTS),
+    }
+    return next((verdict for verdict, holds in applies.items() if holds), None)
+
+
+def _nics(paths: Paths, seen: Seen, found: list[Happening]) -> tuple[list[NicReport], float]:
+    """The worst of them, and the bound that holds for them all."""
+    wiring, fabric = paths.wiring, paths.wiring.fabric
+    racks = seen.switches[fabric.nic_switch[paths.nics]]
+    floors = np.where((racks["port_gaps"] != 0) | (racks["port_floor"] == 0), 1, racks["port_floor"])
+    hosts, named = wiring.host_of_nic[paths.nics], dict[int, tuple[Happening, float | None]]()
+    by_host = np.argsort(hosts, kind="stable")
+    for happening, (switch, host, address, loss, *_) in ((each, place) for each in found for place in each.places):
+        if host in paths.hosts and happening.source != "maintenance":
+            first, end = np.searchsorted(hosts, wiring.host_number[host] + np.arange(2, dtype=np.int32), sorter=by_host)
+            for at, nic in ((at, paths.nics[at]) for at in by_host[first:end].tolist()):
+                is_there = switch == fabric.names[fabric.nic_switch[nic]] or happening.source != "alert"
+                if is_there and address in (None, dotted(fabric.nic_address[nic])):
+                    named.setdefault(at, (happening, loss))
+    whole = [fabric.number.get(p[0]) for each in found if each.source == "alert" for p in each.places if p[1] is None]
+    floors[[*named]] = floors[np.isin(fabric.nic_switch[paths.nics], [n for n in whole if n is not None])] = 1
+    answering = set(hosts[floors < 1].tolist()) if named else set()
+
+    def report(at: int) -> NicReport:
+        nic, (happening, loss) = int(paths.nics[at]), named.get(at, (None, None))
+        trouble = happening and (happening.kind if happening.source == "notice" else happening.source)
+        return NicReport(
+            host=fabric.nic_host[nic],
+            address=dotted(fabric.nic_address[nic]),
+            switch=fabric.names[fabric.nic_switch[nic]],
+            interface=interface_of_nic(fabric, nic),
+            floor=float(f"{floors[at]:.2g}"),
+            loss=loss,
+            trouble=trouble or None,
+            is_lone_silent=is_lone_silent(at),
+        )
+
+    def is_lone_silent(at: int) -> bool:
+        return at in named and named[at][0].kind in host_page.SILENCES and hosts[at] in answering
+
+    def rank(at: int) -> tuple:
+        return -(named[at][1] or 0), _urgency(named[at][0])[:3], not is_lone_silent(at)
+
+    worst = dict.fromkeys([*sorted(named, key=rank), *np.argsort(-floors, kind="stable")[:MOST_NICS].tolist()])
+    return [report(at) for at in [*worst][:MOST_NICS]], float(f"{floors.max():.2g}")
+
+
+def _gaps(names: list[str], reasons: np.ndarray) -> list[Gap]:
+    gaps = []
+    for bit, (reason, why) in _WHY.items():
+        if len(switches := np.flatnonzero(reasons & np.uint64(bit))):
+            listed = [names[switch] for switch in switches[::-1][:MOST_NAMES].tolist()]
+            gaps.append(Gap(reason=reason, why=why, count=len(switches), switches=listed))
+    return gaps
+
+
+def _sentences(report: BetweenReport, chosen: Selection, floor_while_healthy: float) -> list[str]:
+    if report.verdict == "clear":
+        state, lost = ("was healthy throughout", "in any") if report.since else ("is healthy", "over about")
+        return [
+            f"No fault was found, within these bounds. Each of the {counted(report.switches, 'switch', 'switches')} on "
+            f"their paths {state}, with probes enough to show {percent(report.floor)} loss one way. Each of their own "
+            f"links lost under {percent(report.port_floor)} {lost} {PORT_MEMORY_S:.0f} s. Less loss than that is not "
+            "ruled out."
+        ]
+    sentences, length_s = [LEADS[report.verdict]], (report.until or 0) - (report.since or 0)
+    if chosen.unknown:
+        sentences.append(f"{counted(len(chosen.unknown), 'name is', 'names are')} of no probed host.")
+    if report.unrecorded_s:
+        sentences.append(f"Nothing was recorded for {duration(report.unrecorded_s)} of the {duration(length_s)}.")
+    if report.gaps_s:
+        sentences.append(f"For up to {duration(report.gaps_s)}, some switch on their paths was not healthy.")
+    if report.unrecorded_s + report.gaps_s < length_s - 1 and floor_while_healthy:
+        when = "For the rest" if report.unrecorded_s or report.gaps_s else "Throughout"
+        sentences.append(f"{when}, each switch had probes enough to show {percent(floor_while_healthy)} loss one way.")
+    if report.verdict == "unknown" and report.port_floor == 1 and not report.unrecorded_s:
+        sentences.append(
+            "The loss on some of their own links was not measured" + " all the time" * bool(length_s) + "."
+        )
+    return sentences

@@ -1,0 +1,59 @@
+"""The calls for repairs, on the API's client."""
+
+from collections.abc import Sequence
+from typing import Any
+from urllib.parse import urlencode
+
+from hopsight.api.client import BULK_PATIENCE_S, SLOW_PATH_PATIENCE_S, Client, in_path
+from hopsight.api.repair.schema import BetweenReport, Impact, LabelReport, LabelRequest, TimelineReport
+from hopsight.api.schema import AS_OF_HEADER
+from hopsight.base.inputs import BadInput
+from hopsight.topology import hostlist
+
+MOST_QUERY_BYTES = 60_000  # derived: an api node takes 64 kB, with the headers
+
+
+class RepairClient:
+    """Each write is safe to repeat, and undoes no later one: see `Client._change_maintenance`."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+
+    def labels(self) -> list[LabelReport]:
+        return [*map(LabelReport.model_validate, self._read("/labels"))]
+
+    def set_label(self, name: str, asked: LabelRequest) -> LabelReport:
+        as_of = self._as_of("/labels", name=name)
+        reply = self._client.ask(
+            "PUT", f"/labels/{in_path(name)}", SLOW_PATH_PATIENCE_S, params=as_of, json=asked.model_dump()
+        )
+        return LabelReport.model_validate(reply.json())
+
+    def remove_label(self, name: str) -> None:
+        self._client.ask(
+            "DELETE", f"/labels/{in_path(name)}", BULK_PATIENCE_S, params=self._as_of("/labels", name=name)
+        )
+
+    def between(self, hosts: Sequence[str], since: str = "", until: str = "") -> BetweenReport:
+        query = {"hosts": hostlist.fold(hosts), "since": since, "until": until}
+        if len(urlencode(query, doseq=True, errors="replace")) > MOST_QUERY_BYTES:
+            raise BadInput("that is too many names for one question: give them a label, and ask for that")
+        return BetweenReport.model_validate(self._read("/between", **query))
+
+    def timeline(self, since: str = "1h", until: str = "", where: str = "", text: str = "") -> TimelineReport:
+        return TimelineReport.model_validate(self._read("/timeline", since=since, until=until, where=where, text=text))
+
+    def impact(self, switch: str, limit: int | None = None) -> Impact:
+        return Impact.model_validate(self._read("/impact", switch=switch, limit=limit))
+
+    def _read(self, path: str, **query: Any) -> Any:
+        """It is stale only if it is so at every node that answers."""
+        given = {name: value for name, value in query.items() if value is not None}
+
+        def is_fresh(reply: Any) -> bool:
+            return not (isinstance(answer := reply.json(), dict) and answer.get("stale"))
+
+        return self._client.ask("GET", path, SLOW_PATH_PATIENCE_S, good=is_fresh, params=given).json()
+
+    def _as_of(self, path: str, **query: str) -> dict[str, Any]:
+        return {"as_of": self._client.ask("GET", path, BULK_PATIENCE_S, params=query).headers[AS_OF_HEADER]}

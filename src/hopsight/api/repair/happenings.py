@@ -1,0 +1,84 @@
+"""Alerts, notices, maintenance and rules in one form, so that the present and the past are asked alike. No I/O."""
+
+import zlib
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from hopsight.api.coverage import Picture
+from hopsight.api.repair.wiring import Place, Wiring
+from hopsight.api.wording import describe_harm, describe_rule
+from hopsight.base.records import AlertEvent, Notice, Reason
+from hopsight.base.repairs import Work
+from hopsight.ledger.alerts.state import Alert
+from hopsight.ledger.repairs.stretch import SWITCH, Happening
+from hopsight.topology.names import dotted, interface_of_nic
+
+HEALTHY_ON_LINKS = Reason.watched, Reason.hosts_not_probed
+
+
+def coverage_of(picture: Picture, slots: np.uint64) -> np.ndarray:
+    """As SWITCH, with any gap in those slots."""
+    switches, is_healthy = np.zeros(len(picture.fabric), SWITCH), np.isin(picture.reasons, HEALTHY_ON_LINKS)
+    floors, port_floors = picture.floors()
+    is_healthy &= not picture.blind
+    switches["reasons"] = np.uint64(1) << picture.reasons.astype(np.uint64)
+    switches["gaps"], switches["floor"] = ~is_healthy * slots, floors * is_healthy
+    switches["port_gaps"], switches["port_floor"] = (port_floors >= 1) * slots, port_floors * (port_floors < 1)
+    return switches
+
+
+def faulty_places(claim: AlertEvent, wiring: Wiring) -> list[Place]:
+    """Every part that the alert names, or that it lists among its possible causes."""
+    if claim.is_of_group:
+        return [Place(switch) for switch in claim.suspects]
+    return list(dict.fromkeys(wiring.place(claim.switch, part.peer) for part in claim.all_parts))
+
+
+def of_alert(alert: Alert, wiring: Wiring, now: float, with_past: bool = False) -> Happening:
+    """`with_past` is for the history, in which an alert that has eased must still show its worst."""
+    claims = [alert.worst, alert.claim] if with_past else [alert.claim]
+    places = [place for claim in claims for place in _places_of(claim, wiring)]
+    end = alert.last.at if alert.state == "resolved" else now
+    span, text = [alert.fired.at, max(end, alert.fired.at)], describe_harm(claims[0])
+    if with_past and (taken := alert.acknowledgement):
+        text += f". Acknowledged by {taken.by}" + (f": {taken.note}" if taken.note else "")
+    named = "alert", alert.fired.switch, str(alert.fired.seq)
+    return Happening(*named, claims[0].severity, text, [span], list(dict.fromkeys(places)))
+
+
+def _places_of(claim: AlertEvent, wiring: Wiring) -> Iterator[tuple]:
+    if claim.is_of_group:
+        yield from ((switch, None, None, None) for switch in claim.suspects)
+        return
+    fabric = wiring.fabric
+    for part in claim.all_parts:
+        nics = [
+            n for n in wiring.nics_at(Place(claim.switch, part.peer)) if interface_of_nic(fabric, n) == part.interface
+        ]
+        address = dotted(fabric.nic_address[nics[0]]) if nics else None
+        yield claim.switch, part.peer, address, part.share_lost if part.claims_loss else None
+
+
+def of_notice(notice: Notice, since: float, now: float) -> Happening:
+    places = [(notice.switch, host, address, None) for address, host in notice.ports.items()]
+    tag = f"{notice.kind}/{notice.peer or ''}/{zlib.crc32(' '.join(notice.ports).encode()):x}"
+    whole = [(notice.switch, notice.peer, None, None)]
+    return Happening("notice", notice.switch, tag, notice.kind, notice.text, [[since, now]], places or whole)
+
+
+def of_picture(picture: Picture, works: Iterable[Work], since: float, now: float) -> Iterator[Happening]:
+    """The notices, the maintenance, and the rules that hold probes back from single hosts."""
+    yield from (of_notice(notice, since, now) for notice in picture.notices if notice.kind != "maintenance")
+    for work in works:
+        text = f"{Place(work.switch, work.peer)} is in maintenance, by {work.by}" + (f": {work.note}" * bool(work.note))
+        span, place = [min(work.at, now), now], (work.switch, work.peer, None, None)
+        yield Happening(
+            "maintenance", work.switch, f"{work.peer or ''}/{work.at}", "maintenance", text, [span], [place]
+        )
+    for rule in picture.restricted.restriction.controls.rules if picture.restricted else ():
+        if rule.scope == "host":
+            places = [("", rule.name, None, None)]
+            yield Happening(
+                "rule", "", f"{rule.name}/{rule.kind}", rule.kind, describe_rule(rule), [[since, now]], places
+            )

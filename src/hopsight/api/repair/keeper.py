@@ -1,0 +1,117 @@
+"""What an api node keeps for repairs, and the threads that keep it fresh. None of them is on a page's way."""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+
+import numpy as np
+import structlog
+
+from hopsight.api.coverage import Picture
+from hopsight.api.repair import happenings
+from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.recorder import Recorder, Seen
+from hopsight.api.repair.wiring import Wiring
+from hopsight.api.tracker import Tracker
+from hopsight.base.config import Config
+from hopsight.base.repairs import Work
+from hopsight.ledger.archive.files import SECONDS_PER_DAY
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.repairs.labels import LabelStore
+from hopsight.ledger.repairs.stretch import SWITCH, Happening
+from hopsight.ledger.repairs.timeline import TimelineStore
+from hopsight.ledger.repairs.works import read_works
+from hopsight.topology.fabric import Fabric
+
+NOTE_S, FOLLOW_S, EXPIRE_S = 1.0, 1.0, 600.0
+SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
+
+log = structlog.get_logger()
+
+
+class RepairKeeper:
+    """Thread-safe."""
+
+    def __init__(self, config: Config, ledger: Ledger, tracker: Tracker) -> None:
+        self._config, self._etcd, self._tracker = config, ledger.etcd, tracker
+        self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
+        self.recorder = Recorder(self._timeline)
+        self._wiring = Wiring(tracker.fabric)
+        self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
+        self._works: list[Work] = []
+        self._lock, self._stopped = threading.RLock(), threading.Event()
+
+    def start(self) -> None:
+        chores = {self._follow: FOLLOW_S, self.note: NOTE_S, self.recorder.save: SAVE_S, self._expire: EXPIRE_S}
+        for chore, every_s in chores.items():
+            threading.Thread(target=self._repeat, args=(chore, every_s), name=chore.__name__, daemon=True).start()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+    def wiring(self, fabric: Fabric) -> Wiring:
+        with self._lock:
+            if self._wiring.fabric is not fabric:
+                self._wiring = Wiring(fabric)
+            return self._wiring
+
+    def labels(self, fabric: Fabric) -> Labels:
+        """As last read from the ledger."""
+        with self._lock:
+            wiring, known = self.wiring(fabric), self.label_store.known
+            if self.last_labels.wiring is not wiring or self.last_labels.labels is not known:
+                self.last_labels = Labels(wiring, known, self.last_labels)
+            return self.last_labels
+
+    def fresh_labels(self, picture: Picture) -> Labels:
+        """With every change that was confirmed before the call, unless this node has no ledger."""
+        if not picture.stale:
+            with suppress(LedgerUnavailable):
+                self.label_store.read()
+        return self.labels(picture.fabric)
+
+    @property
+    def works(self) -> list[Work]:
+        """The maintenance, as last read."""
+        return [work for work in self._works if time.time() < work.until]
+
+    def note(self) -> float:
+        """Brings the timeline up to now, and returns that time."""
+        picture, now = self._tracker.picture(), time.time()
+        wiring, alerts = self.wiring(picture.fabric), self._tracker.alerts
+        self.recorder.note(picture, wiring, alerts, lambda since: self.besides_alerts(picture, since, now), now)
+        return now
+
+    def besides_alerts(self, picture: Picture, since: float, now: float) -> Iterator[Happening]:
+        yield from happenings.of_picture(picture, self.works, since, now)
+
+    def seen_in(
+        self, wiring: Wiring, which: np.ndarray, span: tuple[float, float], matters: Callable[[Happening], object]
+    ) -> Seen:
+        """Raises LedgerUnavailable."""
+        seen = Seen(np.zeros(len(wiring.fabric), SWITCH))
+        for stretch in self.recorder.stretches(wiring, *span, time.time()):
+            seen.add(stretch, which, *span, matters)
+        return seen
+
+    def _follow(self) -> None:
+        self.label_store.read()
+        self.labels(self._tracker.fabric)
+        self._works = list(read_works(self._etcd, time.time()).in_force.values())
+
+    def _expire(self) -> None:
+        now, retention_s = time.time(), self._config.archive.retention_days * SECONDS_PER_DAY
+        self._timeline.expire(now, retention_s)
+        self.label_store.expire(now)
+
+    def _repeat(self, chore: Callable[[], object], every_s: float) -> None:
+        wait_s = every_s * (every_s > FOLLOW_S)
+        while not self._stopped.wait(wait_s):
+            wait_s = every_s
+            try:
+                chore()
+            except LedgerUnavailable:  # the tracker reports that
+                pass
+            except Exception:  # whatever it was, the next turn may go well
+                log.exception("a chore of the api node failed", chore=chore.__name__)

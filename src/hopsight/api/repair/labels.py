@@ -1,0 +1,75 @@
+"""The labels as they fall on one topology's hosts, and hosts by name, pattern, address or label. No I/O."""
+
+import fnmatch
+import ipaddress
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.api.repair.wiring import Wiring, expanded, is_glob
+from hopsight.base.repairs import Label
+
+
+class Selection(NamedTuple):
+    hosts: np.ndarray  # their numbers
+    unknown: list[str]  # the terms that name no probed host
+
+
+class Labels:
+    def __init__(self, wiring: Wiring, labels: Mapping[str, Label], before: "Labels | None" = None) -> None:
+        """It takes from `before` what has not changed."""
+        self.wiring, self.labels, self.names = wiring, labels, sorted(labels)
+        self.members: dict[str, np.ndarray] = {}
+        for name in self.names:
+            if before and before.wiring is wiring and before.labels.get(name) is labels[name]:
+                self.members[name] = before.members[name]
+            else:
+                numbers = map(wiring.host_number.get, labels[name].hosts)
+                self.members[name] = np.array([number for number in numbers if number is not None], np.int32)
+        hosts = np.concatenate([np.zeros(0, np.int32), *self.members.values()])
+        order = np.argsort(hosts, kind="stable")
+        # Host h has the labels _of_hosts[_first[h] : _first[h + 1]].
+        self._of_hosts = np.repeat(np.arange(len(labels)), [*map(len, self.members.values())])[order]
+        self._first = np.append(0, np.cumsum(np.bincount(hosts, minlength=len(wiring.hosts))))
+
+    def among(self, hosts: np.ndarray) -> dict[str, int]:
+        """How many of those hosts have each label, the commonest first."""
+        sizes = self._first[hosts + 1] - self._first[hosts]
+        rows = np.repeat(self._first[hosts + 1] - np.cumsum(sizes), sizes) + np.arange(sizes.sum())
+        counts = np.bincount(self._of_hosts[rows])
+        order = np.argsort(-counts, kind="stable")[: np.count_nonzero(counts)]
+        return {self.names[label]: int(counts[label]) for label in order.tolist()}
+
+    def select(self, entries: Iterable[str]) -> Selection:
+        """An entry is a label, or a list of names, ranges, globs, addresses, ToRs and labels."""
+        known, entries = self.wiring.host_number, list(entries)
+        whole = {entry: None for entry in entries if entry in self.members or entry in known}
+        terms = dict.fromkeys([*whole, *expanded(" ".join(entry for entry in entries if entry not in whole))])
+        is_chosen, unknown = np.zeros(len(known), bool), []
+        is_chosen[[known[term] for term in terms if term in known]] = True
+        others = [term for term in terms if term not in known]
+        addressed = self._by_address(others)
+        for term in others:
+            if len(hosts := addressed.get(term) or self._hosts_of(term)):
+                is_chosen[hosts] = True
+            else:
+                unknown.append(term)
+        return Selection(np.flatnonzero(is_chosen), unknown)
+
+    def _hosts_of(self, term: str) -> list[int] | np.ndarray:
+        wiring = self.wiring
+        if term in self.members:
+            return self.members[term]
+        if term in wiring.fabric.number:
+            return wiring.host_of_nic[wiring.nics_under(wiring.fabric.number[term])]
+        return [wiring.host_number[host] for host in fnmatch.filter(wiring.hosts, term)] if is_glob(term) else []
+
+    def _by_address(self, terms: list[str]) -> dict[str, list[int]]:
+        wanted, addresses = {}, self.wiring.fabric.nic_address
+        for term in terms:
+            with suppress(ValueError):
+                wanted[int(ipaddress.IPv4Address(term))] = term
+        nics = np.flatnonzero(np.isin(addresses, [*wanted])).tolist() if wanted else []
+        return {wanted[int(addresses[nic])]: [int(self.wiring.host_of_nic[nic])] for nic in nics}

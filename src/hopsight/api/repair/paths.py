@@ -1,0 +1,44 @@
+"""The switches and links that traffic among some hosts can cross. No I/O."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from hopsight.api.repair.wiring import Wiring
+from hopsight.ledger.repairs.stretch import Happening
+
+
+class Paths:
+    """Traffic between two racks turns at the lowest switches that are above both. For one host, all above it counts."""
+
+    def __init__(self, wiring: Wiring, hosts: np.ndarray) -> None:
+        self.wiring, fabric = wiring, wiring.fabric
+        self.hosts = {wiring.hosts[host] for host in hosts.tolist()}
+        self.nics = np.flatnonzero(np.isin(wiring.host_of_nic, hosts, kind="table"))
+        self.tors = np.unique(fabric.nic_switch[self.nics])
+        self.is_crossed = wiring.above(self.tors)
+        if len(hosts) > 1:
+            self.is_crossed &= wiring.below([*self.tors, *self._turning_points()])
+        self.has_link = self.is_crossed[wiring.upper] & self.is_crossed[wiring.lower]
+        self._names = {fabric.names[switch] for switch in np.flatnonzero(self.is_crossed).tolist()}
+
+    def _turning_points(self) -> list[int]:
+        """The switches that are above more of the racks than any one switch below them is."""
+        wiring, turning = self.wiring, []
+        racks = {tor: 1 << bit for bit, tor in enumerate(self.tors.tolist())}  # for each switch, a bit for each below
+        for links in wiring.layers[::-1]:
+            links, most = links[self.is_crossed[wiring.lower[links]]], dict[int, int]()
+            for upper, lower in zip(wiring.upper[links].tolist(), wiring.lower[links].tolist(), strict=True):
+                racks[upper] = racks.get(upper, 0) | racks[lower]
+                most[upper] = max(most.get(upper, 0), racks[lower])
+            turning += [upper for upper, of_one in most.items() if of_one != racks[upper]]
+        return turning
+
+    def crosses(self, place: Sequence[Any]) -> bool:
+        """Of a place as a Happening has it."""
+        switch, peer = place[:2]
+        return peer in self.hosts or (switch in self._names and (peer is None or peer in self._names))
+
+    def meets(self, happening: Happening) -> bool:
+        return any(map(self.crosses, happening.places))

@@ -1,0 +1,141 @@
+"""Notes what this api node sees, adds it to the ledger's timeline, and reads a span of that back."""
+
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from hopsight.api.coverage import STALE_AFTER_S, Picture
+from hopsight.api.repair import happenings
+from hopsight.api.repair.wiring import Wiring
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.repairs.stretch import FLOORS, SWITCH, Happening, Spans, Stretch, add_happenings, joined
+from hopsight.ledger.repairs.timeline import WIDTHS, TimelineStore
+
+MINUTE = WIDTHS[-1]
+MOST_UNSAVED = 30  # chosen: minutes. Without the ledger a node soon sees nothing anyway
+REWIRED = np.uint64(1 << 63)  # among a switch's `reasons`: the topology then lacked it, or wired it otherwise
+
+
+class Recorder:
+    """Thread-safe. Times are this node's wall clock."""
+
+    def __init__(self, store: TimelineStore) -> None:
+        self._store, self._lock = store, threading.Lock()
+        self._unsaved: dict[tuple[int, int], tuple[Stretch, Wiring]] = {}
+        self._alerts: dict[tuple[str, int], int] = {}  # of each alert that has ended, the last `seq` that was noted
+        self.noted_at = 0.0
+
+    def note(
+        self,
+        picture: Picture,
+        wiring: Wiring,
+        alerts: AlertState,
+        others: Callable[[float], Iterable[Happening]],
+        now: float,
+    ) -> None:
+        """`others` gives what has held from some time until now. A picture stands for the time since the last one, if
+        that is no longer than a view may be old."""
+        with self._lock:
+            if picture.stale or now - self.noted_at > STALE_AFTER_S or now < self.noted_at - STALE_AFTER_S:
+                self.noted_at = 0.0 if picture.stale else now
+                return
+            since, self.noted_at = self.noted_at, max(now, self.noted_at)
+            if since >= now:
+                return
+            found = [*others(since), *self._alerts_to_note(alerts, wiring, now)]
+            for start in range(int(since // MINUTE) * MINUTE, int(now) + 1, MINUTE):
+                seen = Stretch(start, MINUTE, picture.fabric.fingerprint, np.zeros(0), untested=picture.untested)
+                seen.switches = happenings.coverage_of(picture, seen.slots_of(since, now))
+                seen.seen = [[max(since, start), min(now, start + MINUTE)]]
+                seen.happenings = {happening.key: happening for happening in found}
+                if (minute := self._unsaved.setdefault((start, seen.topology), (seen, wiring))[0]) is not seen:
+                    minute.take_in(seen)
+            for old in sorted(self._unsaved)[:-MOST_UNSAVED]:
+                del self._unsaved[old]
+
+    def _alerts_to_note(self, alerts: AlertState, wiring: Wiring, now: float) -> Iterator[Happening]:
+        ended = {
+            (name, alert.fired.seq): alert.last.seq for name, alert in alerts.last.items() if name not in alerts.open
+        }
+        news, self._alerts = [name for (name, _), _ in ended.items() - self._alerts.items()], ended
+        return (happenings.of_alert(alerts.last[name], wiring, now, with_past=True) for name in (*alerts.open, *news))
+
+    def save(self) -> None:
+        """Raises LedgerUnavailable."""
+        for key in sorted(self._unsaved):
+            with self._lock:
+                if key not in self._unsaved:
+                    continue
+                minute, wiring = self._unsaved[key][0].copy(), self._unsaved[key][1]
+            self._store.add(minute, wiring.identities)
+            with self._lock:
+                if key in self._unsaved and self._unsaved[key][0].seen == minute.seen:
+                    del self._unsaved[key]
+
+    def stretches(
+        self, wiring: Wiring, since: float, until: float, now: float, widest: int = WIDTHS[0]
+    ) -> Iterator[Stretch]:
+        """With their switches numbered as in that wiring. Raises LedgerUnavailable."""
+        with self._lock:  # first, or one that is saved meanwhile would be in neither
+            own = [(minute.copy(), its) for minute, its in self._unsaved.values()]
+        own = [(minute, its) for minute, its in own if minute.start < until and since < minute.start + MINUTE]
+        identities: dict[int, np.ndarray | None] = {m.topology: its.identities for m, its in own if its is not wiring}
+        for stretches in (self._store.stretches(since, until, now, widest), (minute for minute, _ in own)):
+            for stretch in stretches:
+                if stretch.topology != wiring.fabric.fingerprint:
+                    if stretch.topology not in identities:
+                        identities[stretch.topology] = self._store.identities(stretch.topology)
+                    stretch.switches = _renumbered(stretch, identities[stretch.topology], wiring.identities)
+                yield stretch
+
+
+def _renumbered(stretch: Stretch, then: np.ndarray | None, now: np.ndarray) -> np.ndarray:
+    switches = np.zeros(len(now), SWITCH)
+    seen = np.bitwise_or.reduce([np.uint64(0), *(stretch.slots_of(*span) for span in stretch.seen)])
+    switches["gaps"], switches["port_gaps"], switches["reasons"] = seen, seen, REWIRED
+    if then is not None:
+        _, old, new = np.intersect1d(then, now, assume_unique=True, return_indices=True)
+        switches[new] = stretch.switches[old]
+    return switches
+
+
+@dataclass
+class Seen:
+    """What is known of some switches, at one moment or over a span."""
+
+    switches: np.ndarray  # SWITCH, for the whole fabric. Of its gaps it tells only whether there were any
+    happenings: dict[tuple[str, str, str], Happening] = field(default_factory=dict)
+    untested: dict[str, None] = field(default_factory=dict)
+    recorded: Spans = ()
+    with_gaps: Spans = ()  # when any of those switches was not healthy
+
+    @classmethod
+    def at_present(
+        cls,
+        picture: Picture,
+        wiring: Wiring,
+        alerts: AlertState,
+        others: Iterable[Happening],
+        matters: Callable[[Happening], object],
+        now: float,
+    ) -> "Seen":
+        found = [*(happenings.of_alert(alert, wiring, now) for alert in alerts.worst_first()), *others]
+        met = {each.key: each for each in found if matters(each)}
+        return cls(happenings.coverage_of(picture, np.uint64(1)), met, dict.fromkeys(picture.untested))
+
+    def add(
+        self, stretch: Stretch, which: np.ndarray, since: float, until: float, matters: Callable[[Happening], object]
+    ) -> None:
+        own, theirs, slots = self.switches, stretch.switches, stretch.slots_of(since, until)
+        own["gaps"] |= (gaps := theirs["gaps"] & slots)
+        own["port_gaps"] |= theirs["port_gaps"] & slots
+        own["reasons"] |= theirs["reasons"] * (gaps != 0)
+        for name in FLOORS:
+            own[name] = np.maximum(own[name], theirs[name])
+        self.recorded = joined([*self.recorded, *stretch.seen])
+        self.with_gaps = joined([*self.with_gaps, *stretch.spans_of(int(np.bitwise_or.reduce(gaps[which])))])
+        self.untested |= dict.fromkeys(stretch.untested)
+        found = (each for each in stretch.happenings.values() if matters(each))
+        add_happenings(self.happenings, (e for e in found if any(a <= until and since <= b for a, b in e.spans)))

@@ -1,0 +1,175 @@
+"""The routes for labels, `between`, an alert's impact and the timeline."""
+
+import time
+from typing import Annotated
+
+import numpy as np
+from fastapi import APIRouter, HTTPException, Path, Query, Response
+
+from hopsight.api.auth import Caller
+from hopsight.api.readers.turns import LISTS, QUESTIONS, SPANS
+from hopsight.api.repair import between, happenings, timeline
+from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.paths import Paths
+from hopsight.api.repair.recorder import Seen
+from hopsight.api.repair.schema import BetweenReport, Impact, LabelReport, LabelRequest, TimelineReport
+from hopsight.api.repair.times import moment_of
+from hopsight.api.repair.wiring import BadQuestion, NotFound, Wiring
+from hopsight.api.routes import ApiNode, AsOf, Node, problems
+from hopsight.api.schema import AS_OF_HEADER
+from hopsight.api.wording import listed
+from hopsight.base.records import AlertEvent
+from hopsight.base.repairs import LABEL_PATTERN, Label
+from hopsight.ledger.alerts.state import Alert
+from hopsight.ledger.client import Overtaken
+from hopsight.ledger.repairs.labels import LabelTooLarge
+
+MOST_UNKNOWN_SHOWN = 20
+Time = Annotated[
+    str, Query(max_length=64, description="an age such as 2h, an ISO time (UTC by default) or Unix seconds")
+]
+LabelName = Annotated[str, Path(pattern=LABEL_PATTERN, description="KEY=VALUE")]
+
+router = APIRouter(tags=["repair"])
+
+
+@router.get("/labels", responses=problems(503), dependencies=LISTS.for_route)
+def labels(
+    node: Node, response: Response, name: Annotated[str, Query(description="only this one")] = ""
+) -> list[LabelReport]:
+    """The hosts' labels. The header `Hopsight-As-Of` has the `as_of` for a change."""
+    response.headers[AS_OF_HEADER] = str(node.ledger.revision())
+    node.repairs.label_store.read()
+    known = node.repairs.labels(node.fabric)
+    return [_label_report(known, known.labels[each]) for each in known.names if name in ("", each)]
+
+
+@router.put("/labels/{name:path}", responses=problems(400, 404, 409, 503))
+def set_label(node: Node, name: LabelName, asked: LabelRequest, caller: Caller, as_of: AsOf) -> LabelReport:
+    """Gives the label to these hosts, and to no others. A host may have several values of one key. Safe to repeat."""
+    known = node.repairs.fresh_labels(node.tracker.picture())
+    chosen = known.select(asked.hosts)
+    if not len(chosen.hosts):
+        raise NotFound(_none_of(chosen.unknown))
+    hosts = sorted(
+        [*(known.wiring.hosts[host] for host in chosen.hosts.tolist()), *filter(str.isprintable, chosen.unknown)]
+    )
+    label = Label(
+        name=name, hosts=tuple(hosts), by=caller.name if caller else asked.by, note=asked.note, at=time.time()
+    )
+    _write(node, label, as_of)
+    return _label_report(known, label)
+
+
+@router.delete("/labels/{name:path}", status_code=204, responses=problems(409, 503))
+def remove_label(node: Node, name: LabelName, caller: Caller, as_of: AsOf) -> None:
+    _write(node, Label(name=name, hosts=(), by=caller.name if caller else "", at=time.time()), as_of)
+
+
+def _write(node: ApiNode, label: Label, as_of: int) -> None:
+    try:
+        if not node.repairs.label_store.write(label, node.ledger.revision_at(as_of)):
+            raise Overtaken(f"the label {label.name} was changed meanwhile")
+    except LabelTooLarge as error:
+        raise BadQuestion(str(error)) from error
+
+
+def _label_report(known: Labels, label: Label) -> LabelReport:
+    is_whole = known.labels.get(label.name) is label and len(known.members[label.name]) == len(label.hosts)
+    unknown = [] if is_whole else [host for host in label.hosts if host not in known.wiring.host_number]
+    counts = {"hosts": len(label.hosts) - len(unknown), "unknown_hosts": unknown[:MOST_UNKNOWN_SHOWN]}
+    return LabelReport.model_validate(label.model_dump(exclude={"hosts"}) | counts)
+
+
+def _none_of(unknown: list[str]) -> str:
+    return f"there is no probed host or label {listed(unknown)}".rstrip()
+
+
+@router.get("/between", responses=problems(400, 404, 503), dependencies=SPANS.for_route)
+def is_it_the_network(
+    node: Node,
+    hosts: Annotated[
+        list[str], Query(description="names, ranges such as gpu[01-64], globs, addresses, ToRs or labels")
+    ],
+    since: Time = "",
+    until: Time = "",
+) -> BetweenReport:
+    """Is it the network? What was seen on the paths among these hosts: now, or from `since` on."""
+    span = _span(node, since, until) if since or until else None
+    picture, alerts = (node.tracker.picture(), node.tracker.alerts) if span else node.tracker.confirmed_picture()
+    known = node.repairs.fresh_labels(picture)
+    if not len((chosen := known.select(hosts)).hosts):
+        raise NotFound(_none_of(chosen.unknown))
+    paths, now = Paths(known.wiring, chosen.hosts), time.time()
+    if span:
+        seen = node.repairs.seen_in(known.wiring, paths.is_crossed, span, paths.meets)
+    else:
+        seen = Seen.at_present(
+            picture, known.wiring, alerts, node.repairs.besides_alerts(picture, now, now), paths.meets, now
+        )
+    return between.answer(known, chosen, paths, seen, span, picture.blind and not span)
+
+
+def _span(node: ApiNode, since: str, until: str) -> tuple[float, float]:
+    now = node.repairs.note()
+    try:
+        start, end = (moment_of(text, now) if text else now for text in (since, until))
+    except ValueError as error:
+        raise BadQuestion(str(error)) from error
+    if not 0 < start < min(end, now):
+        raise BadQuestion("since: give a time in the past, and before `until`")
+    return start, min(end, now)
+
+
+@router.get("/timeline", responses=problems(400, 404, 503), dependencies=SPANS.for_route)
+def read_timeline(
+    node: Node,
+    since: Time = "1h",
+    until: Time = "",
+    where: Annotated[str, Query(max_length=500, description="a pod, or a name or pattern of switches")] = "",
+    text: Annotated[
+        str, Query(max_length=200, description="only the events that have it, such as a ticket's number")
+    ] = "",
+) -> TimelineReport:
+    """Alerts, notices, maintenance and coverage over a span."""
+    span, wiring, now = _span(node, since, until), node.repairs.wiring(node.fabric), time.time()
+    which = np.array([where in ("", pod) for pod in wiring.fabric.pods])
+    if not which.any():
+        which[[wiring.fabric.number[place.switch] for place in wiring.named([where])]] = True
+    stretches = node.repairs.recorder.stretches(wiring, *span, now, timeline.widest_for(*span, now))
+    return timeline.timeline(wiring, stretches, which, text, *span)
+
+
+@router.get("/impact", responses=problems(404, 503), dependencies=QUESTIONS.for_route)
+def impact(node: Node, switch: str, limit: Annotated[int | None, Query(ge=0, le=10**7)] = None) -> Impact:
+    """The servers and labels that are now behind the parts which the switch's last alert names."""
+    claim, known = last_alert(node, switch).claim, node.repairs.fresh_labels(node.tracker.picture())
+    places = happenings.faulty_places(claim, known.wiring)
+    hosts = known.wiring.hosts_behind(places)
+    return Impact(
+        switch=switch,
+        parts=[*map(str, places)],
+        ends=ends_of(claim, known.wiring),
+        count=len(hosts),
+        servers=[known.wiring.hosts[host] for host in hosts[:limit].tolist()],
+        labels=dict([*known.among(hosts).items()][:limit]),
+    )
+
+
+def last_alert(node: ApiNode, switch: str) -> Alert:
+    alerts = node.tracker.confirmed_picture()[1]
+    alerts = alerts if switch in alerts.last else node.tracker.with_past(alerts, switch)
+    if switch not in alerts.last:
+        raise HTTPException(404, f"this api node knows of no alert on {switch}")
+    return alerts.last[switch]
+
+
+def ends_of(claim: AlertEvent, wiring: Wiring) -> list[list[tuple[str, str]]]:
+    """For each link that the alert names, every switch's port that is on it."""
+    ends = []
+    for part, peer in ((part, part.peer) for part in claim.all_parts if part.peer):
+        near = [part.interface] if part.interface else wiring.interfaces(claim.switch, peer)
+        ends.append(
+            [(claim.switch, port) for port in near] + [(peer, port) for port in wiring.interfaces(peer, claim.switch)]
+        )
+    return ends

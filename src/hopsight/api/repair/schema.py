@@ -1,0 +1,107 @@
+"""What the routes for labels, `between` and the timeline take and give."""
+
+from typing import Annotated, Literal
+
+from pydantic import BaseModel, Field
+
+from hopsight.api.schema import Signature, Stale
+from hopsight.ledger.repairs.stretch import Happening
+
+LabelCounts = Annotated[
+    dict[str, int], Field(description="how many of the servers have each label, the commonest first")
+]
+
+
+class LabelRequest(Signature):
+    hosts: list[str] = Field(min_length=1, description="names, ranges such as gpu[01-64], globs, addresses or ToRs")
+
+
+class LabelReport(BaseModel):
+    name: str
+    hosts: int = Field(description="how many of its hosts are probed")
+    unknown_hosts: list[str] = Field(description="some of the others. They count once the topology has them")
+    by: str
+    note: str
+    at: float
+
+
+class Event(BaseModel):
+    source: str = Field(description="alert, notice, maintenance, queue, or a rule on probing")
+    kind: str = Field(description="an alert's severity, or a notice's kind")
+    switch: str
+    seq: int | None = Field(description="of an alert's firing event")
+    text: str = Field(description="for an alert in a past span, what it said at its worst")
+    spans: list[tuple[float, float]] = Field(description="when it held, in Unix seconds")
+
+    @classmethod
+    def of(cls, happening: Happening) -> "Event":
+        seq = int(happening.tag) if happening.source == "alert" else None
+        return cls.model_validate(happening._asdict() | {"seq": seq})
+
+
+class NicReport(BaseModel):
+    host: str
+    address: str
+    switch: str
+    interface: str = Field(description="the switch's port")
+    floor: float = Field(description="the most that its link can have lost; 1 if there is no such bound")
+    loss: float | None = Field(description="what an alert says that it loses")
+    trouble: str | None = Field(description="`alert`, `rule`, or the kind of the notice that names it")
+    is_lone_silent: bool = Field(description="it gives no reply, while another NIC of its host does")
+
+
+class Gap(BaseModel):
+    reason: str
+    why: str
+    count: int
+    switches: list[str] = Field(description="some of them")
+
+
+class BetweenReport(BaseModel):
+    stale: Stale
+    verdict: Literal["network", "port", "maybe", "hosts", "unknown", "clear"]
+    answer: str = Field(description="to the question: is it the network?")
+    since: float | None
+    until: float | None
+    hosts: int
+    nics: int
+    switches: int = Field(description="on their paths")
+    links: int
+    unknown_hosts: list[str] = Field(description="what was asked for, and is no probed host")
+    labels: LabelCounts
+    events: list[Event] = Field(description="on their paths and ports, alerts first")
+    more_events: int
+    worst_nics: list[NicReport]
+    floor: float = Field(description="the bound on one-way loss at each of the switches; 1 if any of them has none")
+    port_floor: float = Field(description="the same for each of the hosts' own links")
+    gaps: list[Gap] = Field(description="the switches on their paths that were not healthy")
+    gaps_s: float = Field(description="for how much of the span there was such a switch, at most")
+    unrecorded_s: float = Field(description="how much of the span no api node saw, or is past its retention")
+    untested: list[str]
+
+
+class Impact(BaseModel):
+    """Who is behind the parts that an alert names."""
+
+    switch: str
+    parts: list[str] = Field(description="as `drain-check`, `maintenance` and `verify` take them")
+    ends: list[list[tuple[str, str]]] = Field(description="for each part that is a link: its ports, at both ends")
+    count: int
+    servers: list[str] = Field(description="all of them, unless `limit` was given")
+    labels: LabelCounts
+
+
+class CoveragePoint(BaseModel):
+    start: float
+    end: float
+    recorded_s: float
+    unhealthy: int = Field(description="the switches that were not healthy at some time in it")
+
+
+class TimelineReport(BaseModel):
+    since: float
+    until: float
+    switches: int = Field(description="how many it is about")
+    events: list[Event] = Field(description="the latest first. If there are too many, alerts and maintenance are kept")
+    more_events: int
+    coverage: list[CoveragePoint]

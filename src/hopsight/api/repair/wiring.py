@@ -1,0 +1,178 @@
+"""A topology's links and hosts as arrays, and its parts by the names that people give them."""
+
+import fnmatch
+import hashlib
+from collections.abc import Iterable
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.topology import hostlist
+from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
+from hopsight.topology.names import interface_of, number_hosts
+
+MOST_PATTERNS = 64  # chosen: each is matched against every name
+
+
+class NotFound(Exception):
+    """The topology has no such part, host or label."""
+
+
+class BadQuestion(Exception):
+    """It cannot be answered as it is put."""
+
+
+class Place(NamedTuple):
+    """A switch; or its link to `peer`, which is a switch below it or a host."""
+
+    switch: str
+    peer: str | None = None
+
+    def __str__(self) -> str:
+        return f"{self.switch}:{self.peer}" if self.peer else self.switch
+
+
+class Wiring:
+    """Parallel links are one link of several `cables`. Links are in order of their lower end."""
+
+    def __init__(self, fabric: Fabric) -> None:
+        self.fabric, size = fabric, len(fabric)
+        is_link = fabric.port_kind == TO_SWITCH
+        owner, peer = np.repeat(np.arange(size), np.diff(fabric.port_start))[is_link], fabric.port_peer[is_link]
+        is_up = fabric.level[peer] < fabric.level[owner]
+        self._keys, self.cables = np.unique((owner * size + peer)[is_up], return_counts=True)
+        self.lower, self.upper = np.divmod(self._keys, size)
+        self.uplinks = np.searchsorted(self.lower, np.arange(size + 1))  # switch s has links uplinks[s]:uplinks[s + 1]
+        levels = fabric.level[self.lower]
+        self.layers = [np.flatnonzero(levels == level) for level in np.unique(levels)]  # of links, from the top down
+        self.host_number, self.host_of_nic = number_hosts(fabric)
+        self.hosts = list(self.host_number)
+
+    def link(self, one: str, other: str) -> int | None:
+        """Between two switches."""
+        ends = [self.fabric.number.get(name, -1) for name in (one, other)]
+        for lower, upper in (ends, ends[::-1]) if min(ends) >= 0 else ():
+            at = int(np.searchsorted(self._keys, key := lower * len(self.fabric) + upper))
+            if at < len(self._keys) and self._keys[at] == key:
+                return at
+        return None
+
+    def place_of_link(self, link: int) -> Place:
+        return Place(self.fabric.names[self.upper[link]], self.fabric.names[self.lower[link]])
+
+    def place(self, switch: str, peer: str | None) -> Place:
+        """The same from either end of a link."""
+        link = self.link(switch, peer) if peer else None
+        return Place(switch, peer) if link is None else self.place_of_link(link)
+
+    def nics_under(self, tor: int) -> range:
+        rack = tor - self.fabric.first_tor
+        return range(*self.fabric.rack_start[rack : rack + 2].tolist()) if rack >= 0 else range(0)
+
+    def nics_at(self, place: Place) -> list[int]:
+        """Those of the host at a link's lower end, if that is a host."""
+        nics = self.nics_under(self.fabric.number.get(place.switch, -1))
+        return [nic for nic in nics if self.fabric.nic_host[nic] == place.peer]
+
+    def ports(self, switch: int) -> list[tuple[str, str]]:
+        """Each one's interface, and the switch, host or prober that it leads to."""
+        fabric, rows = self.fabric, self.fabric.ports(switch)
+        names = {TO_SWITCH: fabric.names, TO_NIC: fabric.nic_host}
+        peers = zip(fabric.port_kind[rows].tolist(), fabric.port_peer[rows].tolist(), strict=True)
+        return [
+            (interface_of(fabric, switch, row), names.get(kind, fabric.prober_names)[peer])
+            for row, (kind, peer) in enumerate(peers, rows.start)
+        ]
+
+    def interfaces(self, switch: str, peer: str) -> list[str]:
+        ports = self.ports(self.fabric.number[switch]) if switch in self.fabric.number else []
+        return [interface for interface, far_end in ports if far_end == peer]
+
+    def below(self, switches: Iterable[int]) -> np.ndarray:
+        """For each switch, whether it is one of those or lies under one."""
+        return self._spread(switches, self.layers, self.upper, self.lower)
+
+    def above(self, switches: Iterable[int]) -> np.ndarray:
+        return self._spread(switches, self.layers[::-1], self.lower, self.upper)
+
+    def _spread(
+        self, switches: Iterable[int], layers: list[np.ndarray], near: np.ndarray, far: np.ndarray
+    ) -> np.ndarray:
+        reached = np.zeros(len(self.fabric), bool)
+        reached[list(switches)] = True
+        for links in layers:
+            reached[far[links[reached[near[links]]]]] = True
+        return reached
+
+    def hosts_behind(self, places: Iterable[Place]) -> np.ndarray:
+        """The numbers of the hosts under any of those parts."""
+        fabric, nics, uppers = self.fabric, list[int](), []
+        for place in places:
+            if (lower := fabric.number.get(place.peer or place.switch)) is None:
+                nics += self.nics_at(place)
+            elif lower >= fabric.first_tor:
+                nics += self.nics_under(lower)
+            else:
+                uppers.append(lower)
+        if not uppers:
+            return np.unique(self.host_of_nic[nics])
+        is_behind = np.zeros(len(self.hosts), bool)
+        is_behind[self.host_of_nic[nics]] = is_behind[self.host_of_nic[self.below(uppers)[fabric.nic_switch]]] = True
+        return np.flatnonzero(is_behind)
+
+    def named(self, terms: Iterable[str]) -> list[Place]:
+        """Each term is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, and each of those may be a pattern."""
+        places: list[Place] = []
+        for term in terms:
+            cuts = [at for at, letter in enumerate(term) if letter == ":" and term not in self.fabric.number]
+            cut = next((at for at in cuts if term[:at] in self.fabric.number), cuts[0] if cuts else len(term))
+            if not (switches := matching(term[:cut], self.fabric.number)):
+                raise NotFound(
+                    f"the topology has no {'probed ' * (term[:cut] in self.fabric.left_out)}switch {term[:cut]}"
+                )
+            places += self._links(switches, term[:cut], term[cut + 1 :]) if cuts else map(Place, switches)
+        return list(dict.fromkeys(places))
+
+    def _links(self, switches: list[str], near: str, far: str) -> list[Place]:
+        ports = [(switch, *port) for switch in switches for port in self.ports(self.fabric.number[switch])]
+        ports = [port for port in ports if port[2] not in self.fabric.prober_names]
+        wanted = set(matching(far, dict.fromkeys(name for _, *names in ports for name in names)))
+        if not wanted:
+            raise NotFound(f"{near} has no link to a switch or host {far}, and no such interface")
+        return [self.place(switch, peer) for switch, interface, peer in ports if {interface, peer} & wanted]
+
+    @cached_property
+    def identities(self) -> np.ndarray:
+        """A number for each switch, which is the same in any topology that gives it the same uplinks and hosts."""
+        fabric, upper, starts, digests = self.fabric, self.upper.tolist(), self.uplinks.tolist(), []
+        for switch, name in enumerate(fabric.names):
+            above, nics = (
+                sorted(fabric.names[n] for n in upper[starts[switch] : starts[switch + 1]]),
+                self.nics_under(switch),
+            )
+            wired = "\0".join([name, *above, *sorted(fabric.nic_host[nics.start : nics.stop])])
+            digests.append(hashlib.blake2b(wired.encode(), digest_size=8).digest())
+        return np.frombuffer(b"".join(digests), "<u8")
+
+
+def expanded(text: str) -> list[str]:
+    try:
+        names = hostlist.expand(text)
+    except ValueError as error:
+        raise BadQuestion(str(error)) from error
+    if sum(map(is_glob, names)) > MOST_PATTERNS:
+        raise BadQuestion(f"give at most {MOST_PATTERNS} patterns")
+    return names
+
+
+def is_glob(name: str) -> bool:
+    return "*" in name or "?" in name
+
+
+def matching(pattern: str, known: dict[str, int] | dict[str, None]) -> list[str]:
+    """By a name, a glob, or a range such as `leaf-[0-3]-1`. None at all, if any of a range is missing."""
+    if pattern in known:
+        return [pattern]
+    found = [fnmatch.filter(known, name) if is_glob(name) else [name] * (name in known) for name in expanded(pattern)]
+    return [name for names in found for name in names] if all(found) else []

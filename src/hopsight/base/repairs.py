@@ -1,0 +1,53 @@
+"""What operators record on the way to a repair: hosts' labels, maintenance of links, and verifications. No I/O."""
+
+from typing import Literal
+
+from pydantic import BaseModel, Field
+
+from hopsight.base.controls import Signed
+from hopsight.base.records import Maintenance
+
+LABEL_PATTERN = r"^[a-zA-Z_][a-zA-Z0-9_]{0,62}=[^\x00-\x1f\x7f,]{1,100}$"
+SENT, LOST, UNANSWERED = COUNTS = range(3)  # the last axis of a verification's counts: see prober/verifier.py
+
+
+class Label(Signed, frozen=True):
+    name: str = Field(description="KEY=VALUE")
+    hosts: tuple[str, ...] = Field(description="none once it has been removed")
+
+
+class Work(Maintenance):
+    """The maintenance of a switch, or of one of its links."""
+
+    peer: str | None = Field(None, description="the link's lower end: a switch or a host")
+
+
+class Leg(BaseModel, frozen=True):
+    """One stream of a verification's probes, which is sent in each class of traffic.
+
+    link    loopbacks down the link from `peer` to `switch`, and back up it
+    bounce  loopbacks down to the switch and back
+    across  loopbacks through the switch, from one link below it to another
+    nic     routed probes to the address `peer`, under the ToR `switch`
+    """
+
+    kind: Literal["link", "bounce", "across", "nic"]
+    switch: str
+    peer: str = ""
+    rate: float = Field(description="probes a second in each class, from all probers together")
+    name: str = Field("", description="for people; empty if it is only a control")
+    controls: tuple[int, ...] = Field((), description="the legs that share its way, but for the part that it tests")
+    excused: float = Field(0, description="the loss that known faults elsewhere may add to it")
+
+
+class Verification(Signed, frozen=True):
+    """A request that the probers test one part hard. It goes by names, so it outlasts a change of topology."""
+
+    id: str
+    part: str
+    seconds: float
+    under: float = Field(description="it passes if the loss on each leg is shown to be less")
+    legs: tuple[Leg, ...]
+    avoided_switches: tuple[str, ...] = ()
+    avoided_links: tuple[tuple[str, str], ...] = ()
+    doubts: tuple[str, ...] = Field((), description="why it cannot pass, however little is lost")

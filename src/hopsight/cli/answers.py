@@ -1,0 +1,90 @@
+"""The answers about hosts, drains and repairs as text for a terminal."""
+
+import time
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+
+from rich.text import Text
+
+from hopsight.api.client import ApiUnavailable, Client, Refused
+from hopsight.api.repair.client import RepairClient
+from hopsight.api.repair.schema import BetweenReport, Event, Impact, NicReport, TimelineReport
+from hopsight.api.wording import counted, duration, listed, percent
+from hopsight.cli.display import say
+from hopsight.cli.tables import printable
+
+NAMES_SHOWN = 12
+_STYLES = dict.fromkeys(("network", "unsafe", "failed"), "bold red") | dict.fromkeys(
+    ("clear", "safe", "passed"), "green"
+)
+
+
+def show_verdict(verdict: str, answer: str) -> None:
+    say(Text(printable(answer), _STYLES.get(verdict, "yellow")))
+
+
+def show_section(title: str, lines: Iterable[str]) -> None:
+    for number, line in enumerate(lines):
+        if not number:
+            say(Text(f"{title}:", "bold"))
+        say(f"  {line}")
+
+
+def in_words(labels: Mapping[str, int]) -> str:
+    return listed([f"{name} ({count:,})" for name, count in labels.items()], NAMES_SHOWN)
+
+
+def show_between(report: BetweenReport) -> None:
+    show_verdict(report.verdict, report.answer)
+    paths = f"{counted(report.switches, 'switch', 'switches')} and {counted(report.links, 'link')}"
+    say(f"{counted(report.hosts, 'host')} with {counted(report.nics, 'NIC')}; {paths} on their paths.")
+    show_section("No such probed host", [listed(report.unknown_hosts, NAMES_SHOWN)] * bool(report.unknown_hosts))
+    events = [_event(event, with_times=report.since is not None) for event in report.events]
+    show_section("On their paths", events + [f"and {report.more_events:,} more"] * bool(report.more_events))
+    show_section("The worst NICs", map(_nic, report.worst_nics))
+    show_section("Not healthy", (f"{listed(gap.switches)} ({gap.count:,} in all): {gap.why}" for gap in report.gaps))
+    show_section("Not tested", report.untested)
+
+
+def _nic(nic: NicReport) -> str:
+    bound = f"lost under {percent(nic.floor)}" if nic.floor < 1 else "not measured"
+    state = f"loses {percent(nic.loss)}" if nic.loss else nic.trouble or bound
+    return f"{nic.host} ({nic.address}) on {nic.switch} {nic.interface}: {state}"
+
+
+def _event(event: Event, with_times: bool = True) -> str:
+    word, place = (event.kind, f" (at {event.switch})" * (event.source in ("notice", "queue") and bool(event.switch)))
+    if not with_times:
+        return f"{word}: {event.text}{place}"
+    lasted = duration(sum(end - start for start, end in event.spans))
+    began = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(event.spans[0][0]))
+    return f"{began}  {lasted:>7}  {word}: {event.text}{place}" + f", {len(event.spans)} times" * (len(event.spans) > 1)
+
+
+def show_timeline(report: TimelineReport) -> None:
+    for event in reversed(report.events):
+        say(_event(event))
+    if report.more_events:
+        say(f"{report.more_events:,} more are left out: give --where, --text or a shorter span.")
+    recorded_s = sum(point.recorded_s for point in report.coverage)
+    if recorded_s:
+        worst = max(point.unhealthy for point in report.coverage)
+        say(f"At the worst time, {worst:,} of {counted(report.switches, 'switch', 'switches')} were not healthy.")
+    if (missing_s := report.until - report.since - recorded_s) > 0.01:
+        say(f"Nothing was recorded for {duration(missing_s)} of the {duration(report.until - report.since)}.")
+
+
+def show_impact(impact: Impact) -> None:
+    rest = impact.count - len(impact.servers)
+    say(
+        f"Behind {listed(impact.parts)}: {', '.join(impact.servers) or 'no server'}"
+        + f" and {rest:,} more" * bool(rest)
+    )
+    if impact.labels:
+        say(f"Their labels: {in_words(impact.labels)}")
+
+
+def show_surroundings(client: Client, switch: str) -> None:
+    """Of its open alert, which has been shown already. An api node of an earlier release has none of this."""
+    with suppress(Refused, ApiUnavailable):
+        show_impact(RepairClient(client).impact(switch, NAMES_SHOWN))

@@ -1,0 +1,93 @@
+"""`hopsight between`, `impact` and `timeline`: is it the network, who is hurt, and what happened."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hopsight.base.inputs import BadInput, read_text
+from hopsight.cli.queries import LOCAL_CONFIG, PANEL, Apis, AsJson, ConfigFile, SwitchName, connect
+
+app = typer.Typer()
+
+HOSTS_HELP = "Names, ranges such as 'gpu[01-64]', globs, addresses, ToRs, or labels such as job=4711."
+Hosts = Annotated[list[str] | None, typer.Argument(metavar="HOSTS...", help=HOSTS_HELP, show_default=False)]
+HostsFile = Annotated[
+    Path | None, typer.Option("--hosts", help="A file of the same, such as an MPI hostfile; - for stdin.")
+]
+Since = Annotated[str, typer.Option(help="An age such as 2h, or a local time such as 2031-05-17T03:00.")]
+Until = Annotated[str, typer.Option(help="Likewise; now by default.")]
+
+
+def hosts_given(hosts: list[str] | None, file: Path | None) -> list[str]:
+    """A hostfile's comments and its counts of slots are skipped."""
+    text = "" if file is None else sys.stdin.read() if str(file) == "-" else read_text(file)
+    words = (word for line in text.splitlines() for word in line.partition("#")[0].split())
+    given = [*(hosts or ()), *(word for word in words if not word.startswith(("slots=", "max_slots=", "max-slots=")))]
+    if not given:
+        raise BadInput(f"{file}: names no host" if file else "give some hosts, or a file of them with --hosts")
+    if odd := [name for name in given if not all(word.isprintable() for word in name.split())]:
+        raise BadInput(f"{odd[0]!a}: is not a host's name")
+    return given
+
+
+def _times(*texts: str) -> list[str]:
+    from hopsight.api.repair.times import for_another_machine
+
+    try:
+        return [*map(for_another_machine, texts)]
+    except ValueError as error:
+        raise BadInput(str(error)) from error
+
+
+@app.command(rich_help_panel=PANEL)
+def between(
+    hosts: Hosts = None,
+    file: HostsFile = None,
+    since: Since = "",
+    until: Until = "",
+    apis: Apis = None,
+    config_file: ConfigFile = LOCAL_CONFIG,
+    as_json: AsJson = False,
+) -> None:
+    """Is it the network? Show what was seen on the paths among some hosts: now, or over a past span."""
+    from hopsight.api.repair.client import RepairClient
+    from hopsight.cli import answers, display
+
+    given, times = hosts_given(hosts, file), _times(since, until)
+    with connect(apis, config_file) as client:
+        report = RepairClient(client).between(given, *times)
+    (display.show_json if as_json else answers.show_between)(report)
+
+
+@app.command(rich_help_panel=PANEL)
+def impact(
+    name: SwitchName, apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json: AsJson = False
+) -> None:
+    """List every server behind the parts that a switch's last alert names, and their labels."""
+    from hopsight.api.repair.client import RepairClient
+    from hopsight.cli import answers, display
+
+    with connect(apis, config_file) as client:
+        (display.show_json if as_json else answers.show_impact)(RepairClient(client).impact(name))
+
+
+@app.command(rich_help_panel=PANEL)
+def timeline(
+    since: Since = "1h",
+    until: Until = "",
+    where: Annotated[str, typer.Option(help="A pod, or a name or pattern of switches.")] = "",
+    text: Annotated[str, typer.Option(help="Only the events that have this, such as a ticket's number.")] = "",
+    apis: Apis = None,
+    config_file: ConfigFile = LOCAL_CONFIG,
+    as_json: AsJson = False,
+) -> None:
+    """List the alerts, notices and maintenance of a past span, and say how well the fabric was watched."""
+    from hopsight.api.repair.client import RepairClient
+    from hopsight.cli import answers, display
+
+    start, end = _times(since, until)
+    with connect(apis, config_file) as client:
+        report = RepairClient(client).timeline(start, end, where, text)
+    (display.show_json if as_json else answers.show_timeline)(report)

@@ -1,0 +1,1 @@
+"""What the ledger keeps for repairs: labels, maintenance, the timeline, verifications and delays."""

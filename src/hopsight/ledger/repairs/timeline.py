@@ -1,0 +1,90 @@
+"""The history of coverage, notices and maintenance, by the minute, the ten minutes and the hour: see stretch.py.
+
+A day is read as whole hours and the shorter stretches at its ends, so it takes some fifty records at any size.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight.ledger import codec, keys
+from hopsight.ledger.archive.index import as_read
+from hopsight.ledger.etcd.calls import Etcd, delete, delete_range, get, get_under, put
+from hopsight.ledger.repairs.stretch import Stretch
+
+WIDTHS = 3600, 600, 60
+KEPT_S = {600: 2 * 86_400, 60: 3 * 3600}  # chosen: hours stay for the archive's retention
+EXPIRY_SLACK_S = 600  # chosen: what a reader counts on must not expire by another node's clock
+READ_AT_ONCE = 12
+
+
+class TimelineStore:
+    """Thread-safe. Any method may raise LedgerUnavailable."""
+
+    def __init__(self, etcd: Etcd) -> None:
+        self._etcd = etcd
+
+    def add(self, minute: Stretch, identities: np.ndarray) -> None:
+        """`identities` tell a reader which of its switches are those of another topology."""
+        switches_key = keys.numbered(keys.TIMELINE_SWITCHES, minute.topology)
+        for own in (minute.widened(width) for width in WIDTHS):
+            key = keys.numbered(_key(own.width, own.start) + b"/", own.topology)
+            while True:
+                stored, has_switches = self._etcd.read(get(key), get(switches_key, keys_only=True))
+                if stored:
+                    own.take_in(Stretch.decode(stored[0].value))
+                also = [] if has_switches else [put(switches_key, codec.pack(identities=identities.tobytes()))]
+                if self._etcd.txn([as_read(key, stored)], [put(key, own.encode()), *also]).succeeded:
+                    break
+
+    def stretches(self, since: float, until: float, now: float, widest: int = WIDTHS[0]) -> Iterator[Stretch]:
+        """They cover the time, as far as it was recorded, and may reach beyond it."""
+        for width, start, end in _tiles(since, until, now, [width for width in WIDTHS if width <= widest]):
+            first = _key(width, start)
+            while True:
+                (stored,) = self._etcd.read(get(first, range_end=_key(width, end), limit=READ_AT_ONCE))
+                yield from (Stretch.decode(entry.value) for entry in stored)
+                if len(stored) < READ_AT_ONCE:
+                    break
+                first = stored[-1].key + b"\0"
+
+    def identities(self, topology: int) -> np.ndarray | None:
+        (stored,) = self._etcd.read(get(keys.numbered(keys.TIMELINE_SWITCHES, topology)))
+        return np.frombuffer(codec.unpack(stored[0].value)["identities"], "<u8") if stored else None
+
+    def expire(self, now: float, retention_s: float) -> None:
+        for width in WIDTHS:
+            oldest = now - min(KEPT_S.get(width, retention_s), retention_s) - width - EXPIRY_SLACK_S
+            self._etcd.write(delete_range(_key(width, 0), _key(width, int(max(oldest, 0)))))
+        kept, listed = self._etcd.read(
+            get_under(keys.TIMELINE, keys_only=True), get_under(keys.TIMELINE_SWITCHES, keys_only=True)
+        )
+        in_use = {keys.number_in(entry.key) for entry in kept}
+        for entry in listed:
+            if keys.number_in(entry.key) not in in_use:
+                self._etcd.write(delete(entry.key))
+
+
+def finest_kept(moment: float, now: float) -> int:
+    return min(width for width in WIDTHS if now - moment <= KEPT_S.get(width, np.inf))
+
+
+def _tiles(since: float, until: float, now: float, widths: list[int]) -> Iterator[tuple[int, int, int]]:
+    """A width, and the starts that are wanted of it: from, and up to."""
+    if since >= until:
+        return
+    width, *finer = widths
+    first, end = int(since // width) * width, -int(-until // width) * width
+    head = first + width if first < since and finest_kept(since, now) < width else first
+    tail = end - width if until < end and finest_kept(max(since, end - width), now) < width else end
+    if head > tail:
+        yield from _tiles(since, until, now, finer)
+        return
+    yield from _tiles(since, min(head, until), now, finer)
+    if head < tail:
+        yield width, head, tail
+    yield from _tiles(max(tail, since), until, now, finer)
+
+
+def _key(width: int, start: int) -> bytes:
+    return keys.numbered(keys.numbered(keys.TIMELINE, width) + b"/", start)

@@ -1,0 +1,54 @@
+"""The maintenance of many switches and links at once, on condition that nobody else has changed any meanwhile.
+
+That condition is what keeps two drains apart: each is judged with all that was started before it.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from hopsight.base.repairs import Work
+from hopsight.ledger import codec, keys
+from hopsight.ledger.etcd.calls import Etcd, Message, delete, end_of, found, get_under, put, rpc, unchanged_since
+
+OPERATIONS_IN_GROUP = 100  # derived: etcd allows 128, less those of the enclosing transaction
+MOST_PARTS = 1000  # derived: at two operations each, twenty such groups
+
+Place = tuple[str, str | None]  # a switch, and for a link its peer
+
+
+class Works(NamedTuple):
+    in_force: dict[Place, Work]
+    changed: set[Place]  # started or ended after the revision that the reader gave
+    revision: int
+
+
+def read_works(etcd: Etcd, now: float, since: int | None = None) -> Works:
+    changes = [] if since is None else [get_under(keys.MAINTENANCE_CHANGED, min_mod_revision=since + 1)]
+    reply = etcd.txn((), [get_under(keys.MAINTENANCE), get_under(keys.LINK_MAINTENANCE), *changes])
+    switches, links, *changed = found(reply)
+    works = (codec.from_json(Work, entry.value) for entry in (*switches, *links))
+    names = (keys.name_in(keys.MAINTENANCE_CHANGED, entry.key).partition("\0") for each in changed for entry in each)
+    in_force = {(work.switch, work.peer): work for work in works if now < work.until}
+    return Works(in_force, {(switch, peer or None) for switch, _, peer in names}, reply.header.revision)
+
+
+def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[Work], ended: Iterable[Place]) -> bool:
+    """All or nothing. False if any maintenance has changed since it was `read`, perhaps by this very call."""
+    writes = {(work.switch, work.peer): put(_key(work.switch, work.peer), codec.to_json(work)) for work in started}
+    writes |= {place: delete(_key(*place)) for place in ended}
+    operations = [*writes.values(), *(put(keys.named(keys.MAINTENANCE_CHANGED, _name(*place))) for place in writes)]
+    groups = [
+        rpc.RequestOp(request_txn=rpc.TxnRequest(success=operations[start : start + OPERATIONS_IN_GROUP]))
+        for start in range(0, len(operations), OPERATIONS_IN_GROUP)
+    ]
+    untouched = unchanged_since(keys.MAINTENANCE_CHANGED, read.revision)
+    untouched.range_end = end_of(keys.MAINTENANCE_CHANGED)
+    return bool(etcd.txn([untouched], [*groups, deadline]).succeeded)
+
+
+def _name(switch: str, peer: str | None) -> str:
+    return f"{switch}\0{peer}" if peer else switch
+
+
+def _key(switch: str, peer: str | None) -> bytes:
+    return keys.named(keys.LINK_MAINTENANCE if peer else keys.MAINTENANCE, _name(switch, peer))

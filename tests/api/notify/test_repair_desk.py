@@ -1,0 +1,134 @@
+"""Labels, the timeline, drains and their way to Alertmanager, on two real api nodes that all these tests share."""
+
+import json
+import shlex
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import replace
+from types import SimpleNamespace
+
+import httpx
+import pytest
+from typer.testing import CliRunner
+
+from hopsight.api.client import Client
+from hopsight.api.repair.client import RepairClient
+from hopsight.base.inputs import BadInput
+from hopsight.base.records import Notice
+from hopsight.cli.main import app
+from hopsight.ledger.repairs.timeline import TimelineStore
+
+pytestmark = pytest.mark.cluster
+LONG_S = 90
+
+
+@pytest.fixture(scope="module")
+def receivers(running_desk, module_tools) -> Iterator[SimpleNamespace]:
+    peer = module_tools.alertmanager(pager := module_tools.receiver())
+    module_tools.configure(running_desk.config_file, alertmanagers={"a": {"url": peer.url}})
+    running_desk.supervisor.kill("api-0", "api-1")
+    yield SimpleNamespace(peer=peer, pager=pager)
+
+
+@pytest.fixture
+def run(receivers, desk):
+    """A command's exit code and output."""
+
+    def run(command: str) -> tuple[int, str]:
+        result = CliRunner().invoke(app, [*shlex.split(command), "--config", str(desk.config_file)])
+        if isinstance(result.exception, BadInput):
+            return 2, str(result.exception)
+        assert result.exception is None or isinstance(result.exception, SystemExit), result.exc_info
+        return result.exit_code, result.output
+
+    return run
+
+
+@pytest.fixture
+def nodes(receivers, desk) -> Iterator[list[RepairClient]]:
+    with ExitStack() as stack:
+        yield [RepairClient(stack.enter_context(Client([address], patient=True))) for address in desk.addresses]
+
+
+def test_a_label_is_seen_at_once_at_the_other_node_and_a_late_write_does_not_undo_it(desk, run, nodes):
+    as_of = httpx.get(f"http://{desk.addresses[0]}/labels").headers["Hopsight-As-Of"]
+    assert "4 hosts" in run("labels set job=4711 'host-[0-1]-3-[0-1]'")[1]
+    desk.append("leaf-1-0", peer="tor-1-3")
+    impact = nodes[1].impact("leaf-1-0")
+    assert (sorted(impact.servers), impact.labels) == (["host-1-3-0", "host-1-3-1"], {"job=4711": 2})
+    assert "job=4711 (2)" in run("switch leaf-1-0")[1]
+    desk.until(lambda: run("between job=4711")[1].startswith("Very likely"), LONG_S)
+    run("labels remove job=4711")
+    late = httpx.put(
+        f"http://{desk.addresses[1]}/labels/job=4711?as_of={as_of}", json={"hosts": ["tor-0-0"], "by": "x"}
+    )
+    assert (late.status_code, run("between job=4711")) == (409, (2, "there is no probed host or label job=4711"))
+
+
+def test_an_inventory_as_a_spreadsheet_saves_it_replaces_the_labels_of_its_keys(run, tmp_path):
+    run("labels set owner=old tor-0-0")
+    (table := tmp_path / "hosts.csv").write_bytes(
+        b'\xef\xbb\xbfHost,Owner\r\nhost-0-1-0,"ML/ops <b>"\r\nhost-0-1-1,\r\n\r\n'
+    )
+    assert run(f"labels import {table}")[0] == 0
+    assert [json.loads(line)["name"] for line in run("labels list --json")[1].splitlines() if "owner" in line] == [
+        "owner=ML/ops <b>"
+    ]
+    table.write_text("host,owner\nstranger,x\n")
+    assert run(f"labels import {table}")[0] == 2 and "ML/ops" in run("labels list")[1]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "between",
+        "between 'h[9-1]'",
+        "between tor-0-0 --since soon",
+        "between tor-0-0 --since 1h --until 2h",
+        "labels set job tor-0-0",
+        "timeline --where nowhere",
+        "impact tor-0-7",
+    ],
+)
+def test_a_bad_question_gets_one_line(run, command):
+    code, said = run(command)
+    assert (code, said.count("\n")) == (2, 0)
+
+
+def test_a_page_has_labels_to_route_on_and_keeps_them_when_it_narrows_or_changes_hands(desk, run, receivers, nodes):
+    run("labels set team=search tor-0-5")
+    nodes[0].labels(), nodes[1].labels()  # so both have it
+    desk.append("tor-0-5")
+    desk.until(lambda: receivers.pager.pages("tor-0-5") == ["firing"], LONG_S)
+    first = receivers.peer.alerts()["tor-0-5"]
+    assert first["labels"].items() >= {"pod": "pod-0", "tier": "tor", "scope": "switch", "team": "search"}.items()
+    run("labels remove team=search")
+    desk.append("tor-0-5", "updated", peer="host-0-5-1")
+    desk.until(lambda: "peer" in receivers.peer.alerts()["tor-0-5"]["annotations"], LONG_S)
+    assert receivers.peer.alerts()["tor-0-5"]["labels"] == first["labels"]
+    desk.append("tor-0-5", "resolved")
+    desk.until(lambda: receivers.pager.pages("tor-0-5") == ["firing", "resolved"], LONG_S)
+
+
+def test_a_notice_is_a_warning_for_tickets_until_it_ends_and_is_then_in_the_timeline(desk, run, receivers):
+    began = time.time()
+    cable = Notice(kind="last_hop_loss", switch="tor-1-6", text="its cable loses 1%", ports={"10.0.0.9": "host-1-6-0"})
+    desk.view = replace(desk.view, notices=[cable])
+    desk.until(lambda: receivers.peer.alerts("HopsightNotice"), LONG_S)
+    warning = receivers.peer.alerts("HopsightNotice")["tor-1-6"]
+    assert warning["labels"].items() >= {"severity": "warning", "host": "host-1-6-0", "scope": "host_port"}.items()
+    assert warning["receivers"] == [{"name": "network-tickets"}]
+    desk.until(lambda: "its cable" in run("timeline")[1], LONG_S)
+    desk.view = desk.healthy_view()
+    desk.until(lambda: not receivers.peer.alerts("HopsightNotice"), LONG_S)
+
+    def is_saved() -> bool:
+        stretches = TimelineStore(desk.ledger.etcd).stretches(began, time.time(), time.time())
+        return any(each.kind == cable.kind for stretch in stretches for each in stretch.happenings.values())
+
+    desk.until(is_saved, LONG_S)
+    desk.supervisor.kill("api-0", "api-1")
+    desk.await_ready()
+    found = json.loads(run("between host-1-6-0 --since 1d --json")[1])
+    assert (found["verdict"], found["worst_nics"][0]["floor"]) == ("port", 1) and found["unrecorded_s"] > 80_000

@@ -1,0 +1,72 @@
+"""A fabric whose view, alerts and labels the test sets. No process runs."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from hopsight.api.coverage import Picture, Reading
+from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.wiring import Wiring
+from hopsight.base.records import AlertEvent, Coverage, Loss, Notice, Reason
+from hopsight.base.repairs import Label
+from hopsight.cli.sandbox import on_topology
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.topology.load import build_fabric
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
+
+SHAPE = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 3}
+TOPOLOGIES = Path(__file__).parents[3] / "drills" / "topologies"
+
+
+class Scene:
+    def __init__(self, file: str = "", **shape: int) -> None:
+        fields = {"duration": 1, "fabric": SHAPE | shape}
+        self.fabric = build_fabric(
+            topology_of(on_topology(TOPOLOGIES / file) if file else Scenario.model_validate(fields))
+        )
+        self.wiring, self.alerts, self.age_s = Wiring(self.fabric), AlertState(), 0
+        self.notices: list[Notice] = []
+        self.reasons: dict[str, Reason] = {}
+        self.labelled: dict[str, list[str]] = {}
+
+    def alert(self, switch: str, state: str = "firing", at: float = 0, **fields: object) -> AlertEvent:
+        seq = self.alerts.last[switch].last.seq + 1 if switch in self.alerts.last else 1
+        head = {
+            "switch": switch,
+            "seq": seq,
+            "state": state,
+            "at": at,
+            "kind": "loss",
+            "loss": Loss.measured(20, 10_000),
+        }
+        self.alerts = self.alerts.followed_by([event := AlertEvent.model_validate(head | fields)])
+        return event
+
+    def notice(self, kind: str, switch: str, peer: str | None = None, host: str = "") -> None:
+        nics = [n for n in self.wiring.nics_under(self.fabric.number[switch]) if self.fabric.nic_host[n] == host]
+        ports = {".".join(map(str, int(self.fabric.nic_address[nic]).to_bytes(4))): host for nic in nics}
+        self.notices.append(Notice(kind=kind, switch=switch, peer=peer, text=kind, ports=ports))
+
+    @property
+    def picture(self) -> Picture:
+        reasons = np.array([self.reasons.get(name, Reason.watched) for name in self.fabric.names], np.uint8)
+        floors = np.full(len(self.fabric), 0.0005, np.float32)
+        view = Coverage(reasons, floors, [*self.notices], port_floors=8 * floors)
+        return Picture(self.fabric, Reading(view, 0), self.alerts.open, self.age_s)
+
+    @property
+    def labels(self) -> Labels:
+        return Labels(self.wiring, {n: Label(name=n, hosts=hosts, by="", at=0) for n, hosts in self.labelled.items()})
+
+
+@pytest.fixture
+def scene_of() -> Callable[..., Scene]:
+    return Scene
+
+
+@pytest.fixture
+def scene() -> Scene:
+    return Scene()
