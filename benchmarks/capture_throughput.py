@@ -60,7 +60,8 @@ def mirror_a_census(probes: int) -> tuple[Site, Plan, list[Packets]]:
         agenda.now = 0.01 * (step + 1)
         for packets, _ in writer.slice([sent], step, flights.ring.rows, agenda.now) if step < SLICES else ():
             ports.send(fabric.prober_names[0], packets)
-        lots += iter(lambda: ports.receive(ANALYZER), None)
+        for lot in iter(lambda: ports.receive(ANALYZER), None):
+            lots.append(Packets(lot.data[: lot.trains["size"] @ lot.trains["count"] + 64].copy(), lot.trains))
     return site, plan, lots
 
 

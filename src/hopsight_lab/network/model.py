@@ -13,8 +13,8 @@ from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import TRAIN, Packets, pack
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.control import Counters
-from hopsight_lab.network.dataplane import loops
-from hopsight_lab.network.dataplane.tables import SENDER, Outbox
+from hopsight_lab.network.dataplane import delivery, loops
+from hopsight_lab.network.dataplane.tables import COPY, SENDER, Outbox
 from hopsight_lab.network.events import Events
 from hopsight_lab.network.garbage import PERIOD_S, GarbageMaker
 from hopsight_lab.network.recorder import Recorder
@@ -22,7 +22,24 @@ from hopsight_lab.network.wiring import build_tables, zeros
 from hopsight_lab.scenario.conditions import HostJitter, Policer
 from hopsight_lab.scenario.schema import Scenario, Shape
 
-NO_TAILS = np.zeros(0, np.int64)
+NO_TAILS, NO_COPIES = np.zeros(0, np.int64), np.zeros(0, COPY)
+
+
+class Unwritten:
+    """Copies that have reached an analyzer. They get their bytes only when they are read, and so are in the cache then.
+    Meanwhile they take room in the network's heap."""
+
+    def __init__(self, network: "Network", copies: np.ndarray, trains: np.ndarray) -> None:
+        self._network, self._copies, self.trains = network, copies, trains
+
+    def write(self) -> Packets:
+        """Once. They are valid until others are written."""
+        copies, self._copies = self._copies, NO_COPIES
+        return self._network.write_copies(copies, self.trains)
+
+    def __del__(self) -> None:
+        if len(self._copies):
+            self._network.forget_copies(self._copies)
 
 
 class Network:
@@ -51,6 +68,8 @@ class Network:
         self._carry = _compiled(loops.carry, self._tables, np.zeros(1, SENDER), *pack([b"any"])[:2], NO_TAILS, 0.0)
         self._release_replies = _compiled(loops.release_replies, self._tables, 0.0)
         self._release_copies = _compiled(loops.release_copies, self._tables, 0.0)
+        self._write_copies = _compiled(delivery.write_copies, self._tables, NO_COPIES, np.zeros(0, TRAIN))
+        self._forget_copies = _compiled(delivery.forget_copies, self._tables, NO_COPIES)
         self.steer(self.analyzers)
 
     def become(self, worker: int) -> None:
@@ -72,25 +91,39 @@ class Network:
 
     def due(self, now: float, with_copies: bool = True) -> Iterator[tuple[str, Packets]]:
         """All that reaches a prober or an analyzer by now, replies first. Each lot is valid until the next is taken."""
+        return ((receiver, written(lot)) for receiver, lot in self.arriving(now, with_copies))
+
+    def arriving(self, now: float, with_copies: bool = True) -> Iterator[tuple[str, Packets | Unwritten]]:
+        """The same, for a caller that reads them later."""
         garbage_per_second = float(self.events.garbage_per_second[0]) / len(self._workers)
         for receiver, packets in self._released(now, with_copies):
             if garbage_per_second:
-                self._garbage.overhear(receiver, packets)
+                self._garbage.overhear(receiver, packets := written(packets))
             if not self.is_cut(receiver):
                 yield receiver, packets
         yield from (lot for lot in self._garbage.due(garbage_per_second, now) if not self.is_cut(lot[0]))
         if garbage_per_second:
             self.next_due_at = min(self.next_due_at, now + PERIOD_S)
 
-    def _released(self, now: float, with_copies: bool) -> Iterator[tuple[str, Packets]]:
+    def _released(self, now: float, with_copies: bool) -> Iterator[tuple[str, Packets | Unwritten]]:
         queued_until = self._release_replies(self._tables, now)
         for prober, replies in _empty(self._tables.to_probers, self.probers):
             yield prober, _by_time(replies) if self._has_jitter else replies
         self.next_due_at = self._copies_at
         while with_copies and self.next_due_at <= now:
             self.next_due_at, self._copies_at = self._release_copies(self._tables, now), now + self.copy_gap_s
-            yield from _empty(self._tables.to_analyzers, self.analyzers)
+            stop, copies = 0, self._tables.leaving.in_order
+            for analyzer, lot in _empty(self._tables.to_analyzers, self.analyzers):
+                start, stop = stop, stop + sum(lot.trains["count"].tolist())
+                yield analyzer, Unwritten(self, _copy_of(copies[start:stop]), _copy_of(lot.trains))
         self.next_due_at = min(self.next_due_at, queued_until)
+
+    def write_copies(self, copies: np.ndarray, trains: np.ndarray) -> Packets:
+        self._write_copies(self._tables, copies, trains)
+        return Packets(self._tables.to_analyzers.data, trains)
+
+    def forget_copies(self, copies: np.ndarray) -> None:
+        self._forget_copies(self._tables, copies)
 
     def steer(self, analyzers: Collection[str]) -> None:
         """Leads the anycast address to these analyzers alone. A switch moves only if its own has gone or come back."""
@@ -110,6 +143,15 @@ class Network:
         tallies = np.concatenate([worker.tally for worker in self._workers])
         totals = {name: tallies[name].sum().item() for name in Counters.__annotations__ if name != "overflows"}
         return Counters(**totals | {"overflows": overflows, "worst_wait_ms": tallies["worst_wait_ms"].max().item()})
+
+
+def written(lot: Packets | Unwritten) -> Packets:
+    return lot.write() if isinstance(lot, Unwritten) else lot
+
+
+def _copy_of(records: np.ndarray) -> np.ndarray:
+    """As bytes, which NumPy copies many times faster than records."""
+    return np.frombuffer(records.view(np.uint8).copy(), records.dtype)
 
 
 def _compiled(kernel: Any, *examples: object) -> Callable[..., Any]:

@@ -94,7 +94,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
     reply_wheel, copy_wheel = _wheel(WAITING_REPLIES, origin), _wheel(WAITING_COPIES, origin)
     to_probers, to_analyzers = _outbox(REPLY_BYTES, REPLY_TRAINS), _outbox(COPY_BYTES, most_leaving)
     kinds = scenario.cluster.analyzers * t.MAX_COPY_BYTES
-    leaving = t.Leaving(*(zeros(count, np.uint32) for count in (*4 * [most_leaving], kinds)))
+    leaving = t.Leaving(zeros(most_leaving, t.COPY), *(zeros(rows, np.uint32) for rows in (*3 * [most_leaving], kinds)))
     return [
         t.Tables(
             **common,

@@ -8,10 +8,12 @@ import numpy as np
 from hopsight.base.jit import kernel
 from hopsight.wire.octets import copy_bytes
 from hopsight.wire.trains import Packets
-from hopsight_lab.network.model import Network
+from hopsight_lab.network.model import Network, Unwritten, written
 from hopsight_lab.sim.agenda import Agenda
 from hopsight_lab.sim.departures import Departures
 from hopsight_lab.sim.links import LAB
+
+MOST_UNWRITTEN = 24  # chosen: lots for one node. One that has stopped reading must not fill the network's heap
 
 
 class Ports:
@@ -19,7 +21,7 @@ class Ports:
         """`is_open` says whether packets now pass from one machine to another."""
         self._is_open = is_open
         self.agenda, self._network, self._emptied_at = agenda, network, 0.0
-        self._waiting: defaultdict[str, deque[Packets]] = defaultdict(deque)
+        self._waiting: defaultdict[str, deque[Packets | Unwritten]] = defaultdict(deque)
         self._departures = Departures(network)
 
     def send(self, prober: str, packets: Packets) -> None:
@@ -35,16 +37,19 @@ class Ports:
         self._emptied_at = 0.0
 
     def receive(self, node: str) -> Packets | None:
+        """It is valid until the next call."""
         self.take_in()
-        return self._waiting[node].popleft() if self._waiting[node] else None
+        return written(self._waiting[node].popleft()) if self._waiting[node] else None
 
     def take_in(self) -> None:
         if (now := self.agenda.now) > self._emptied_at:
             self._emptied_at = now
             self._departures.carry_until(now)
-            for receiver, packets in self._network.due(now):
+            for receiver, lot in self._network.arriving(now):
                 if self._is_open(LAB, receiver):
-                    self._waiting[receiver].append(Packets(*_keep(packets.data, packets.trains)))
+                    waiting = self._waiting[receiver]
+                    may_wait = isinstance(lot, Unwritten) and len(waiting) < MOST_UNWRITTEN
+                    waiting.append(lot if may_wait else Packets(*_keep(*written(lot)[:2])))
 
     def catch_up(self) -> None:
         """Carries what has left the probers by now, before the network changes."""

@@ -35,6 +35,7 @@ def heard(
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(ports, "_keep", note)
+        patch.setattr(ports, "MOST_UNWRITTEN", 0)  # so that every copy passes there too
         patch.setattr(simulation, "_length_s", lambda: duration)  # what comes afterwards is not compared
         simulation.run()
     return digest.hexdigest(), "".join(describe_fault(alert) for _, alert in simulation.ledger.alerts[:1])

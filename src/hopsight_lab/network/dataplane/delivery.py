@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight.base.jit import inner, signed
+from hopsight.base.jit import hot, inner, signed
 from hopsight.base.memory import expect
 from hopsight.topology.fabric import look_up
 from hopsight.wire.octets import copy_bytes, put16, put32, put64
@@ -102,31 +102,42 @@ def _line_up(net, chosen, trains, now):
     for number in range(trains):
         train, kind = outbox.trains[number], leaving.train_kinds[number]
         outbox.receivers[number], train["size"] = divmod(signed(kind), MAX_COPY_BYTES)
+        offset *= outbox.receivers[number] == outbox.receivers[max(number - 1, 0)]
         train.offset, train["count"], train.arrived_at = offset, leaving.counts[kind], now
         leaving.counts[kind] = place
         offset, place = offset + train["size"] * train["count"], place + train["count"]
     outbox.used[0], outbox.used[1] = offset, trains
     for number in range(chosen):
         kind = leaving.kinds[number]
-        leaving.in_order[leaving.counts[kind]] = leaving.chosen[number]
+        leaving.in_order[leaving.counts[kind]] = net.copies[leaving.chosen[number]]
         leaving.counts[kind] += 1
     for kind in leaving.train_kinds[:trains]:
         leaving.counts[kind] = 0
 
 
 @inner
-def send_copies(net, now):
-    """Fills the empty outbox with copies whose time has come."""
+def line_up_copies(net, now):
+    """Lists in the empty outbox the copies whose time has come. They have no bytes yet."""
     chosen, trains = _choose_leaving(net, now)
     _line_up(net, chosen, trains, now)
-    in_order, place = net.leaving.in_order, 0
-    for train in net.to_analyzers.trains[:trains]:
+
+
+@hot
+def write_copies(net, copies, trains):
+    """Gives one analyzer's trains their bytes, in the outbox."""
+    place = 0
+    for train in trains:
         at, size = train.offset, signed(train["size"])
         for _ in range(train["count"]):
-            expect(net.copies, in_order[np.uint32(min(place + 3 * WRITE_AHEAD, chosen - 1))])
-            coming = net.copies[in_order[np.uint32(min(place + WRITE_AHEAD, chosen - 1))]]
+            coming = copies[np.uint32(min(place + WRITE_AHEAD, len(copies) - 1))]
             expect_packet(net, coming.stored, coming.bytes_at + coming.length - coming.stored)
-            copy = net.copies[in_order[np.uint32(place)]]
+            copy = copies[np.uint32(place)]
             _write_copy(net, copy, at, size)
             let_go(net, copy.stored)
             at, place = at + size, place + 1
+
+
+@hot
+def forget_copies(net, copies):
+    for copy in copies:
+        let_go(net, copy.stored)

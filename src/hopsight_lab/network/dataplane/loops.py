@@ -6,7 +6,7 @@ from hopsight.wire.octets import copy_bytes
 from hopsight.wire.trains import stride_of
 from hopsight_lab.network.dataplane.arrival import LATE_AFTER_S, release_queued
 from hopsight_lab.network.dataplane.conditions import is_mark, wire_seconds
-from hopsight_lab.network.dataplane.delivery import send_copies
+from hopsight_lab.network.dataplane.delivery import line_up_copies
 from hopsight_lab.network.dataplane.dice import tries_until
 from hopsight_lab.network.dataplane.express import bring_home, look_over
 from hopsight_lab.network.dataplane.forwarding import admit, travel
@@ -91,6 +91,6 @@ def release_replies(net, now):
 
 @hot
 def release_copies(net, now):
-    """Fills the analyzers' empty outbox, and says when there will next be anything to release."""
-    send_copies(net, now)
+    """Lines up the copies that are due, and says when there will next be anything to release."""
+    line_up_copies(net, now)
     return min(next_time(net.reply_wheel), next_time(net.copy_wheel))

@@ -189,11 +189,11 @@ class Outbox(NamedTuple):
 
 
 class Leaving(NamedTuple):
-    """Copies on their way out. Those of one kind, which is an analyzer and a size, make a train. All uint32."""
+    """Copies on their way out. Those of one kind, which is an analyzer and a size, make a train."""
 
+    in_order: np.ndarray  # COPY, train by train. The rest are uint32
     chosen: np.ndarray  # their entries
     kinds: np.ndarray  # likewise
-    in_order: np.ndarray  # the same entries, train by train
     train_kinds: np.ndarray
     counts: np.ndarray  # by kind
 
