@@ -30,3 +30,15 @@ All timed tests were over after about 6 minutes, and none failed for timing.
 
 On an idle machine at `62fe8a07`, with about 3,450 tests, `bash .ci/run` took 15 min 39 s, set-up and lint included. That misses the aim of 12 minutes.
 No timed test failed. The simulations that pin a seed are the fragile part: each change that moved the draws made about twenty of them fail.
+
+## Tests that failed by chance
+
+One run failed three tests whose names were lost: sixty expected failures were printed after them. Failures are now listed last.
+
+| test | cause | mend |
+| --- | --- | --- |
+| `test_late_writes`, stores that are paused | SIGSTOP reaches one thread, and etcd's others ran on until that one got a core | `Supervisor.pause` waits for every thread |
+| `test_given_up_requests`, thousands of connections | a real bug. On a quick core the pause lasted 0.17 s, under the 0.2 s that counts as one, and the request then queued for 1.6 s. 6 of 8 tries undid a later change | a standing queue at the listener counts as a pause |
+| `test_slow_ledger`, no more connections than stores | the test closed each connection as it counted it, and gRPC opened another: 31 of 240 tries | it keeps them open: 0 of 240 |
+
+Wrong guesses for the last: a full collection in the worker, and another test's client calling a reused port.

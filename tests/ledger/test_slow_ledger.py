@@ -68,4 +68,4 @@ def test_calls_that_go_unanswered_open_no_more_connections_than_there_are_stores
         proxy.setblocking(False)
         with pytest.raises(BlockingIOError):
             for _ in range(len(ADDRESSES) + 1):
-                proxy.accept()[0].close()
+                stack.enter_context(proxy.accept()[0])  # gRPC would at once replace one that was closed

@@ -8,6 +8,7 @@ import asyncio
 import select
 import time
 from collections import deque
+from itertools import pairwise
 from typing import NamedTuple
 
 from anyio.to_thread import run_sync
@@ -71,13 +72,18 @@ class LateRequests:
     def _known(self) -> Known:
         return Known(self._ledger.last_seen(), self._tracker.alerts)
 
+    def _longest_queue_s(self) -> float:
+        """The longest that connections have lately been waiting, without a break, to be accepted."""
+        return max(later - earlier for earlier, later in pairwise([*(tick.at for tick in self._ticks), _now()]))
+
     async def known_before(self, request: Request) -> Known:
         """Raises LedgerUnavailable."""
         before, on_arrival, asked_at = self._ticks[0], self._known(), _now()
+        was_queued = self._longest_queue_s() > TICK_S + PAUSE_S
         revision, alerts = await run_sync(lambda: (self._ledger.revision(), self._tracker.confirmed_alerts()))
         if await request.is_disconnected():  # also after a delay in the network, which this node cannot see
             raise HTTPException(CLIENT_GONE)
         was_paused = _now() - before.at > (self._number + 1 - before.number) * TICK_S + PAUSE_S
-        if was_paused:
+        if was_paused or was_queued:
             return before.known
         return on_arrival if _now() - asked_at > PAUSE_S else Known(revision, alerts)
