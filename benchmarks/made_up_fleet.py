@@ -21,6 +21,7 @@ from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COUNT, LOST, OVERDUE, PROMPT, QUEUED
 from hopsight.plan.arms import NO_ARMS
+from hopsight.plan.racks import share_of
 from hopsight.plan.rounds import (
     NICS,
     OF_ARM,
@@ -37,7 +38,7 @@ from hopsight.plan.rounds import (
     unmarked_points,
 )
 from hopsight.plan.site import Site
-from hopsight.prober.baseline import BASELINE_S, BaselinePlanner, share_of
+from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.prober.boosts import crossings_of
 from hopsight.prober.by_cell import ReportsByCell
 from hopsight.prober.caps import FOLLOW_UP_S, NicCaps

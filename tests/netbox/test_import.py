@@ -62,12 +62,12 @@ def test_bundles_tags_and_plans_are_read_and_what_is_left_out_is_told(site_of, t
     site.update("srv2-1", tags=[site.tags[EXCLUDE_TAG]])
     site.update("srv2-2", status="offline")
     site.update("leaf3", tags=[site.tags[NO_MIRROR_TAG]])
-    offline, bonded = sync(site, out).stderr.splitlines()
+    (offline,) = sync(site, out).stderr.splitlines()
     assert offline.startswith("left out: srv2-2, on leaf2 ")
-    assert bonded == "left out: two tors bond0: it is bonded to two switches, which cannot be watched yet"
     imported = read_model(out, TopologyFile)
     switches = {switch.name: switch for switch in imported.switches}
-    assert imported.hosts.keys() ^ example("empty-rack").hosts.keys() == {"one tor", "srv2-1", "srv2-2"}
+    assert imported.hosts.keys() ^ example("empty-rack").hosts.keys() == {"one tor", "two tors", "srv2-1", "srv2-2"}
+    assert (imported.hosts["two tors"], sum("two tors" in it.ports for it in imported.switches)) == (["10.9.0.2"], 2)
     assert (imported.hosts["one tor"], switches["leaf1"].ports.count("one tor")) == (["10.9.0.1"], 1)
     assert (switches["leaf3"].mirror, switches["leaf4"].ports.count("spine1")) == (None, 1)
 

@@ -22,7 +22,7 @@ from hopsight.topology.load import load_fabric
 
 TOPOLOGIES = Path(__file__).parents[2] / "drills" / "topologies"
 OWN = {
-    "probers-in-racks": [{"tor1-1", "leaf1-1", "leaf1-2"}, {"tor2-1", "leaf2-1", "leaf2-2"}],
+    "probers-in-racks": [{"tor1-1", "leaf1-1", "leaf1-2", "tor1-2"}, {"tor2-1", "leaf2-1", "leaf2-2", "tor2-2"}],
     "two-probers-each-under-own-leaf": [{"svc1"}, {"svc2"}],
 }
 
@@ -46,7 +46,7 @@ def every_loopback(site: Site) -> np.ndarray:
         rows += [
             segment(SWITCHES, switch, 16, visits=n, via=via) for n, via in itertools.product(kinds, [NONE, *links])
         ]
-    for level in map(np.flatnonzero, site.fabric.level == np.arange(site.fabric.levels)[:, None]):
+    for level in np.split(np.arange(len(site.fabric)), 1 + np.flatnonzero(np.diff(site.fabric.level))):
         rows.append(segment(SWITCHES, level[0], 16, span=len(level), visits=1))
     return Plan.of(0, rows).segments
 

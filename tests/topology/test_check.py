@@ -10,6 +10,7 @@ import yaml
 
 from hopsight.base.inputs import BadInput
 from hopsight.topology.check import check_files
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import fabric_of
 
 SOUND = """\
@@ -73,7 +74,6 @@ def test_every_mistake_is_listed_at_once_with_its_line_and_a_cure(tmp_path: Path
         ("01:00:03", "01:00:01", 9, "switches.spine.mac: its neighbour rack B has the same MAC"),
         ("    address: 10.1.0.3\n", "", 20, "switches.rack B.address: it is missing. Add"),
         ("[10.2.0.2]", "10.2.0.2", 4, "hosts.web-2: .* Write it as a list"),
-        ("[spine, db-1]", "[spine, db-1, web-1]", 3, "hosts.web-1: .* bonded"),
         ("[spine, db-1]", "[spine, db-1]\n    chips: [0]", 25, "switches.rack B.chips: has 1 entries for 2 ports"),
         ("[spine, db-1]", "spine", 24, "switches.rack B.ports: .* Write it as a list"),
         ("station, rack", "rack", 1, "probers: no switch links to a prober"),
@@ -172,14 +172,32 @@ def test_a_bond_to_one_switch_is_one_nic_and_is_not_called_after_one_member(tmp_
     assert fabric.port_name[3:] == ["a", "b or d", "c", "a", "Po1"]
 
 
-def test_racks_with_a_server_bonded_to_two_tors_are_left_out_whole_and_said_to_be(tmp_path: Path) -> None:
+def with_more_racks(folder: Path, *hosts: str, **addresses: list[str]) -> Fabric:
+    """One more for each of those hosts."""
     file = yaml.safe_load(SOUND)
     spine, rack_a, _ = file["switches"]
-    spine["ports"].append("rack C")
-    file["switches"].append(rack_a | {"name": "rack C", "address": "10.1.0.4", "ports": ["spine", "web-2"]})
-    (tmp_path / "topology.yaml").write_text(yaml.safe_dump(file))
-    fabric = fabric_of(check_files(tmp_path / "topology.yaml", None)[1])
-    assert (fabric.nic_host, fabric.left_out) == (["db-1"], ["rack A", "rack C"])
-    assert ["bonded to two" in sentence and sentence.endswith("rack A, rack C") for sentence in fabric.untested] == [
-        True
-    ]
+    file["hosts"] |= addresses
+    for number, host in enumerate(hosts):
+        spine["ports"].append(name := f"rack {'CDEF'[number]}")
+        file["switches"].append(rack_a | {"name": name, "address": f"10.1.1.{number}", "ports": ["spine", host]})
+    (folder / "topology.yaml").write_text(yaml.safe_dump(file))
+    return fabric_of(check_files(folder / "topology.yaml", None)[1])
+
+
+def test_a_server_that_is_bonded_to_two_tors_has_a_nic_on_each(tmp_path: Path) -> None:
+    fabric = with_more_racks(tmp_path, "web-2")
+    assert (fabric.nic_host, fabric.bond_mate.tolist()) == (["web-1", "web-2", "db-1", "web-2"], [0, 3, 2, 1])
+    assert (fabric.names[fabric.partner[fabric.number["rack A"]]], fabric.untested) == ("rack C", [])
+
+
+def test_a_server_may_have_a_bond_and_another_nic(tmp_path: Path) -> None:
+    fabric = with_more_racks(tmp_path, "gpu", "gpu", "gpu", gpu=["10.3.0.1", "10.3.0.2", "10.3.0.1"])
+    assert fabric.bond_mate[3:].tolist() == [5, 4, 3]
+
+
+def test_racks_that_bonds_join_in_threes_are_left_out_whole_and_said_to_be(tmp_path: Path) -> None:
+    fabric = with_more_racks(tmp_path, "web-2", "web-1")
+    assert (fabric.nic_host, fabric.left_out) == (["db-1"], ["rack A", "rack C", "rack D"])
+    assert ["bonds" in said and said.endswith("rack A, rack C, rack D") for said in fabric.untested] == [True]
+    with pytest.raises(BadInput, match=r"hosts.*no pair of ToRs"):
+        with_more_racks(tmp_path, "web-2", "web-1", "db-1", "db-1")

@@ -36,7 +36,7 @@ def test_ports_get_the_names_that_their_system_has_the_added_probers_too(tmp_pat
 def test_the_prober_goes_above_the_racks_and_not_on_a_way_out() -> None:
     described, notes = import_containerlab(LABS / "exit-switch.clab.yml", [])
     assert tops(described) == ["spine-a", "spine-b"]
-    assert [note.rpartition(": ")[2] for note in notes if note.startswith("not tested")] == ["exit", "gate"]
+    assert not [note for note in notes if note.startswith("not tested")]
 
 
 def test_a_spine_that_lacks_a_rack_gets_the_prober_too(tmp_path: Path) -> None:

@@ -49,7 +49,7 @@ class EvidenceByCell:
         if len(cells) == 1:
             found = {0: self._summarizer.evidence(plan, traces, *look)}
         else:
-            tables = self._site.graph.level, cells.of_switch, cells.is_sampled
+            tables = self._site.graph.level, self._site.fabric.first_tor, cells.of_switch, cells.is_sampled
             audiences = _audiences(*tables, cells.uppers, plan.segments, traces)
             found = self._share_out(self._summarizer.by_audience(audiences, plan, traces, *look))
         return {cell: evidence for cell, evidence in found.items() if len(evidence.losses) or len(evidence.tallies)}
@@ -100,7 +100,7 @@ def _tables_of(folding: Folding, is_upper: bool) -> Tables:
 
 
 @kernel
-def _audiences(level, cell_of, is_sampled, uppers, segments, traces):
+def _audiences(level, first_tor, cell_of, is_sampled, uppers, segments, traces):
     found, filled, start = np.zeros(len(traces), np.int32), 0, 0
     for row in segments:
         ordered_by = signed(row["ordered_by"])
@@ -109,7 +109,7 @@ def _audiences(level, cell_of, is_sampled, uppers, segments, traces):
             while turn + 1 < trace["hops"] and level[trace["path"][turn + 1]] > level[trace["path"][turn]]:
                 turn += 1
             target = trace["path"][turn if row["kind"] == SWITCHES else signed(trace["outward_hops"])]
-            is_for_tor = row["kind"] != SWITCHES or level[row["first"]] == level[len(cell_of) - 1]
+            is_for_tor = row["kind"] != SWITCHES or row["first"] >= first_tor
             if (is_for_tor and ordered_by >= uppers) or (row["purpose"] == REPEAT and ordered_by != NONE):
                 found[filled] = ONLY - ordered_by
             elif row["purpose"] == REPEAT and row["kind"] == SWITCHES:

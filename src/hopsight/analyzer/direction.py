@@ -21,7 +21,7 @@ class Gear(NamedTuple):
 
     @classmethod
     def of(cls, fabric: Fabric) -> "Gear":
-        edges = FACES_HOSTS * (fabric.level == fabric.levels - 1) + FACES_PROBERS * (fabric.level == 0)
+        edges = FACES_HOSTS * (np.arange(len(fabric)) >= fabric.first_tor) + FACES_PROBERS * (fabric.level == 0)
         edges = (edges * (fabric.egress != EGRESS_NONE)).astype(np.int8)
         return cls(fabric.mac, np.sort(fabric.mac), edges, address_table(fabric.prober_address))
 

@@ -22,6 +22,7 @@ from hopsight.wire.tokens import slot_of
 
 TRACES_HELD = 12 << 20  # only the part in use takes memory
 BEAT_S, BEATS = 0.25, 256
+PEER_HOP = MAX_HOPS - 1  # beyond a routed probe's path. It is filled in if the probe crossed the link between two ToRs
 AHEAD = 12  # records: a trace is fetched from memory while these are joined
 
 TRACE = np.dtype(
@@ -63,7 +64,7 @@ class Join:
         if traces is not None:
             _start_traces(
                 site.graph, *site.routing.left(plan.avoided), plan.arms, plan.segments, first,
-                int(fabric.prober_address[plan.prober]), fabric.nic_address, self._tor_of, fabric.levels, traces,
+                int(fabric.prober_address[plan.prober]), fabric.nic_address, self._tor_of, traces,
             )  # fmt: skip
         return traces
 
@@ -71,8 +72,9 @@ class Join:
         self._ring.release(first)
 
     def add(self, records: np.ndarray) -> None:
-        ring, level = self._ring, self._site.fabric.level
-        joined = join_copies(records, ring.slots, ring.rows, level, self.beat, self._tor_of, self.copies)
+        ring, fabric = self._ring, self._site.fabric
+        wiring = fabric.level, fabric.partner, fabric.first_tor
+        joined = join_copies(records, ring.slots, ring.rows, *wiring, self.beat, self._tor_of, self.copies)
         self._counters["copies_joined"] += joined
         self._counters["copies_unmatched"] += len(records) - joined
 
@@ -82,7 +84,7 @@ class Join:
 
 
 @hot
-def _start_traces(graph, is_open, is_usable, arms, segments, first, home, nic_address, tor_of, levels, traces):
+def _start_traces(graph, is_open, is_usable, arms, segments, first, home, nic_address, tor_of, traces):
     index = 0
     for row in segments:
         for run in range(row["runs"] if row["marked"] else 0):
@@ -90,6 +92,7 @@ def _start_traces(graph, is_open, is_usable, arms, segments, first, home, nic_ad
             for hop in range(MAX_HOPS):
                 trace["path"][hop] = NONE
             nic, layers = aim(graph, is_open, is_usable, arms, row, key, trace["path"])
+            levels = signed(graph.level[tor_of[nic]]) + 1 if nic >= 0 else 0
             if nic >= 0:
                 trace["path"][levels - 1] = trace["path"][levels] = tor_of[nic]
             target, looped = (home, layers) if nic < 0 else (signed(nic_address[nic]), 0)
@@ -101,8 +104,19 @@ def _start_traces(graph, is_open, is_usable, arms, segments, first, home, nic_ad
                 traces[index]["digest"], index = digest_as_sent(first + index, payload_of(row, layers)), index + 1
 
 
+@step
+def _note_tor(trace, hop, switch, partner, tor_of):
+    """A host is under the ToR that its probe reaches. But the two of a pair each take some probes and some replies."""
+    path, nic, outward = trace["path"], trace["nic"], signed(trace["outward_hops"])
+    if partner != switch and (tor_of[nic] == switch or tor_of[nic] == partner):
+        if path[hop] == partner and trace["seen"] >> 2 * hop & 3:
+            path[PEER_HOP] = partner
+    elif hop < outward:
+        path[outward], tor_of[nic] = switch, switch
+
+
 @hot
-def join_copies(records, slots, traces, level, beat, tor_of, copies):
+def join_copies(records, slots, traces, level, partner, first_tor, beat, tor_of, copies):
     joined = 0
     for at in range(len(records)):
         record, coming = records[at], records[min(at + AHEAD, len(records) - 1)]
@@ -121,10 +135,15 @@ def join_copies(records, slots, traces, level, beat, tor_of, copies):
             if flags & REPLY or not 0 <= hop < outward or path[hop] != switch:
                 continue
         else:
+            if level[switch] >= outward or (switch >= first_tor and level[switch] != outward - 1):
+                tor_of[trace["nic"]] = switch if switch >= first_tor else tor_of[trace["nic"]]  # at another depth now
+                continue
             hop = 2 * outward - 1 - level[switch] if flags & REPLY else signed(level[switch])
+            if switch >= first_tor:
+                _note_tor(trace, hop, switch, partner[switch], tor_of)
             path[hop] = switch
             if hop == outward - 1:
-                trace["sequences"][egress], path[outward], tor_of[trace["nic"]] = record["sequence"], switch, switch
+                trace["sequences"][egress] = record["sequence"]
         bit = 1 << (2 * hop + egress)
         is_new = trace["seen"] & bit == 0  # a replay shows neither that its mirror still works nor that a reply is late
         copies[switch] += is_new

@@ -181,3 +181,17 @@ def judge(sent: Round, counts: Counts, egress: np.ndarray, outcomes: np.ndarray)
                     outcomes[index] = OUTCOME_OF[ending]
                 later |= signed(sent.traces[index]["seen"])
             start = stop
+
+
+@hot
+def doubt_at_pairs(sent: Round, counts: Counts, partner: np.ndarray, outcomes: np.ndarray) -> None:
+    """A probe to a bonded server, or its reply, may have passed either ToR. So both mirrors must have been working."""
+    for index, trace in enumerate(sent.traces):
+        outward = signed(trace["outward_hops"])
+        if not sent.unanswered[index] or trace["nic"] < 0 or trace["seen"] >> 2 * outward or trace["changed"]:
+            continue
+        tor, was_copied = signed(trace["path"][outward - 1]), trace["seen"] >> 2 * outward - 2 != 0
+        if partner[tor] == tor or (was_copied and outcomes[index] != OUTCOME_OF[AT_HOST]):
+            continue
+        if is_lossy(counts, partner[tor], False) or (was_copied and not is_on(counts, partner[tor])):
+            outcomes[index] = OUTCOME_OF[MAYBE_AT_HOST]

@@ -29,7 +29,9 @@ def trace(
 def outward_hops(probe: Evidence) -> int:
     """How many hops of its path are the probe's own, and not its reply's."""
     path, last_hop = probe.path, max(0, probe.last_point // 2)
-    # A reply enters the ToR that its probe left. Nowhere else does a switch follow itself.
+    if probe.host:
+        return len(path) // 2
+    # Older alerts name no host. A reply enters the ToR that its probe left. Nowhere else does a switch follow itself.
     turns = (hop for hop in range(1, len(path)) if path[hop] and path[hop] == path[hop - 1])
     return next(turns, last_hop if probe.leg == "reply" else len(path))
 

@@ -146,6 +146,13 @@ class Heard(NamedTuple):
     again: bool  # replies are still to come, so there will be another look
 
 
+class BondShares(NamedTuple):
+    """Owner to prober, after a look at its baseline: which ToRs the marked runs to bonded servers have crossed."""
+
+    tors: np.ndarray
+    runs: np.ndarray  # for each: those that its pair's servers answered; and that it copied on the way out; and back
+
+
 class RoundReport(NamedTuple):
     first: int
     plan: bytes

@@ -270,7 +270,7 @@ class Events:
             f"Full queues{' at other switches' * bool(fault['pattern'] == QUEUE)}: they fit {worse}{unless_full}",
         ]
         is_cut_off = fault["mode"] == EATEN and fault["port"] == NONE and fault["rate"] > 1 / FEW
-        is_below_top = fabric.levels == 2 and fabric.first_tor <= node < len(fabric)
+        is_below_top = fabric.first_tor <= node < len(fabric) and fabric.level[node] == 1
         if is_cut_off and is_below_top and (fabric.egress[fabric.level == 0] != EGRESS_ALL).any():
             causes.append(f"Links that are shut: they fit {worse}, unless the whole ToR has been switched off")
         if (is_loopback & ~listed["is_on_dead_link"].astype(bool)).any():

@@ -32,7 +32,10 @@ class Sharing:
         self._folded, folded[:] = folded, 0
         self._watch, self._evidence, self._folding = watch, watch.evidence, folding
         self._graph, self._first_tor = watch.evidence.site.graph, watch.evidence.site.fabric.first_tor
-        self._is_told = folding.owned & (self._graph.level < folding.fleet.levels - 1)
+        graph, is_link = self._graph, self._graph.far_port != NONE
+        self._is_told = (np.arange(len(graph.level)) < self._first_tor) | (graph.level < 0)
+        self._is_told[graph.peer[is_link & ~folding.owned[graph.owner]]] = True  # a ToR may be straight under a spine
+        self._is_told &= folding.owned
         self._heard: dict[int, tuple[Shared, float]] = {}
         self._nothing, self._told = Shared(folding.cell, [], [], [], [], []), dict[range, Shared]()
         self._told_at, self._changes, self._checked_at = -math.inf, 0, math.inf

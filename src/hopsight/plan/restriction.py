@@ -22,8 +22,9 @@ class Restriction:
     gates: tuple[int, ...]  # the excluded switches by which a loopback could get among the others
 
     @classmethod
-    def of(cls, fabric: Fabric, controls: Controls) -> "Restriction":
-        """A rule for a name that the topology lacks has no effect, but for `only`, which still excludes the rest."""
+    def of(cls, fabric: Fabric, controls: Controls, is_in_reach: np.ndarray | bool = True) -> "Restriction":
+        """A rule for a name that the topology lacks has no effect, but for `only`, which still excludes the rest.
+        A prober gives the racks that are in its reach, and excludes the others."""
         limits = _limits_by_name(controls.rules)
         by_rack = np.minimum(
             _looked_up(limits["rack"], fabric.names[fabric.first_tor :]),
@@ -32,6 +33,8 @@ class Restriction:
         if pilots := {rule.name for rule in controls.rules if (rule.kind, rule.scope) == ("only", "pod")}:
             by_rack[[pod not in pilots for pod in pods]] = 0
         sizes = np.diff(fabric.rack_start)
+        by_rack = np.where(is_in_reach, by_rack, 0)
+        by_rack = np.minimum(by_rack, by_rack[fabric.partner[fabric.first_tor :] - fabric.first_tor])
         nic_limit = np.minimum(np.repeat(by_rack, sizes), _looked_up(limits["host"], fabric.nic_host))
         rack_limit = np.maximum.reduceat(nic_limit, fabric.rack_start[:-1])
         is_apart = nic_limit < np.repeat(rack_limit, sizes)

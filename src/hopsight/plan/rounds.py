@@ -282,9 +282,12 @@ def _fits(graph, switches, segments, arms):
             return False
         elif kind == SWITCHES:
             level, visits = graph.level[first], signed(row["visits"])
-            is_tor = level == graph.level[switches - 1]
-            if level != graph.level[last] or not is_tor <= visits <= (_most_visits(level) if level else 1):
+            is_tor = last > switches - len(graph.rack_start)
+            if not is_tor <= visits <= (_most_visits(level) if level else 1):
                 return False
+            for switch in range(first, last + 1):
+                if graph.level[switch] != level:
+                    return False
         if row["marked"] > may_be_marked:
             return False
         may_be_marked = row["marked"] != 0

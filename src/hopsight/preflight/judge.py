@@ -88,6 +88,7 @@ def _moved_hosts(survey: Survey, by_nic: Grouped, report: Report) -> set[int]:
     for (nic,), probes in by_nic.items():
         seen = {fabric.number.get(seen.switch, -1) for probe in probes for seen in probe.sightings}
         listed, tors = int(fabric.nic_switch[nic]), {switch for switch in seen if switch >= fabric.first_tor}
+        tors = {listed if tor == fabric.partner[listed] else tor for tor in tors}
         if tors and listed not in tors:
             text = f"it is under {fabric.names[min(tors)]}, and the topology says {fabric.names[listed]}"
             report.add("host_moved", [_name_of(survey, nic)], text, "Correct the topology, or the cable")
@@ -100,7 +101,7 @@ def _moved_hosts(survey: Survey, by_nic: Grouped, report: Report) -> set[int]:
                 "host_bonded",
                 [_name_of(survey, nic)],
                 text,
-                "Have each address answer by its own port, or leave it out",
+                "If it is bonded, name it in the `ports` of both ToRs. Or have each address answer by its own port",
             )
     return moved
 

@@ -55,7 +55,7 @@ def judge_mirrors(survey: Survey, crossed: set[int], report: Report) -> None:
 
 def _compare(fabric: Fabric, switch: int, erspan: int, leaving: _Leaving, report: Report) -> None:
     name, listed = fabric.names[switch], EGRESS[fabric.egress[switch]]
-    has_edge = fabric.level[switch] in (0, fabric.levels - 1)
+    has_edge = fabric.level[switch] == 0 or switch >= fabric.first_tor
     at_edge, inside = leaving.copies(True, listed != "none"), leaving.copies(False, listed == "all")
     if has_edge:
         egress = EGRESS[at_edge + (at_edge and inside)]
@@ -83,8 +83,8 @@ def _egress_copies(survey: Survey) -> defaultdict[str, _Leaving]:
         if not probe.answer or probe.test not in (Test.host, Test.unwrap):
             continue
         for name, is_homeward, later in _passages(fabric, probe):
-            level = fabric.level[fabric.number[name]]
-            is_edge = bool(level == 0 if is_homeward else level == fabric.levels - 1)
+            switch = fabric.number[name]
+            is_edge = bool(fabric.level[switch] == 0 if is_homeward else switch >= fabric.first_tor)
             found[name].chances[is_edge] += 1
             found[name].copied[is_edge] += bool(later)
             found[name].misread |= {seen.source_mac for seen in later if not seen.reads_leaving}

@@ -47,13 +47,14 @@ def divide(fabric: Fabric, graph: Graph, size: int | None) -> Cells:
         return Cells(fabric.names[:1], np.zeros(switches, np.int32), 0, is_sampled)
     is_link = (graph.owner < graph.peer) & (graph.peer < switches)
     upper, lower = graph.owner[is_link], graph.peer[is_link]
-    in_pod, to_leaf = fabric.level[upper] == leaf_level, fabric.level[lower] == leaf_level
-    first = _packed(_first_joined(switches, upper[in_pod], lower[in_pod]), fabric.level >= leaf_level, size)
+    in_pod, to_leaf = fabric.rank[upper] == leaf_level, fabric.rank[lower] == leaf_level
+    joined = np.append(upper[in_pod], np.arange(switches)), np.append(lower[in_pod], fabric.partner)
+    first = _packed(_first_joined(switches, *joined), fabric.rank >= leaf_level, size)
     if fabric.first_tor > size:
-        in_plane, is_spine = np.isin(fabric.level, (leaf_level - 1, leaf_level)), fabric.level == leaf_level - 1
+        in_plane, is_spine = np.isin(fabric.rank, (leaf_level - 1, leaf_level)), fabric.rank == leaf_level - 1
         first[is_spine] = _packed(_first_joined(switches, upper[to_leaf], lower[to_leaf]), in_plane, size)[is_spine]
     firsts, of_switch = np.unique(first, return_inverse=True)
-    uppers = int(np.count_nonzero(fabric.level[firsts] < leaf_level))
+    uppers = int(np.count_nonzero(fabric.rank[firsts] < leaf_level))
     return Cells([fabric.names[switch] for switch in firsts.tolist()], of_switch.astype(np.int32), uppers, is_sampled)
 
 

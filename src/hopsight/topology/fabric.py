@@ -14,7 +14,8 @@ TO_SWITCH, TO_NIC, TO_PROBER = range(3)
 
 @dataclass
 class Fabric:
-    """Switches are numbered level by level from the probers down, so the ToRs come last. NICs go rack by rack."""
+    """Switches are numbered level by level from the probers down, and then come the ToRs, whatever their levels.
+    NICs go rack by rack. A server that is bonded to two ToRs has a NIC on each, both with its one address."""
 
     names: list[str]
     tiers: list[str]
@@ -56,11 +57,42 @@ class Fabric:
 
     @cached_property
     def levels(self) -> int:
-        return int(self.level[-1]) + 1
+        """Down to the deepest rack."""
+        return int(self.level.max()) + 1
 
     @cached_property
     def first_tor(self) -> int:
-        return int(np.searchsorted(self.level, self.level[-1]))
+        return int(self.nic_switch[0])
+
+    @cached_property
+    def rank(self) -> np.ndarray:
+        """Each switch's level if all pods were as deep as the deepest: the last for a ToR, and the one before for a
+        leaf, which has nothing but ToRs below it."""
+        owner, is_link = np.repeat(np.arange(len(self)), np.diff(self.port_start)), self.port_kind == TO_SWITCH
+        is_leaf = self.level > 0
+        is_leaf[owner[is_link & (owner < self.port_peer) & (self.port_peer < self.first_tor)]] = False
+        rank = np.where(is_leaf, self.levels - 2, self.level)
+        rank[self.first_tor :] = self.levels - 1
+        return rank
+
+    @cached_property
+    def bond_mate(self) -> np.ndarray:
+        """For each NIC, the other one of its bond; or itself."""
+        mates, order = np.arange(len(self.nic_address), dtype=np.int32), np.argsort(self.nic_address, kind="stable")
+        same = np.flatnonzero(np.diff(self.nic_address[order]) == 0)
+        mates[order[same]], mates[order[same + 1]] = order[same + 1], order[same]
+        return mates
+
+    @cached_property
+    def partner(self) -> np.ndarray:
+        """For each switch, the other ToR that its servers are bonded to; or itself."""
+        partners, others = np.arange(len(self), dtype=np.int32), self.nic_switch[self.bond_mate]
+        partners[self.nic_switch[others != self.nic_switch]] = others[others != self.nic_switch]
+        return partners
+
+    @cached_property
+    def has_bonds(self) -> bool:
+        return bool((self.partner != np.arange(len(self))).any())
 
     @cached_property
     def rack_start(self) -> np.ndarray:

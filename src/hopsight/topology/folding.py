@@ -37,7 +37,7 @@ class Folding:
     @cached_property
     def is_stand_in(self) -> np.ndarray:
         """For each node here. Another cell's ToR always is one, since it lacks its NICs."""
-        is_tor = self.fleet_graph.level[self.nodes] == self.fleet.levels - 1
+        is_tor = (self.fleet.first_tor <= self.nodes) & (self.nodes < len(self.fleet))
         return np.asarray((np.bincount(self.node_of) > 1) | (is_tor & ~self.owned))
 
     @cached_property
@@ -111,14 +111,19 @@ def foldings_of(fleet: Fabric, graph: Graph, cells: Cells) -> list[Folding]:
     return [Folding.of(fleet, graph, cells, cell) for cell in range(len(cells)) if len(cells) > 1]
 
 
+def _ranks(fleet: Fabric) -> np.ndarray:
+    """For each node; -1 for a prober."""
+    return np.append(fleet.rank, np.full(len(fleet.prober_names), -1))
+
+
 def _kept_apart(fleet: Fabric, graph: Graph, is_own: np.ndarray) -> np.ndarray:
     """For each of the fleet's nodes: whether it stays itself."""
     links = np.flatnonzero(graph.far_port != NONE)
-    near, far = graph.owner[links], graph.peer[links]
-    is_kept = is_own | (graph.level < fleet.levels - 2)
+    near, far, rank = graph.owner[links], graph.peer[links], _ranks(fleet)
+    is_kept = is_own | (rank < fleet.levels - 2)
     is_kept[far[is_own[near]]] = True
     # A spine's line chip is told from a link to the cell only by another link of that chip, so each needs a second.
-    to_leaf = (graph.level[far] == fleet.levels - 2) & (near < far)
+    to_leaf = (rank[far] == fleet.levels - 2) & (near < far)
     chips, leaves = near[to_leaf] * MOST_CHIPS + graph.chip[links[to_leaf]], far[to_leaf]
     is_wanted = (np.bincount(chips, is_own[leaves])[chips] == 1) & ~is_own[leaves]
     is_kept[leaves[is_wanted][np.unique(chips[is_wanted], return_index=True)[1]]] = True
@@ -129,8 +134,8 @@ def _first_alike(fleet: Fabric, graph: Graph, is_kept: np.ndarray) -> np.ndarray
     """For each of the fleet's nodes, the first of its stand-in's members, or itself. Members have the same kind of
     mirror, and the same switches above them once those are folded. Sums of random numbers stand for those sets."""
     first, marks = np.arange(len(is_kept)), np.random.default_rng(0).integers(1 << 63, size=len(is_kept))
-    for level in (fleet.levels - 2, fleet.levels - 1):
-        is_folded = (graph.level == level) & ~is_kept
+    for rank in (fleet.levels - 2, fleet.levels - 1):
+        is_folded = (_ranks(fleet) == rank) & ~is_kept
         uplinks = np.flatnonzero(is_folded[graph.owner] & (graph.peer < graph.owner))
         sums, folded = 4 * fleet.erspan.astype(np.int64) + fleet.egress, np.flatnonzero(is_folded)
         np.add.at(sums, graph.owner[uplinks], marks[first[graph.peer[uplinks]]])

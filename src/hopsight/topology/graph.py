@@ -26,6 +26,7 @@ class Graph(NamedTuple):
     chip: np.ndarray
     nic_port: np.ndarray  # for each NIC, its ToR's port
     rack_start: np.ndarray  # as in Fabric
+    bond_mate: np.ndarray  # likewise
 
 
 def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
@@ -50,13 +51,17 @@ def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
     nic_port[peer[peer >= nodes] - nodes] = np.flatnonzero(peer >= nodes)
     sides = np.searchsorted(2 * owner + side, np.arange(2 * nodes + 1))
     chip = np.where(listed >= 0, fabric.port_chip[listed], 0)
-    columns = level, sides, owner, peer, far_port, chip, nic_port, fabric.rack_start
+    columns = level, sides, owner, peer, far_port, chip, nic_port, fabric.rack_start, fabric.bond_mate
     return Graph(*(np.ascontiguousarray(column, np.int32) for column in columns)), listed
 
 
 def ports_of(graph: Graph, node: int, side: int | None = None) -> range:
     first, last = (UPPER, LOWER) if side is None else (side, side)
     return range(graph.sides[2 * node + first], graph.sides[2 * node + last + 1])
+
+
+def first_tor_of(graph: Graph) -> int:
+    return int(graph.owner[graph.nic_port[0]])
 
 
 @step

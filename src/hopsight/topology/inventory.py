@@ -117,7 +117,8 @@ class Inventory:
         if not hosts:
             self.problems.append("no host has an IPv4 address on an interface that is cabled to a switch")
         addresses = {device["name"]: self._own_address(device) for device in probers}
-        return TopologyFile.model_construct(switches=listed, hosts=dict(hosts), probers=addresses)
+        once = {host: own if len(set(own)) > 1 else own[:1] for host, own in hosts.items()}
+        return TopologyFile.model_construct(switches=listed, hosts=once, probers=addresses)
 
     def _tell_of_strays(self, others: list[Row], switches: set[int]) -> None:
         """A device that hangs from a host shows that the host may be a switch, of a role that was not given."""
@@ -144,8 +145,8 @@ class Inventory:
         return [device for device in switches if device["name"] in level or not level]
 
     def _nics(self, host: Row, switches: set[int]) -> dict[int, str]:
-        """The address for each of its interfaces that is to be probed. A bundle to one switch counts as its first."""
-        bundles, found = defaultdict[int, list[tuple[Row, Row]]](list), {}
+        """The address for each of its interfaces that is to be probed. A bundle counts as its first to each switch."""
+        bundles, found = defaultdict[int, list[tuple[Row, Row]]](list), dict[int, str]()
         for near, far in self._cables[host["id"]]:
             if far["device"]["id"] in switches:
                 bundles[(near["lag"] or near)["id"]].append((near, far))
@@ -154,10 +155,9 @@ class Inventory:
             where = f"left out: {host['name']} {(first['lag'] or first)['name']}"
             if interface not in self._addresses:
                 self.notes.append(f"{where}: it has no IPv4 address")
-            elif len({far["device"]["id"] for _, far in members}) > 1:
-                self.notes.append(f"{where}: it is bonded to two switches, which cannot be watched yet")
             else:
-                found[first["id"]] = self._addresses[interface]
+                by_switch = {far["device"]["id"]: near["id"] for near, far in reversed(members)}
+                found |= dict.fromkeys(by_switch.values(), self._addresses[interface])
         return found
 
     def _switch(self, device: Row, cables: list[tuple[Row, Row]]) -> Switch:

@@ -1,14 +1,14 @@
 """From a topology file to a Fabric, refusing one that breaks the rules of `rules.py`."""
 
 import socket
-from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
 
 from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
+from hopsight.topology.order import in_order
 from hopsight.topology.rules import levels_of, mistakes_in
 from hopsight.topology.schema import TopologyFile
 from hopsight.topology.watchable import watchable
@@ -37,20 +37,19 @@ def fabric_of(described: TopologyFile) -> Fabric:
     """For a topology that is known to keep the rules."""
     part = watchable(described)
     described, level = part.clos, levels_of(part.clos)
-    switches = sorted(described.switches, key=lambda switch: level[switch.name])
+    switches = in_order(described, level)
     peers = {switch.name: (TO_SWITCH, number) for number, switch in enumerate(switches)}
     peers |= {name: (TO_PROBER, number) for number, name in enumerate(described.probers)}
     ports: list[tuple[int, int]] = []
     nics: list[tuple[str, str, int]] = []
-    wired: Counter[str] = Counter()
+    addresses = _addresses_by_switch(described)
     for number, switch in enumerate(switches):
         for peer in switch.ports:
             if peer in peers:
                 ports.append(peers[peer])
             else:
                 ports.append((TO_NIC, len(nics)))
-                nics.append((peer, described.hosts[peer][wired[peer]], number))
-                wired[peer] += 1
+                nics.append((peer, next(addresses[switch.name]), number))
     return Fabric(
         names=[s.name for s in switches],
         tiers=[s.tier or f"level {level[s.name]}" for s in switches],
@@ -74,6 +73,12 @@ def fabric_of(described: TopologyFile) -> Fabric:
         with_unprobed_hosts=part.with_unprobed_hosts,
         untested=part.untested,
     )
+
+
+def _addresses_by_switch(clos: TopologyFile) -> dict[str, Iterator[str]]:
+    """Of the NICs on its ports. A host's addresses go to its ports in the order of the file."""
+    left = {host: iter(addresses) for host, addresses in clos.hosts.items()}
+    return {switch.name: iter([next(left[peer]) for peer in switch.ports if peer in left]) for switch in clos.switches}
 
 
 def _addresses(dotted: Iterable[str]) -> np.ndarray:

@@ -2,8 +2,9 @@
 
 import re
 import socket
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import cycle
 
 from hopsight.base.mistakes import Mistake, Place, did_you_mean
 from hopsight.topology.schema import Switch, TopologyFile
@@ -37,21 +38,31 @@ def levels_of(described: TopologyFile) -> dict[str, int]:
     return level
 
 
-def bonded_hosts(described: TopologyFile) -> dict[str, set[str]]:
-    """The hosts that have one address on several switches, each with those switches."""
+def bonded_hosts(described: TopologyFile) -> dict[tuple[str, str], set[str]]:
+    """Each host and address of it that is on several switches, with those switches."""
     wired = Counter(peer for switch in described.switches for peer in switch.ports)
-    found = {host: set[str]() for host, own in described.hosts.items() if len(own) == 1 < wired[host]}
-    for switch in described.switches if found else ():
-        for host in found.keys() & switch.ports:
-            found[host].add(switch.name)
-    return {host: switches for host, switches in found.items() if len(switches) > 1}
+    shared = {host: cycle(own) for host, own in described.hosts.items() if 0 < len(set(own)) < wired[host]}
+    found = defaultdict[tuple[str, str], set[str]](set)
+    for switch in described.switches if shared else ():
+        for host in filter(shared.__contains__, switch.ports):
+            found[host, next(shared[host])].add(switch.name)
+    return {bond: switches for bond, switches in found.items() if len(switches) > 1}
 
 
-def racks_in(described: TopologyFile) -> set[str]:
-    """The switches whose hosts can be probed. A bonded host answers by either of its ToRs, and no reply shows which.
-    Those two announce one subnet, so a probe to any other host of theirs may come in by either too."""
-    paired = set[str]().union(*bonded_hosts(described).values())
-    return {s.name for s in described.switches if not described.hosts.keys().isdisjoint(s.ports)} - paired
+def partners_in(described: TopologyFile) -> dict[str, set[str]]:
+    """For each switch with a bonded host: itself, and all the others that its hosts are bonded to."""
+    found: dict[str, set[str]] = {}
+    for switches in set(map(frozenset, bonded_hosts(described).values())):
+        for name in switches:
+            found.setdefault(name, set()).update(switches)
+    return found
+
+
+def racks_in(described: TopologyFile, partners: dict[str, set[str]], level: dict[str, int]) -> set[str]:
+    """The switches whose hosts can be probed. Bonds must join them in pairs, each at one level."""
+    racks = {s.name for s in described.switches if not described.hosts.keys().isdisjoint(s.ports)}
+    tangled = (group for group in partners.values() if len(group) > 2 or len(set(map(level.get, group))) > 1)
+    return racks.difference(*tangled)
 
 
 def rack_level(racks: set[str], level: dict[str, int]) -> int:
@@ -90,7 +101,7 @@ def _addresses(described: TopologyFile) -> Iterator[Mistake]:
                 yield Mistake(place, f"not an IPv4 address: {address}", cure)
         elif NO_MACHINE.match(address):
             yield Mistake(place, f"{address} is no address that a switch routes to one machine", "Give its own")
-        elif address in owners:
+        elif owners.get(address, name) != name:  # a host may have one on several ports
             yield Mistake(place, f"{address} is used 2 times: {owners[address]} has it too", "Give each its own")
         else:
             owners[address] = name
@@ -163,10 +174,11 @@ def _shape(described: TopologyFile) -> Iterator[Mistake]:
             ("probers",), "no switch links to a prober", "Add each to the `ports` of the switches that it links to"
         )
         return
-    racks, bonded = racks_in(described), bonded_hosts(described)
-    if bonded and not racks:
-        problem = "it is bonded to two ToRs under one address. Such racks cannot be probed yet, and there is no other"
-        yield Mistake(("hosts", next(iter(bonded))), problem, "List only servers that have an address on each port")
+    racks = racks_in(described, partners := partners_in(described), level)
+    if partners and not racks:
+        problem = "the switches that it is bonded to are no pair of ToRs at one level, and there is no other rack"
+        cure = "List only servers that are bonded to such a pair, or have an address on each port"
+        yield Mistake(("hosts", next(iter(bonded_hosts(described)))[0]), problem, cure)
     lowest = rack_level(racks, level)
     if not 2 <= lowest + 1 <= MOST_LEVELS:
         problem = f"{lowest + 1} levels from the probers to the hosts, where 2 to {MOST_LEVELS} are needed"

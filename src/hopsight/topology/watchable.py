@@ -6,8 +6,9 @@ No shortest path from a prober to a host of that Clos crosses the rest, so leavi
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from itertools import groupby
 
-from hopsight.topology.rules import levels_of, rack_level, racks_in
+from hopsight.topology.rules import MOST_LEVELS, levels_of, partners_in, rack_level, racks_in
 from hopsight.topology.schema import Switch, TopologyFile
 
 NAMES_SHOWN = 8
@@ -17,40 +18,59 @@ NAMES_SHOWN = 8
 class Watchable:
     clos: TopologyFile
     left_out: list[str] = field(default_factory=list)  # switches that lead to no rack with a host
-    off_level: list[str] = field(default_factory=list)  # those of them that have hosts, but not at the racks' level
+    off_level: list[str] = field(
+        default_factory=list
+    )  # those of them that have hosts, but are too deep or behind a rack
     with_unprobed_hosts: list[str] = field(default_factory=list)  # switches above the racks
     peer_links: list[str] = field(default_factory=list)
-    paired: list[str] = field(default_factory=list)  # those of `left_out` that have a host bonded to another switch
+    paired: list[str] = field(default_factory=list)  # those of `left_out` whose hosts' bonds join no plain pair of ToRs
 
     @property
     def untested(self) -> list[str]:
         told, rack = {*self.off_level, *self.paired}, "that is probed" if self.paired else "with a host"
         gaps = {
             f"switches that lead to no rack {rack}, and their links": [n for n in self.left_out if n not in told],
-            "switches whose hosts are at another level than most racks', with those hosts": self.off_level,
-            "switches with a server that is bonded to two of them under one address, with all their hosts": self.paired,
+            "switches that are behind a rack or too far from the probers, with their hosts": self.off_level,
+            "switches that servers' bonds join otherwise than in pairs of ToRs, with their hosts": self.paired,
             "the ports of hosts that are above the racks, on": self.with_unprobed_hosts,
             "links between switches of one level": self.peer_links,
         }
         return [f"{what}: {some(names)}" for what, names in gaps.items() if names]
 
 
+def _probed(
+    described: TopologyFile, level: dict[str, int], racks: set[str], partners: dict[str, set[str]]
+) -> tuple[set[str], set[str]]:
+    """The switches that probes cross, and those of them that are ToRs. A switch with hosts is a ToR unless it leads
+    to other racks; but at the level of most racks, or below, it always is, and what lies behind it is left out."""
+    usual, switches = rack_level(racks, level), sorted(described.switches, key=lambda switch: level[switch.name])
+    behind, kept, tors = set[str](), set[str](), set[str]()
+    for switch in (switch for switch in switches if level[switch.name] > usual):
+        uppers = {peer for peer in switch.ports if level.get(peer) == level[switch.name] - 1}
+        if level[switch.name] >= MOST_LEVELS or uppers & racks or uppers & behind:
+            behind.add(switch.name)
+    for depth, layer in groupby(reversed(switches), lambda switch: level[switch.name]):
+        leads_on = {switch.name: not kept.isdisjoint(switch.ports) for switch in layer}
+        ends = {name for name in leads_on.keys() & racks - behind if depth and not leads_on[name]}
+        tors |= {name for name in ends if ends.issuperset(partners.get(name, ()))}
+        kept |= tors | {name for name in leads_on if leads_on[name]}
+    return kept, tors
+
+
 def watchable(described: TopologyFile) -> Watchable:
     """For a topology that keeps the rules."""
-    level, racks = levels_of(described), racks_in(described)
-    lowest, kept = rack_level(racks, level), set[str]()
-    for switch in sorted(described.switches, key=lambda switch: -level[switch.name]):
-        own = level[switch.name]
-        if switch.name in racks if own == lowest else any(peer in kept and level[peer] > own for peer in switch.ports):
-            kept.add(switch.name)
+    level, partners = levels_of(described), partners_in(described)
+    kept, tors = _probed(described, level, racks := racks_in(described, partners, level), partners)
     found, switches, hosts, seen = Watchable(described), [], dict[str, list[str]](), Counter[str]()
     for switch in described.switches:
-        own, is_kept, ports = level[switch.name], switch.name in kept, []
+        own, is_kept, ports, addresses = level[switch.name], switch.name in kept, [], set[str]()
         for port, peer in enumerate(switch.ports):
             if peer in described.hosts:
+                address = described.hosts[peer][seen[peer] % len(described.hosts[peer])]
                 seen[peer] += 1
-                if own == lowest and is_kept and seen[peer] <= len(described.hosts[peer]):  # a bond is one NIC
-                    hosts.setdefault(peer, []).append(described.hosts[peer][seen[peer] - 1])
+                if switch.name in tors and address not in addresses:  # a bond is one NIC on each of its ToRs
+                    addresses.add(address)
+                    hosts.setdefault(peer, []).append(address)
                     ports.append(port)
             elif peer in described.probers or (peer in kept and level[peer] != own):
                 ports.append(port)
@@ -61,7 +81,7 @@ def watchable(described: TopologyFile) -> Watchable:
             if not described.hosts.keys().isdisjoint(switch.ports):
                 (found.off_level if switch.name in racks else found.paired).append(switch.name)
             continue
-        if own != lowest and not described.hosts.keys().isdisjoint(switch.ports):
+        if switch.name not in tors and not described.hosts.keys().isdisjoint(switch.ports):
             found.with_unprobed_hosts.append(switch.name)
         is_whole = len(ports) == len(switch.ports) and not switch.bundles
         switches.append(switch if is_whole else _with_ports(switch, ports, _port_names(switch, described.hosts)))

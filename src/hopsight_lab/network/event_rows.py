@@ -8,6 +8,7 @@ from hopsight_lab.scenario.conditions import (
     HostFirewall,
     HostJitter,
     HostPolicer,
+    InBandCopies,
     MirrorMtu,
     ProberLoss,
     Rebalance,
@@ -35,6 +36,7 @@ KINDS = {
     "host_jitter": t.HOST_JITTER,
     "host_firewall": t.HOST_FIREWALL,
     "mirror_mtu": t.MIRROR_MTU,
+    "in_band_copies": t.CHIP_DESIGN,
     **dict.fromkeys(("early_egress_copy", "interleaved_copies", "cut_through", "uniform_dscp"), t.CHIP_DESIGN),
 }
 TRAITS = {
@@ -47,6 +49,7 @@ TRAITS = {
     "interleaved_copies": t.INTERLEAVES,
     "cut_through": t.CUTS_THROUGH,
     "uniform_dscp": t.OVERWRITES_DSCP,
+    "in_band_copies": t.COPIES_IN_BAND,
 }
 DIRECTIONS = {"any": t.ANY, "down": t.DOWN, "up": t.UP, "across": t.ACROSS}
 QUEUES = {"default": t.DEFAULT_QUEUE, "priority": t.PRIORITY_QUEUE, "storage": t.STORAGE_QUEUE}
@@ -78,7 +81,7 @@ def row_of(event: LabEvent, targets: Targets) -> dict[str, float]:
             fields = {"per_second": event.per_second * event.icmp, "burst": event.burst}
         case MirrorMtu():
             fields = {"max_bytes": event.max_bytes}
-        case ChipDesign() | UniformDscp():
+        case ChipDesign() | UniformDscp() | InBandCopies():
             fields = {}
         case _:
             return {}

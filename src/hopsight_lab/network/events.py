@@ -108,3 +108,4 @@ class Events:
         for trait, switches in (pair for each in under_way.values() for pair in each.traits):
             traits[switches] |= trait
         tables.nodes["traits"][: len(traits)] = traits
+        tables.settings["has_in_band_copies"] = (traits & t.COPIES_IN_BAND).any()

@@ -63,7 +63,8 @@ class Targets:
     def _nics(self, event: OnHosts, chance: np.random.Generator) -> np.ndarray:
         if event.host:
             return self._nics_of(event.host)
-        nics = np.flatnonzero(np.isin(self._fabric.nic_switch, self._switches(str(event.rack))))
+        is_in_rack = np.isin(self._fabric.nic_switch, self._switches(str(event.rack)))
+        nics = np.flatnonzero(is_in_rack | is_in_rack[self._fabric.bond_mate])
         return nics[np.isin(self._host_of[nics], _share_of(distinct(self._host_of[nics]), event.share, chance))]
 
     def _nics_of(self, host: str) -> np.ndarray:

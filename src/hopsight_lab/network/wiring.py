@@ -33,6 +33,7 @@ NOT_LISTED = t.Listed(
     np.zeros((0, 0), np.uint8),
     np.zeros(0, np.int64),
     np.zeros(0, np.int64),
+    np.zeros(0, np.int32),
 )
 
 
@@ -197,7 +198,9 @@ def _listed(fabric: Fabric, nodes: np.ndarray) -> t.Listed:
     port_start = np.append(fabric.port_start, len(peer) + np.cumsum([*map(len, tops)])).astype(np.int32)
     macs = np.array([*fabric.mac, *map(mac_of, nodes["address"][len(fabric) :].tolist())], np.int64)
     node_at = address_table(np.ascontiguousarray(nodes["address"]))
-    return t.Listed(port_start, peers, all_distances(port_start, peers, len(fabric)), node_at, macs)
+    mates = np.arange(len(nodes), dtype=np.int32)
+    mates[len(fabric) :][: len(fabric.nic_address)] = len(fabric) + fabric.bond_mate
+    return t.Listed(port_start, peers, all_distances(port_start, peers, len(fabric)), node_at, macs, mates)
 
 
 def port_ends(fabric: Fabric) -> tuple[np.ndarray, np.ndarray]:

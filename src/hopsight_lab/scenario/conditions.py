@@ -143,6 +143,13 @@ class UniformDscp(Timed):
     switch: str
 
 
+class InBandCopies(Timed):
+    """A switch that sends its copies across the fabric, to analyzers that are beside the probers."""
+
+    kind: Literal["in_band_copies"]
+    switch: str
+
+
 Condition = (
     HostOff | HostPolicer | LinkDown | SwitchOff | PlannedWork | Congestion | Rebalance | SwitchLimit | ProberLoss
 )

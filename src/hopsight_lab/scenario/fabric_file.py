@@ -9,6 +9,7 @@ from pydantic import Field
 
 from hopsight.base.inputs import Strict
 from hopsight.topology.check import check_files
+from hopsight.topology.order import in_order
 from hopsight.topology.rules import levels_of
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import Watchable, watchable
@@ -51,15 +52,15 @@ class FabricFile(Strict):
 
     @cached_property
     def _switches(self) -> dict[str, Switch]:
-        level = levels_of(self._part.clos)
-        return {switch.name: switch for switch in sorted(self._part.clos.switches, key=lambda s: level[s.name])}
+        return {switch.name: switch for switch in in_order(self._part.clos)}
 
     @cached_property
     def _tiers(self) -> dict[str, str]:
         level = levels_of(self._part.clos)
         words = TIERS[max(level.values()) + 1]
         others = dict.fromkeys(self._part.clos.hosts, "host") | dict.fromkeys(self._part.clos.probers, "prober")
-        return {name: words[depth] for name, depth in level.items()} | others
+        tors = {tor: "tor" for racks in self._racks.values() for tor in racks}
+        return {name: words[depth] for name, depth in level.items()} | tors | others
 
     @cached_property
     def _racks(self) -> dict[str, list[str]]:

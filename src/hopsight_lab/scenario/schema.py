@@ -18,6 +18,7 @@ from hopsight_lab.scenario.conditions import (
     ChipDesign,
     Condition,
     Congestion,
+    InBandCopies,
     LinkDown,
     MirrorMtu,
     OnHosts,
@@ -305,7 +306,7 @@ class ProcessFailure(Timed):
         return self.only is not None or not self.is_total
 
 
-LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | UniformDscp | Garbage
+LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | UniformDscp | InBandCopies | Garbage
 Event = Annotated[LabEvent | ProcessFailure, Field(discriminator="kind")]
 
 
@@ -426,6 +427,7 @@ class Scenario(Strict):
                 | MirrorMtu()
                 | ChipDesign()
                 | UniformDscp()
+                | InBandCopies()
             ) if not shape.matching(event.switch):
                 return f"switch: no switch {event.switch}"
             case ProcessFailure() if event.process not in (*processes, "store-leader", "all"):

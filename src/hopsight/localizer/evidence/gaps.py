@@ -15,7 +15,7 @@ from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.evidence.uplinks import count_at
 from hopsight.localizer.tuning import FEW, KNOWN_MARGIN, RECENT_S, SILENT_S
-from hopsight.topology.graph import LOWER, NONE, UPPER, is_above, ports_of
+from hopsight.topology.graph import LOWER, NONE, UPPER, first_tor_of, is_above, ports_of
 
 
 class Gaps:
@@ -53,7 +53,7 @@ class Gaps:
         is_calm = np.ones(len(self._lost), bool)
         is_calm[lossy] = FEW * self._lost[lossy] < self._per_link(lossy, now)
         self._calm_at[is_calm] = now
-        is_between = (graph.level > 0) & (graph.level < graph.level.max())
+        is_between = (graph.level > 0) & (np.arange(len(graph.level)) < first_tor_of(graph))
         passed_at = self._mirrors.passed_at  # a copy may come seconds late, so this goes by when its probe was sent
         is_silent = np.isfinite(passed_at) & (passed_at < now - SILENT_S)
         self.were_dead = {node for node in self.were_dead if np.isinf(passed_at[node])}

@@ -116,7 +116,7 @@ class Links:
         """For each node: whether its hosts answered until about its last copy. It is so for one that has no hosts.
         A copy may be seconds late, so what counts is when the last probe was sent that it copied."""
         since = np.minimum(copied_at, self.reached_at) - SILENT_S / 2
-        is_tor = self._site.graph.level[: self._site.nodes] == self._site.fabric.levels - 1
+        is_tor = (np.arange(self._site.nodes) >= self._site.fabric.first_tor) & (self._site.graph.level >= 0)
         return ~is_tor | (self._replied_at > since)
 
     def note_forwarding(self, can_loop: np.ndarray) -> None:

@@ -15,13 +15,17 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, ENTERIN
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, RANDOM
 from hopsight.localizer.tuning import ENOUGH, FEW, KNOWN_MARGIN, RIVAL_ODDS
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, Graph, first_tor_of, ports_of
+
+
+def _is_tor(graph: Graph, node: int) -> bool:
+    return bool(node >= first_tor_of(graph) and graph.level[node] >= 0)
 
 
 def last_uplink(known: Known, fault: np.void) -> int:
     """Its port, for a fault of such a ToR that is on no one port; or NONE."""
     graph, node = known.places.graph, int(fault["node"])
-    if fault["slot"] >= BY_CHIP or fault["mode"] != SHOWN or graph.level[node] < graph.level.max():
+    if fault["slot"] >= BY_CHIP or fault["mode"] != SHOWN or not _is_tor(graph, node):
         return NONE
     ports = [port for port in ports_of(graph, node, UPPER) if known.links["state"][port] < State.shut]
     ports = [port for port in ports if not known.is_bypassed[graph.peer[port]]]
@@ -31,7 +35,7 @@ def last_uplink(known: Known, fault: np.void) -> int:
 def only_looped_uplink(known: Known, node: int) -> int:
     """Its port, for a ToR whose other uplinks look shut though routed probes come down them; or NONE."""
     places, graph = known.places, known.places.graph
-    if graph.level[node] < graph.level.max():
+    if not _is_tor(graph, node):
         return NONE
     ports = np.array(ports_of(graph, node, UPPER))
     is_open = np.maximum(known.links["state"][ports], known.links["state"][graph.far_port[ports]]) < State.blocked

@@ -308,7 +308,7 @@ class Streams:
 
     def _is_only_looped_leaf(self, node: int) -> bool:
         graph = self._site.graph
-        if graph.level[node] != self._site.fabric.levels - 2:
+        if graph.level[node] < 0 or self._site.fabric.rank[node] != self._site.fabric.levels - 2:
             return False
         port = ports_of(graph, node, LOWER)[0]
         return bool(only_looped_uplink(self._evidence.known, int(graph.peer[port])) == graph.far_port[port])

@@ -27,35 +27,41 @@ def _has_payload(net):
 
 
 @inner
-def _member_taken(net, here, start, members):
+def member_taken(net, here, flow, members):
     """A bundle hashes the outermost header, so all of one prober's loopbacks take the same member."""
-    return (mix(flow_hash(net.frame, start) ^ net.nodes[here].seed) >> 8 & 0xFFFFFFFF) * members >> 32
+    return (mix(flow ^ net.nodes[here].seed) >> 8 & 0xFFFFFFFF) * members >> 32
 
 
 @inner
-def _matches(net, fault, here, behind, ahead, start, now):
+def is_on_way(net, fault, here, behind, ahead, now):
     """`ahead` is NONE for a packet that the switch will not send on, which only an ingress fault can hit."""
-    current, neighbour = net.current[0], ahead if fault.at_egress else behind
+    neighbour = ahead if fault.at_egress else behind
     return (
         neighbour != NONE
         and (fault.every == 0 or (now - fault.started_at) % fault.every < fault.active)
         and _goes_that_way(net, fault, here, behind, ahead)
         and (fault.peer == NONE or fault.peer == neighbour)
-        and (fault.members == 0 or _member_taken(net, here, start, fault.members) == fault.member)
         and (fault.chip == NONE or fault.chip == net.links[link_to(net, here, neighbour)].chip)
-        and current.end - start >= fault.min_bytes
+    )
+
+
+@inner
+def _matches(net, fault, here, behind, ahead, start, now):
+    return (
+        is_on_way(net, fault, here, behind, ahead, now)
+        and (fault.members == 0 or member_taken(net, here, flow_hash(net.frame, start), fault.members) == fault.member)
+        and net.current[0].end - start >= fault.min_bytes
         and fault.queues & queue_of(dscp(net.frame, start)) != 0
         and (fault.kind != CORRUPTION or _has_payload(net))
     )
 
 
 @inner
-def _hits(net, fault, size):
-    current = net.current[0]
+def hits(net, fault, size, flow, wire_at):
     if fault.kind == BLACKHOLE:
-        return fraction(mix(flow_hash(net.frame, current.innermost) ^ fault.seed)) < fault.rate
+        return fraction(mix(flow ^ fault.seed)) < fault.rate
     if fault.spells_per_s:
-        return is_in_burst(fault, mix(fault.seed), current.wire_at)
+        return is_in_burst(fault, mix(fault.seed), wire_at)
     return happens(net, fault.rate * (frame_bytes(size) / frame_bytes(fault.per_bytes) if fault.per_bytes else 1.0))
 
 
@@ -72,7 +78,7 @@ def strike(net, here, behind, ahead, leaving_at, now):
         if fault.kind > CORRUPTION or not _matches(net, fault, here, behind, ahead, start, now):
             continue
         net.matched[index] += 1
-        if _hits(net, fault, current.end - start):
+        if hits(net, fault, current.end - start, flow_hash(net.frame, current.innermost), current.wire_at):
             if struck != NONE:
                 net.overtaken[struck] += 1
             if fault.kind != CORRUPTION:

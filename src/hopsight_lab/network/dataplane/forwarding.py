@@ -27,10 +27,11 @@ from hopsight_lab.network.dataplane.headers import (
 )
 from hopsight_lab.network.dataplane.hosts import RESET_BYTES, answer
 from hopsight_lab.network.dataplane.mirror import dispatch_copies, mirror
-from hopsight_lab.network.dataplane.rerouting import default_border, off_by, shut_by, steer
+from hopsight_lab.network.dataplane.rerouting import default_border, off_by, sending_nic, shut_by, steer
 from hopsight_lab.network.dataplane.routing import addressee, link_to
 from hopsight_lab.network.dataplane.tables import (
     COPIES_EARLY,
+    COPIES_IN_BAND,
     CORRUPTED_ANSWERED,
     CORRUPTED_DROPPED,
     CORRUPTION,
@@ -57,7 +58,9 @@ from hopsight_lab.network.dataplane.waiting import refer, schedule
 
 DISPATCH_EVERY = 2048
 # For a sound, unmarked packet that is not addressed to the switch.
-ONLY_ROUTES = MIRROR_EVENTS | LIMITS_DECAP | COPIES_EARLY | INTERLEAVES | CUTS_THROUGH | OVERWRITES_DSCP
+ONLY_ROUTES = (
+    MIRROR_EVENTS | LIMITS_DECAP | COPIES_EARLY | INTERLEAVES | CUTS_THROUGH | OVERWRITES_DSCP | COPIES_IN_BAND
+)
 
 
 @inner
@@ -220,7 +223,7 @@ def _next_hop(net, here, goal, flow):
     if goal == NONE or goal == here or current.refused_by != NONE:  # noqa: SIM109
         return NONE
     ahead = steer(net, here, goal, flow)
-    if ahead == goal and net.nodes[goal].tier == NIC:
+    if net.settings[0].first_nic <= ahead < net.settings[0].first_prober:
         current.refused_by = shut_by(net, here, ahead)
         return ahead if current.refused_by == NONE else NONE
     return ahead
@@ -248,10 +251,11 @@ def travel(net, sender, wire_at, now):
                         return
                     break
                 goal, flow = addressee(net, net.frame, 0), flow_hash(net.frame, 0)
-            elif shut_by(net, node.switch, here) != NONE:  # it went off while it held the reset
-                blame(net, HOST_DROPPED, NONE, shut_by(net, node.switch, here))
+            here = sending_nic(net, here, flow)
+            ahead = net.nodes[here].switch
+            if behind == NONE and shut_by(net, ahead, here) != NONE:  # it went off while it held the reset
+                blame(net, HOST_DROPPED, NONE, shut_by(net, ahead, here))
                 break
-            ahead = node.switch
         else:
             if node.tier == PROBER:
                 direction = DOWN if behind == NONE else UP

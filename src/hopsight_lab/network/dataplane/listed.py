@@ -40,18 +40,28 @@ def listed_row(net, node):
 
 
 @inner
+def bond_mate(net, node):
+    """The node itself, unless it is one of the two NICs of a bond."""
+    return signed(net.listed.bond_mates[node]) if net.settings[0].is_listed else signed(node)
+
+
+@inner
 def listed_way(net, here, goal, number):
     """That one of the next hops on a shortest path, or NONE; and how many there are. Each parallel link counts."""
     listed, switches, target = net.listed, net.settings[0].first_nic, net.nodes[np.uint32(goal)]
     row, column = listed_row(net, target.switch), listed_row(net, here)
     if here == target.switch or (target.tier == PROBER and listed.distances[row, column] == 1):
         return np.int64(goal if number == 0 else NONE), 1
-    nearer, way, count = np.int64(listed.distances[row, column]) - 1, NONE, 0
+    mate = bond_mate(net, goal)
+    mates_row = listed_row(net, net.nodes[mate].switch)  # both ToRs announce a bond's address
+    if column == mates_row:
+        return np.int64(mate if number == 0 else NONE), 1
+    nearer, way, count = np.int64(min(listed.distances[row, column], listed.distances[mates_row, column])) - 1, NONE, 0
     for port in range(listed.port_start[column], listed.port_start[column + 1]):
         peer = signed(listed.peers[port])
         if peer >= switches:
             break
-        if listed.distances[row, peer] == nearer:
+        if min(listed.distances[row, peer], listed.distances[mates_row, peer]) == nearer:
             way, count = peer if count == number else way, count + 1
     return way, count
 

@@ -14,6 +14,7 @@ from hopsight.wire.octets import get32
 from hopsight_lab.network.dataplane.conditions import event_in, is_over_limit
 from hopsight_lab.network.dataplane.delivery import copy_size
 from hopsight_lab.network.dataplane.dice import between, happens, roll, roll_many
+from hopsight_lab.network.dataplane.in_band import is_lost_in_band
 from hopsight_lab.network.dataplane.routing import link_to
 from hopsight_lab.network.dataplane.tables import (
     EVENTS_PER_NODE,
@@ -73,7 +74,7 @@ def mirror(net, here, neighbour, at_egress, now):
     current.fresh += 1
     current.references += 1
     made.made_at, made.held_s, made.link = now + current.queued_s, held_s, link_to(net, here, neighbour)
-    made.turn = 0.0
+    made.turn, made.wire_at = 0.0, current.wire_at
     if switch.traits & INTERLEAVES:
         made.turn = current.wire_at + current.queued_s + (current.crossed + at_egress) * PIPELINE_S
     expect(net.links, made.link)
@@ -176,6 +177,9 @@ def dispatch_copies(net):
         return
     _reserve_numbers(net, count)
     _stamp(net, count)
+    for number in range(count if net.settings[0].has_in_band_copies else 0):
+        if is_lost_in_band(net, net.fresh_copies[number], net.fresh[number].wire_at, net.fresh[number].made_at):
+            net.fresh[number].held_s = LOST
     roll_many(net, net.draws, count)
     loss, duplicate = net.settings[0].mirror_loss, net.settings[0].mirror_duplicate
     lost_below, doubled_below = int(loss * 2**LUCK_BITS), int((loss + (1 - loss) * duplicate) * 2**LUCK_BITS)

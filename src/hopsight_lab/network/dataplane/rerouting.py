@@ -7,7 +7,7 @@ from hopsight.base.jit import inner, signed
 from hopsight.wire.octets import mix
 from hopsight_lab.network.dataplane.conditions import event_in
 from hopsight_lab.network.dataplane.dice import fraction, roll
-from hopsight_lab.network.dataplane.listed import listed_row
+from hopsight_lab.network.dataplane.listed import bond_mate, listed_row
 from hopsight_lab.network.dataplane.routing import choose, equal_choices, link_to, nth_choice, way_to
 from hopsight_lab.network.dataplane.tables import (
     BORDER,
@@ -40,15 +40,15 @@ def off_by(net, switch):
 def _closed_by(net, here, ahead, goal):
     """NONE if a shortest path through `ahead` is left, or else an event that closes one. A depth-first search,
     which ends at a host's ToR: a rack is announced whatever its hosts do."""
-    last, depth = net.nodes[goal].switch, 0
+    last, other_last, depth = net.nodes[goal].switch, net.nodes[bond_mate(net, goal)].switch, 0
     cause = off_by(net, last)
-    if cause != NONE:
+    if cause != NONE and off_by(net, other_last) != NONE:
         return cause
     while True:
         shut = off_by(net, ahead) if net.nodes[here].tier == PROBER else shut_by(net, here, ahead)
         if shut != NONE:
             cause = shut
-        elif ahead == last:
+        elif ahead == last or ahead == other_last:  # noqa: SIM109
             return NONE
         else:
             net.search[depth].node, net.search[depth].tried = ahead, 0
@@ -97,6 +97,23 @@ def _open_way(net, here, goal, flow, usual, count):
 
 
 @inner
+def _is_last_switch(net, here, goal):
+    return here == net.nodes[goal].switch or here == net.nodes[bond_mate(net, goal)].switch
+
+
+@inner
+def sending_nic(net, nic, flow):
+    """A bond hashes each flow to one of its members whose link is up, whichever the packet before came in by."""
+    mate = bond_mate(net, nic)
+    if mate == nic:
+        return mate
+    usual, other = min(signed(nic), mate), max(signed(nic), mate)
+    if choose(net.nodes[usual], flow, 2):
+        usual, other = other, usual
+    return usual if shut_by(net, net.nodes[usual].switch, usual) == NONE else other
+
+
+@inner
 def steer(net, here, goal, flow):
     """The next hop; or NONE, with the event that left no way in `current.refused_by`."""
     current, node = net.current[0], net.nodes[here]
@@ -105,7 +122,7 @@ def steer(net, here, goal, flow):
         flow = _sprayed(net, here, flow)
     ahead = nth_choice(net, here, goal, first, choose(node, flow, count))
     is_settled = count == 1 and current.open_to == goal  # the hop before has already found this way open
-    if net.settings[0].shut_events and not is_settled and here != net.nodes[goal].switch:
+    if net.settings[0].shut_events and not is_settled and not _is_last_switch(net, here, goal):
         ahead = _open_way(net, here, goal, flow, ahead, count)
         current.open_to = NONE if ahead == NONE else goal
     return ahead

@@ -10,7 +10,7 @@ MIRROR_LIMIT, DECAP_LIMIT, HOST_POLICER, CONGESTION, REBALANCE, PROBER_LOSS = ra
 HOST_JITTER, HOST_FIREWALL, MIRROR_MTU, CHIP_DESIGN = range(13, 17)
 # A switch's traits: the events that it is in. PORT_EVENTS is a port that is shut, congested or has a troubled host.
 FAULTY, SPRAYS, LIMITS_DECAP, MIRROR_EVENTS, PORT_EVENTS, OFF = (1 << bit for bit in range(6))
-COPIES_EARLY, INTERLEAVES, CUTS_THROUGH, OVERWRITES_DSCP = (1 << bit for bit in range(6, 10))
+COPIES_EARLY, INTERLEAVES, CUTS_THROUGH, OVERWRITES_DSCP, COPIES_IN_BAND = (1 << bit for bit in range(6, 11))
 DEFAULT_QUEUE, PRIORITY_QUEUE, STORAGE_QUEUE = 1, 2, 4
 ANY, DOWN, UP, ACROSS = range(4)
 ANSWERED, LATE, HOST_DROPPED, SWITCH_DROPPED, CORRUPTED_DROPPED, CORRUPTED_ANSWERED, PROBER_DROPPED = range(7)
@@ -66,6 +66,7 @@ SETTINGS = _record(
     first_prober="i8",
     marks="i8",  # a bit for each DSCP that is mirrored
     shut_events="i8",  # under way, on links between switches
+    has_in_band_copies="i8",  # whether any switch has that trait
     loss="f8",  # the background loss of the worst switch that there can be
     mirror_loss="f8",
     mirror_duplicate="f8",
@@ -132,7 +133,8 @@ COPY = _record(
     erspan="u1",
     at_egress="?",
 )
-FRESH = _record(made_at="f8", turn="f8", held_s="f4", link="u4")  # `turn` orders interleaved copies, and is else 0
+# `turn` orders interleaved copies, and is else 0. `wire_at` is its packet's, and is read only if it is sent in band.
+FRESH = _record(made_at="f8", turn="f8", wire_at="f8", held_s="f4", link="u4")
 OWN_SESSION = _record(sequence="u4", wanted="u4", clock_error="i8")  # the next of the numbers that a worker has taken
 CURRENT = _record(
     start="i8",  # of its outermost header in `frame`
@@ -206,6 +208,7 @@ class Listed(NamedTuple):
     distances: np.ndarray  # uint8; between each two of those
     node_at: np.ndarray  # an `address_table` of the nodes
     macs: np.ndarray  # int64, by node
+    bond_mates: np.ndarray  # int32, by node: a NIC's other half, if its host is bonded to two ToRs; or else itself
 
 
 class Tables(NamedTuple):

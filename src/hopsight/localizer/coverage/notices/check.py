@@ -88,6 +88,7 @@ RULES = {  # the most urgent first
     "hosts_silent": Rule(gap_s=STEADY_S, rivals=SILENCE_RIVALS),
     "hosts_off": Rule(gap_s=STEADY_S, rivals=(*SILENCE_RIVALS, (Rival.lossy_mirror, ACTIVE_S))),
 }
+OF_HOSTS = "last_hop_loss", "host_port_silent", "hosts_silent", "hosts_off"
 URGENCY = {kind: place for place, kind in enumerate(RULES)}
 
 
@@ -148,7 +149,12 @@ class Check:
     def _with_rivals(self, kind: str, now: float) -> set[int]:
         """The nodes at which a finding of that kind proves nothing just now."""
         rivals = RULES[kind].rivals
-        return {n for rival, gone_s in rivals for n in np.flatnonzero(self.rival_at[rival] > now - gone_s).tolist()}
+        found = {n for rival, gone_s in rivals for n in np.flatnonzero(self.rival_at[rival] > now - gone_s).tolist()}
+        if kind in OF_HOSTS:  # a ToR that drops most also takes the replies to what its partner delivers
+            partner = self._site.fabric.partner
+            losing = np.flatnonzero(self.rival_at[Rival.heavy_loss, : len(partner)] > now - WINDOW_S)
+            found.update(partner[losing][partner[losing] != losing].tolist())
+        return found
 
     def notices(self, told: list[Spell], now: float) -> list[Notice]:
         """One for each, and after them those that are still inherited."""

@@ -1,0 +1,224 @@
+"""Puts each probe to a bonded server on the ToRs that it really crossed, before any evidence is made of it.
+
+A leaf hashes such a probe to either ToR of the pair, and the server hashes its reply to either, whatever the plan
+says. Copies mostly show which. A probe that left none at a ToR is put on one only by what other probes show, and is
+otherwise no evidence at all. journal/wirings.md has the reasons.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.analyzer.join import PEER_HOP, last_point
+from hopsight.base.jit import hot, inner, signed
+from hopsight.cluster.messages import OVERDUE, PROMPT, UNSENT, BondShares, Heard
+from hopsight.plan.rounds import REPEAT, Plan
+from hopsight.plan.site import Site
+from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
+from hopsight.topology.routes import nic_at
+from hopsight.wire.octets import mix
+
+BOTH = -2  # as a run's ToR
+# A way into a ToR: one uplink, or all of them. Since a probe was last copied there, `unseen` runs were copied by
+# neither ToR, less SPARED for each of the `idle` runs that the other copied. `loopbacks` have lately vanished there.
+WAY = np.dtype([("unseen", "f4"), ("idle", "f4"), ("loopbacks", "f4")])
+SPARED = 0.4  # chosen: so `unseen` grows only if nearly a third of the runs vanish, as when one ToR takes its half
+ENOUGH_UNSEEN, ENOUGH_IDLE = 12, 24  # chosen: a ToR that works misses so many flows in a row once in 10^7
+LEAST_LOOPBACKS, LOOPBACKS_HALF_LIFE_S = 2.5, 2.0  # chosen: more than one burst of background takes
+SPRAYED_RUNS = 16  # chosen: so many probes must follow the first of their run before a pair counts as not sprayed over
+ANSWERED, OUT, BACK = range(3)  # the columns of `BondShares.runs`
+
+
+class Pairs(NamedTuple):
+    graph: Graph
+    partner: np.ndarray
+    ways: np.ndarray  # WAY: for each port, and then for each switch
+    sprayed: np.ndarray  # for the first ToR of each pair: above 0 if one run's probes may go to both
+    runs: np.ndarray  # as in BondShares, for each switch
+
+
+class Bonds:
+    def __init__(self, site: Site) -> None:
+        fabric, graph = site.fabric, site.graph
+        ways, sprayed = np.zeros(len(graph.peer) + len(fabric), WAY), np.full(len(fabric), SPRAYED_RUNS)
+        self._pairs = Pairs(graph, fabric.partner, ways, sprayed, np.zeros((len(fabric), 3), np.int32))
+
+    def place(self, plan: Plan, traces: np.ndarray, heard: Heard, is_first_look: bool) -> Heard:
+        """Corrects the traces. In what it returns, the runs that cannot be placed were never sent."""
+        states = heard.states.copy()
+        if is_first_look:
+            _learn(self._pairs, plan.segments, traces, states)
+        _place(self._pairs, plan.segments, traces, states)
+        return heard._replace(states=states)
+
+    def take_shares(self) -> BondShares:
+        runs = self._pairs.runs
+        tors = np.flatnonzero(runs[:, ANSWERED]).astype(np.int32)
+        shares, runs[tors] = BondShares(tors, runs[tors]), 0
+        return shares
+
+    def fade(self, seconds: float) -> None:
+        self._pairs.ways["loopbacks"][len(self._pairs.graph.peer) :] *= 0.5 ** (seconds / LOOPBACKS_HALF_LIFE_S)
+
+
+@inner
+def _copied_by(run, hop):
+    """The switch that copied the run at that hop; or NONE, or BOTH."""
+    found = signed(NONE)
+    for trace in run:
+        if trace["seen"] >> 2 * hop & 3:
+            found = signed(trace["path"][hop]) if found == NONE or found == trace["path"][hop] else signed(BOTH)
+    return found
+
+
+@inner
+def _paired_tor(pairs, trace):
+    """That of its NIC; NONE unless it has a partner."""
+    tor = signed(pairs.graph.owner[pairs.graph.nic_port[trace["nic"]]]) if trace["nic"] >= 0 else signed(NONE)
+    return tor if tor != NONE and pairs.partner[tor] != tor else signed(NONE)
+
+
+@inner
+def _leaf_of(run):
+    leaf = signed(NONE)
+    for trace in run:
+        leaf = max(leaf, signed(trace["path"][trace["outward_hops"] - 2]))
+    return leaf
+
+
+@inner
+def _way_into(pairs, tor, leaf):
+    """From that leaf, or from any if it is NONE. NONE if they have no link."""
+    return len(pairs.graph.peer) + tor if leaf == NONE else port_towards(pairs.graph, tor, UPPER, leaf)
+
+
+@inner
+def _note_run(pairs, tor, leaf, entered):
+    number = _way_into(pairs, tor, leaf)
+    if number != NONE:
+        way = pairs.ways[number]
+        if entered == NONE:
+            way["unseen"] = min(way["unseen"] + 1.0, 2.0 * ENOUGH_UNSEEN)
+        elif entered == pairs.partner[tor]:
+            way["unseen"], way["idle"] = max(way["unseen"] - SPARED, 0.0), way["idle"] + 1
+        else:
+            way["unseen"] = way["idle"] = 0
+
+
+@inner
+def _note_loopbacks(pairs, run, states):
+    """One that was last seen just above a ToR."""
+    for place in range(len(run)):
+        hop = (last_point(run[place]["seen"]) >> 1) + 1
+        if OVERDUE <= states[place] < PROMPT and hop < run[place]["hops"]:
+            pairs.ways[len(pairs.graph.peer) + run[place]["path"][hop]]["loopbacks"] += 1
+            return
+
+
+@inner
+def _note_spraying(pairs, run, pair, entered):
+    is_whole = True
+    for trace in run:
+        is_whole &= trace["seen"] >> 2 * (trace["outward_hops"] - 1) & 3 != 0
+    if entered == BOTH:
+        pairs.sprayed[pair] = min(pairs.sprayed[pair] + SPRAYED_RUNS, 8 * SPRAYED_RUNS)
+    elif is_whole:
+        pairs.sprayed[pair] = max(pairs.sprayed[pair] + 1 - len(run), 0)
+
+
+@inner
+def _is_answered(states):
+    is_answered = False
+    for state in states:
+        is_answered |= state >= PROMPT
+    return is_answered
+
+
+@hot
+def _learn(pairs, segments, traces, states):
+    stop = 0
+    for row in segments:
+        for _ in range(row["runs"] * row["marked"]):
+            start, stop = stop, stop + signed(row["run"])
+            run, is_answered = traces[start:stop], _is_answered(states[start:stop])
+            nic, outward, tor = run[0]["nic"], signed(run[0]["outward_hops"]), _paired_tor(pairs, run[0])
+            if nic < 0:
+                _note_loopbacks(pairs, run, states[start:stop])
+            if tor == NONE:
+                continue
+            other, entered, leaf = signed(pairs.partner[tor]), _copied_by(run, outward - 1), _leaf_of(run)
+            _note_spraying(pairs, run, min(tor, other), entered)
+            has_arrived = is_answered or entered != NONE or _copied_by(run, outward - 2) != NONE
+            for each in (tor, other):
+                # A repeat is a flow that was chosen for having been lost, so it says nothing of shares.
+                if has_arrived and (row["purpose"] != REPEAT or entered == each):
+                    _note_run(pairs, each, signed(NONE), entered)
+                    if leaf != NONE:
+                        _note_run(pairs, each, leaf, entered)
+                if is_answered and pairs.graph.bond_mate[nic] != nic and row["purpose"] != REPEAT:
+                    pairs.runs[each, ANSWERED] += 1
+                    pairs.runs[each, OUT] += _copied_by(run[:1], outward - 1) == each
+                    pairs.runs[each, BACK] += _copied_by(run[:1], outward) == each
+
+
+@inner
+def _standing(pairs, tor, leaf):
+    """2 if the runs that nobody copies seem to go that way, 0 if none goes that way, and else 1."""
+    number = _way_into(pairs, tor, leaf)
+    if number == NONE:
+        return 0
+    link, whole = pairs.ways[number], pairs.ways[_way_into(pairs, tor, signed(NONE))]
+    if max(link["unseen"], whole["unseen"]) >= ENOUGH_UNSEEN:
+        return 2
+    return int(max(link["idle"] - 4 * link["unseen"], whole["idle"] - 4 * whole["unseen"]) < ENOUGH_IDLE)
+
+
+@inner
+def _likely_tor(pairs, tor, leaf, flow):
+    """For a probe that neither of the pair copied; NONE if nothing tells. Where loopbacks vanish on their way to both,
+    as when the leaf is at fault, such probes are dealt out as those are."""
+    one, other = min(tor, signed(pairs.partner[tor])), max(tor, signed(pairs.partner[tor]))
+    ones, others, luck = _standing(pairs, one, leaf), _standing(pairs, other, leaf), (mix(flow) & 0xFFFF) / 0x10000
+    if ones != others:
+        return one if ones > others else other
+    if ones == 2:
+        return one if luck < 0.5 else other
+    at_one = pairs.ways[_way_into(pairs, one, signed(NONE))]["loopbacks"]
+    at_both = at_one + pairs.ways[_way_into(pairs, other, signed(NONE))]["loopbacks"]
+    return signed(NONE) if at_both < LEAST_LOOPBACKS else one if luck * at_both < at_one else other
+
+
+@inner
+def _place_run(pairs, run, states, tor):
+    """Returns whether it is evidence."""
+    outward, leaf, is_evidence = signed(run[0]["outward_hops"]), _leaf_of(run), True
+    entered, returned = _copied_by(run, outward - 1), _copied_by(run, outward)
+    is_agreed = entered >= 0 and not pairs.sprayed[min(tor, pairs.partner[tor])]
+    for place in range(len(run)):
+        trace, path = run[place], run[place]["path"]
+        if not trace["seen"] >> 2 * (outward - 1) & 3:
+            last = 2 * outward if states[place] >= PROMPT else last_point(trace["seen"])
+            has_passed = last >= 2 * outward
+            likely = _likely_tor(pairs, tor, leaf, signed(trace["flow"]) + place * (entered != NONE))
+            likely = entered if is_agreed or (entered >= 0 and has_passed) else likely
+            is_evidence &= likely != NONE or last < 2 * (outward - 2) or (has_passed and entered == BOTH)
+            path[outward - 1] = likely if likely != NONE else entered if entered >= 0 else tor
+        if not trace["seen"] >> 2 * outward & 3:
+            path[outward] = returned if returned >= 0 else path[outward - 1]
+        trace["nic"] = nic_at(pairs.graph, path[outward - 1], signed(trace["nic"]))
+        is_own = pairs.graph.owner[pairs.graph.nic_port[trace["nic"]]] == path[outward - 1]
+        is_evidence &= is_own and path[PEER_HOP] == NONE
+    return is_evidence
+
+
+@hot
+def _place(pairs, segments, traces, states):
+    """A repeat still tells that its flow lost a probe, though not where."""
+    stop = 0
+    for row in segments:
+        for _ in range(row["runs"] * row["marked"]):
+            start, stop = stop, stop + signed(row["run"])
+            tor = _paired_tor(pairs, traces[start])
+            if tor != NONE and not _place_run(pairs, traces[start:stop], states[start:stop], tor):
+                for index in range(start, stop):
+                    states[index] = PROMPT if row["purpose"] == REPEAT else UNSENT

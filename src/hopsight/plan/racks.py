@@ -1,0 +1,39 @@
+"""Which racks each prober probes. Each has one stretch of them, and the stretches are as even as their reach allows."""
+
+from functools import lru_cache
+
+import numpy as np
+
+from hopsight.plan.site import Site
+from hopsight.topology.reach import reach_of
+
+
+def share_of(items: range, position: int, probers: int) -> range:
+    return items[len(items) * position // probers : len(items) * (position + 1) // probers]
+
+
+class RackShares:
+    """Only the probers of its own pod reach a rack that is nearer than the rest. `topology/order.py` puts such racks
+    amid the even share of the first of them."""
+
+    def __init__(self, site: Site) -> None:
+        fabric = site.fabric
+        self._names, self.reached = fabric.prober_names, reach_of(site.graph)[:, fabric.first_tor : len(fabric)]
+        self._ends = lru_cache(maxsize=4)(self._find_ends)
+
+    def of(self, probers: list[str], position: int) -> range:
+        """`probers` are those at work, in order of name."""
+        return range(*self._ends(tuple(probers))[position : position + 2])
+
+    def _find_ends(self, probers: tuple[str, ...]) -> list[int]:
+        racks, taker = self.reached.shape[1], 0
+        ends = racks * np.arange(len(probers) + 1) // len(probers)
+        for rack in np.flatnonzero(~self.reached.all(axis=0)).tolist():
+            able = {self._names[prober] for prober in np.flatnonzero(self.reached[:, rack])}
+            if takers := [at for at in range(taker, len(probers)) if probers[at] in able]:
+                taker = takers[0]
+                ends[: taker + 1], ends[taker + 1 :] = (
+                    ends[: taker + 1].clip(max=rack),
+                    ends[taker + 1 :].clip(rack + 1),
+                )
+        return [*map(int, ends)]

@@ -1,0 +1,49 @@
+"""How many of the unmarked probes for a pair of ToRs really cross each. The analyzers measure that on marked ones.
+
+Without it, a ToR whose servers only keep it as their backup would read healthy by replies that never crossed it.
+"""
+
+import numpy as np
+
+from hopsight.cluster.messages import SORTS, BondShares
+from hopsight.plan.rounds import join, pick
+from hopsight.plan.site import Site
+from hopsight.topology.graph import BOUNCE, WAYS
+
+HALF_LIFE_S = 3.0  # chosen: a third of the time over which a switch earns `healthy`
+
+
+class BondCredit:
+    def __init__(self, site: Site) -> None:
+        fabric, self._keys = site.fabric, WAYS * site.classes * SORTS  # of each switch, in `Boosted.crossings`
+        self._fabric, self._runs = fabric, np.zeros((len(fabric), 3))  # as in BondShares, fading
+        is_bonded, nics = fabric.bond_mate != np.arange(len(fabric.bond_mate)), np.bincount(fabric.nic_switch)
+        self._bonded = np.bincount(fabric.nic_switch, is_bonded) / nics.clip(1)  # for each switch, that share of NICs
+
+    def hear(self, shares: BondShares) -> None:
+        is_listed = (shares.tors >= 0) & (shares.tors < len(self._runs))
+        self._runs[shares.tors[is_listed]] += shares.runs[is_listed]
+
+    def of_racks(self, racks: range, seconds: float) -> np.ndarray:
+        """For each, the probes that crossed its ToR both ways, as a share of those that were sent for it. Its partner
+        is probed alike, by this prober or another. `seconds` have passed since the last call."""
+        self._runs *= 0.5 ** (min(seconds, HALF_LIFE_S) / HALF_LIFE_S)
+        tors = self._fabric.first_tor + np.arange(racks.start, racks.stop)
+        own, partners = self._bonded[tors], self._bonded[self._fabric.partner[tors]]
+        return np.minimum(1 - own + self._carried(tors) * (own + partners), 1)
+
+    def of_boosts(self, crossings: np.ndarray) -> np.ndarray:
+        """Shares each rack's out between its ToR and the partner."""
+        tors, rest = np.divmod(crossings["key"], self._keys)
+        bonded, partners = self._bonded[tors] * (rest * WAYS // self._keys != BOUNCE), self._fabric.partner[tors]
+        own, others = crossings.copy(), crossings.copy()
+        own["probes"] = crossings["probes"] * (1 - bonded + bonded * self._carried(tors))
+        others["key"], others["probes"] = (
+            partners * self._keys + rest,
+            others["probes"] * bonded * self._carried(partners),
+        )
+        return join([own, pick(others, others["probes"] > 0)])
+
+    def _carried(self, tors: np.ndarray) -> np.ndarray:
+        answered, out, back = self._runs[tors].T
+        return np.asarray(np.minimum(out, back) / (answered + 1))

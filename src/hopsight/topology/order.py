@@ -1,0 +1,24 @@
+"""The order in which a Fabric numbers its switches."""
+
+from hopsight.topology.rules import levels_of
+from hopsight.topology.schema import Switch, TopologyFile
+
+
+def in_order(clos: TopologyFile, level: dict[str, int] | None = None) -> list[Switch]:
+    """Level by level, and then the ToRs. A prober takes one stretch of those, so a rack that not all probers reach goes
+    in the middle of the stretch of the first that does. Otherwise the file's order stands."""
+    level = level or levels_of(clos)
+    switches = sorted(clos.switches, key=lambda switch: level[switch.name])
+    above = [switch for switch in switches if clos.hosts.keys().isdisjoint(switch.ports)]
+    tors = [switch for switch in switches if not clos.hosts.keys().isdisjoint(switch.ports)]
+    if level[tors[0].name] == level[tors[-1].name]:
+        return above + tors
+    reached_by = {name: {name} for name in clos.probers}
+    for switch in switches:
+        uppers = (peer for peer in switch.ports if peer in reached_by and level.get(peer, -1) < level[switch.name])
+        reached_by[switch.name] = set().union(*map(reached_by.__getitem__, uppers))
+    probers = sorted(clos.probers)
+    shared = [tor.name for tor in tors if len(reached_by[tor.name]) == len(probers)]
+    place = {tor.name: (probers.index(min(reached_by[tor.name])) + 0.5) / len(probers) for tor in tors}
+    place |= {name: (number + 0.25) / len(shared) for number, name in enumerate(shared)}
+    return above + sorted(tors, key=lambda tor: place[tor.name])
