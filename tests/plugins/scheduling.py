@@ -88,7 +88,7 @@ class Worker:
             (self._folder / "needs.json").write_text(json.dumps(self._needs))
         if is_background(self._name):
             os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-            gc.freeze()
+        gc.freeze()  # or each full collection would walk every test, and stall one that runs against the clock
 
     @pytest.hookimpl(wrapper=True)
     def pytest_runtest_protocol(self, item: pytest.Item, nextitem: pytest.Item | None) -> Generator[None, bool, bool]:
