@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.base.records import Coverage, Reason, Suspect, Tally, Wait
 from hopsight.localizer.experiments.faults import ACTIVE_S
-from hopsight.localizer.experiments.gear import LOUD, SILENT_S
+from hopsight.localizer.experiments.gear import SILENT_S
 from hopsight.localizer.experiments.health import HEALTHY_ODDS
 from hopsight.localizer.experiments.notices.notices import Notices
 from hopsight.localizer.experiments.screen import PERIOD_S, PERIODS
@@ -91,11 +91,7 @@ class Surveyor:
             ),
             (
                 Reason.masked,
-                [
-                    node
-                    for node in self._beside_loud_faults()
-                    if nodes["has_chips"][node] and self._has_hidden_chip(node)
-                ],
+                [node for node in self._beside_faults() if nodes["has_chips"][node] and self._has_hidden_chip(node)],
             ),
             (Reason.last_hop_loss, is_short[:, ROUTED] & watch.hosts.has_last_hop_loss()),
             (Reason.congested, [fault.node for fault in faults if fault.finding.sort is Sort.queue]),
@@ -114,17 +110,17 @@ class Surveyor:
             reasons[which] = reason
         return reasons
 
-    def _beside_loud_faults(self) -> list[int]:
-        graph, loud = self._site.graph, np.flatnonzero(self._gear.nodes["loss"] > LOUD).tolist()
-        peers = {peer for node in loud for peer in graph.peer[ports_of(graph, node)].tolist()}
+    def _beside_faults(self) -> list[int]:
+        graph, faulty = self._site.graph, np.flatnonzero(self._gear.nodes["loss"]).tolist()
+        peers = {peer for node in faulty for peer in graph.peer[ports_of(graph, node)].tolist()}
         return [peer for peer in peers if peer < self._gear.switches]
 
     def _has_hidden_chip(self, node: int) -> bool:
-        """Whether all of one chip's links on one side lead to loud faults, which probes go round."""
+        """Whether all of one chip's links on one side lead to faulty switches, which probes go round."""
         graph = self._site.graph
         for side in (UPPER, LOWER):
-            if (is_loud := self._gear.nodes["loss"][self._gear.neighbours(node, side)] > LOUD).any():
+            if (is_faulty := self._gear.nodes["loss"][self._gear.neighbours(node, side)] > 0).any():
                 chips = graph.chip[ports_of(graph, node, side)]
-                if {*chips[~is_loud].tolist()} != {*chips.tolist()}:
+                if {*chips[~is_faulty].tolist()} != {*chips.tolist()}:
                     return True
         return False

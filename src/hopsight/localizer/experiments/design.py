@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import DAMAGED, LONG, PROBES
-from hopsight.localizer.experiments.gear import DECAP, SETTLED_S, first_port, is_blocked, is_heard
+from hopsight.localizer.experiments.gear import DECAP, SETTLED_S, first_port, has_large_copies, is_blocked, is_heard
 from hopsight.localizer.experiments.parts import EAST_WEST, FROM_ABOVE, PARTS, link_entry
 from hopsight.localizer.experiments.screen import score_of
 from hopsight.localizer.experiments.stems import (
@@ -28,6 +28,7 @@ from hopsight.topology.graph import LOWER, NONE, UPPER
 SHORT_RUN = 3  # derived: the fewest that a queue which drops 30% takes whole in under 5% of the runs that it hits
 HOST_RUN = 24  # chosen: a host that is policed to 300 replies a second still answers so many together
 FOCUS = 3.0  # chosen: the weight of a port's losses beyond its share, against the draws that are spread evenly
+SCARCE_TWIN_RATIO = 0.7  # derived: the ten losses that make a fault critical then also clear its rivals
 PORT_RATE = 1200.0  # chosen: for one NIC; about what the usual `nic_cap` leaves
 NEW_BLOCK_S = 2.5  # chosen: for so long a blocked link is tested hard, in case it is dead
 TEST_RATES = 400.0, 24.0  # chosen: over a link on which loopbacks die, at first and afterwards
@@ -41,9 +42,9 @@ WISH = np.dtype(
     [
         ("node", "i4"),
         ("rate", "f4"),
-        ("rank", "f4"),  # where there is not room for all, the highest are served first
+        ("rank", "f4"),  # see `doses.py`
         ("long_share", "f4"),  # of its probes, those in long runs
-        ("twin_ratio", "f4"),  # an unmarked twin has so many times its arm's probes
+        ("twin_ratio", "f4"),  # a twin has so many times its arm's probes
         ("port", "i4"),  # that all its probes are to take, or NONE
         ("end", "i1"),  # and whether as their ENTRY or EXIT
         ("chip", "i1"),  # the same for a line chip
@@ -162,15 +163,19 @@ def _add_loop(gear, screen, tables, wish, arms, count, now, dice):
     model, rate, is_large = count, wish["rate"] / wish["ways"], _is_large(gear, wish, behind, node, ahead)
     count = _add_runs(arms, count, wish, wish["role"], rate, is_large, LONGEST_RUN)
     sibling = sibling_of(gear, behind, node, ahead, True, screen.opens_at, now, dice) if wish["twins"] else NONE
+    # Where no switch ends IP-in-IP a sibling still copies the probe as it comes in, which a dead switch does not.
+    must_mark = sibling == NONE and wish["twins"] and gear.links[gear.graph.far_port[entry]]["is_dead"]
+    if must_mark:
+        sibling = sibling_of(gear, behind, node, ahead, False, screen.opens_at, now, dice)
     if sibling == NONE:
         return count
     arms[count] = arms[model]
-    arms[count]["route"][hop] = sibling
-    if wish["twins"] == MARKED:
-        return _add_runs(arms, count, wish, TWIN, rate, is_large, LONGEST_RUN)
+    arms[count]["route"][hop], sparing = sibling, min(wish["twin_ratio"], SCARCE_TWIN_RATIO)
+    if wish["twins"] == MARKED or must_mark:
+        return _add_runs(arms, count, wish, TWIN, rate * sparing, is_large, LONGEST_RUN)
     is_scarce = min(gear.policers[DECAP, behind]["limit"], gear.policers[DECAP, sibling]["limit"]) < np.inf
     tag = tag_of(node, wish["sending"], wish["traffic"], TWIN, False, is_large, 0)
-    shape(arms[count], tag, rate * (1.0 if is_scarce else wish["twin_ratio"]), 1, False)
+    shape(arms[count], tag, rate * (sparing if is_scarce else wish["twin_ratio"]), 1, False)
     return count + 1
 
 
@@ -193,7 +198,7 @@ def _add_way_to_rack(gear, screen, tables, wish, arms, count, nic, rate, now, di
         return count
     arms[count] = arms[model]
     arms[count]["kind"], arms[count]["first"] = RACKS, sibling - gear.first_tor
-    return _add_runs(arms, count, wish, TWIN, rate, is_large, HOST_RUN)
+    return _add_runs(arms, count, wish, TWIN, rate * SCARCE_TWIN_RATIO, is_large, HOST_RUN)
 
 
 @hot
@@ -201,7 +206,7 @@ def _add_unpinned(gear, screen, wish, arms, count, now, dice):
     """For a switch above the racks that no loopback can test. Hashing deals the runs out to it and to its siblings,
     which are its twins, and the copies show which took each. A rack under a sibling gives the rest their twins."""
     node, above = np.int64(wish["node"]), np.int64(gear.graph.peer[first_port(gear, wish["node"], UPPER)])
-    is_large = _is_large(gear, wish, node, node, node)
+    is_large = not wish["is_small"] and has_large_copies(gear, node)
     for role in (np.int64(wish["role"]), TWIN):
         under = node if role != TWIN else sibling_of(gear, above, node, above, False, screen.opens_at, now, dice)
         if under != NONE and (
@@ -220,9 +225,9 @@ def _add_uplinks(gear, wish, arms, count, dice):
     for port in range(first, end):
         leaf = np.int64(gear.graph.peer[port])
         if not is_blocked(gear, port) and lay_loop(gear, arms[count], leaf, tor, leaf, dice) != NONE:
-            is_marked = wish["uplinks"] == MARKED
+            is_marked, run = wish["uplinks"] == MARKED, LONG if draw(dice) < wish["long_share"] else SHORT_RUN
             tag = tag_of(tor, ROUTED, wish["traffic"], UPLINK, is_marked, False, 0)
-            shape(arms[count], tag, wish["rate"] / (end - first), LONG if is_marked else 1, is_marked)
+            shape(arms[count], tag, wish["rate"] / (end - first), run if is_marked else 1, is_marked)
             count += 1
     return count
 

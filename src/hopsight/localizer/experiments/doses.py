@@ -1,5 +1,7 @@
-"""Cuts the arms' rates down to what the policers and the cell's allowance leave, serving the most urgent first.
+"""Cuts the arms' rates down to what the policers and the cell's allowance leave.
 
+All arms grow together until they have their wish or meet a limit, and each step of rank doubles an arm's pace. So the
+likeliest fault gets most of what is scarce, and no other waits for ever behind a trial that is getting nowhere.
 An arm and its twin are cut alike, so each stays the other's control.
 """
 
@@ -12,13 +14,14 @@ from hopsight.localizer.experiments.tags import OWN, ROUTED, role_of, site_of
 from hopsight.plan.rounds import NICS, SWITCHES
 from hopsight.topology.graph import LOWER, UPPER
 
-MOST_SHARE = 0.85  # chosen: of what is left of a limit, the most that one wish takes, so that the next is not starved
+TOP_RANK = 10
 LEAST_ROOM = 0.15  # chosen: of a limit, what arms may take even if the baseline takes it all
-LEAST_SHARE = 0.01  # chosen: an arm that would get less of its wish is left out
+LEAST_SHARE = 0.005  # chosen: an arm that would get less of its wish is left out
 FOREIGN_SHARE = 0.4  # chosen: of the limit of another cell's switch, which that cell and others use too
 LOAD_WEIGHT = 0.4  # chosen: of each order, in the running average of what a policer is offered
 MOST_LOADS = 64
 ROOM, WANTED, TAKEN, IS_NEEDED = range(4)  # the rows of the scratch array. Its last two columns are the allowances
+GIVEN, ASKED, GRANTED = range(3)  # rows by arm: of its wish, so far and in this step; and the share of that which fits
 
 
 @inner
@@ -62,36 +65,36 @@ def _binds(scratch, entry, weight):
 
 
 @hot
-def _serve(gear, arms, scratch, loads, weights, counts):
-    """The arms of one wish."""
+def _grow(arms, ranks, level, shares, scratch, loads, weights, counts):
+    """One step, after which the arms from that rank up have their wish if there is room for it."""
     for at, arm in enumerate(arms):
-        for place in range(counts[at]):
-            scratch[WANTED, loads[at, place]] += arm["rate"] * abs(weights[at, place])
-    start = 0
-    for stop in range(1, len(arms) + 1):
-        if stop < len(arms) and arms[stop]["group"] == arms[start]["group"]:
-            continue
-        share = 1.0
-        for at in range(start, stop):
-            for place in range(counts[at]):
-                entry = loads[at, place]
-                if _binds(scratch, entry, weights[at, place]):
-                    share = min(share, MOST_SHARE * max(scratch[ROOM, entry], 0) / (scratch[WANTED, entry] + 1e-9))
-        for at in range(start, stop):
-            arms[at]["rate"] *= share * (share > LEAST_SHARE)
-        start = stop
+        shares[ASKED, at] = (min(2.0 ** (ranks[at] - level), 1) - shares[GIVEN, at]) * (shares[GRANTED, at] > 0)
+        for place in range(counts[at] if shares[ASKED, at] else 0):
+            entry, weight = loads[at, place], weights[at, place]
+            scratch[WANTED, entry] += shares[ASKED, at] * arm["rate"] * abs(weight) * _binds(scratch, entry, weight)
+    start, granted = 0, 1.0
+    for at in range(len(arms)):
+        for place in range(counts[at] if shares[ASKED, at] else 0):
+            entry = loads[at, place]
+            if _binds(scratch, entry, weights[at, place]):
+                granted = min(granted, max(scratch[ROOM, entry] - 1, 0) / (scratch[WANTED, entry] + 1e-9))
+        if at + 1 == len(arms) or arms[at + 1]["group"] != arms[start]["group"]:
+            shares[GRANTED, start : at + 1] = granted * (shares[GRANTED, at] > 0)
+            start, granted = at + 1, 1.0
     for at, arm in enumerate(arms):
-        for place in range(counts[at]):
-            entry, taken = loads[at, place], arm["rate"] * abs(weights[at, place])
+        share = shares[ASKED, at] * shares[GRANTED, at]
+        shares[GIVEN, at] += share
+        for place in range(counts[at] if shares[ASKED, at] else 0):
+            entry, taken = loads[at, place], share * arm["rate"] * abs(weights[at, place])
             scratch[WANTED, entry] = 0
             scratch[TAKEN, entry] += taken
             scratch[ROOM, entry] -= taken * _binds(scratch, entry, weights[at, place])
 
 
 @hot
-def share_out(gear, arms, owners, promising, unmarked, marked, most_to_nic, scratch, loads, weights, counts, dice):
-    """The arms are in order of urgency, and the first so many are `promising`: replies must not overrun the mirrors
-    that those need. `unmarked` and `marked` are the allowances. Returns how many arms are left."""
+def share_out(gear, arms, ranks, likely, unmarked, marked, most_to_nic, shares, scratch, loads, weights, counts, dice):
+    """Replies must not overrun the mirrors that the trials from rank `likely` up need. `unmarked` and `marked` are the
+    allowances. Returns how many arms are left."""
     nodes = len(gear.nodes)
     scratch[:] = 0
     scratch[ROOM, 3 * nodes], scratch[ROOM, 3 * nodes + 1] = unmarked, marked
@@ -102,17 +105,16 @@ def share_out(gear, arms, owners, promising, unmarked, marked, most_to_nic, scra
             scratch[ROOM, kind * nodes + node] = room * (1.0 if gear.nodes[node]["is_tried"] else FOREIGN_SHARE)
     for at, arm in enumerate(arms):
         counts[at] = _loads_of(gear, arm, loads[at], weights[at], dice)
-        is_trial = at < promising and arm["marked"] and role_of(arm["number"]) == OWN
+        is_trial = ranks[at] >= likely and arm["marked"] and role_of(arm["number"]) == OWN
         if is_trial and (site_of(arm["number"])[1] != ROUTED or not arm["hops"]):
             for place in range(counts[at]):
                 scratch[IS_NEEDED, loads[at, place]] += weights[at, place] > 0
-    start = kept = 0
-    for stop in range(1, len(arms) + 1):
-        if stop == len(arms) or owners[stop] != owners[start]:
-            _serve(gear, arms[start:stop], scratch, loads[start:stop], weights[start:stop], counts[start:stop])
-            start = stop
+    shares[GIVEN, : len(arms)], shares[GRANTED, : len(arms)], kept = 0, 1, 0
+    for level in range(TOP_RANK + 2, -2, -1):
+        _grow(arms, ranks, level, shares, scratch, loads, weights, counts)
     for at in range(len(arms)):
-        if arms[at]["rate"] > 0:
+        arms[at]["rate"] *= shares[GIVEN, at]
+        if shares[GIVEN, at] > LEAST_SHARE:
             arms[kept], kept = arms[at], kept + 1
     for kind in (DECAP, COPIES, REPLIES):
         for node in range(nodes):

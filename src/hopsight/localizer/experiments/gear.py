@@ -45,6 +45,7 @@ NODE = np.dtype(
         ("noisy_until", "f8"),  # a ToR whose unmarked probes are lost for some other reason, and so show nothing
         ("due", "f4", 2),  # its copies of small and of large probes; fading
         ("missed", "f4", 2),
+        ("uncopied", "f4"),  # large probes that it has passed since it last copied one on the way down; fading
         ("loss", "f4"),  # that it is known to have, by a fault or a full queue that is not on one link
         ("loss_above", "f4"),  # what a routed probe is known to meet between it and the probers
         ("suspicion", "f4"),  # its highest score in the screen
@@ -139,6 +140,13 @@ def is_blocked(gear, port):
 @inner
 def is_heard(gear, node, now):
     return node >= gear.switches or now - gear.nodes[node]["copied_at"] < SILENT_S
+
+
+@inner
+def has_large_copies(gear, node):
+    """Whether a switch above the racks, and the next one down, copy a large probe to a host."""
+    below = gear.graph.peer[first_port(gear, node, LOWER)]
+    return not (gear.nodes[node]["copies_only_small"] or gear.nodes[below]["copies_only_small"])
 
 
 @inner

@@ -45,11 +45,11 @@ def odds_of_health(gear, screen, promised, now):
         period, is_known = period_of(now - age * PERIOD_S), now - (age + 1) * PERIOD_S >= known_from - PERIOD_S
         for entry in range(passed.shape[1]):
             for traffic in range(passed.shape[2]):
-                credit = gain * passed[period, entry, traffic] * is_known
-                scale = PERIOD_ODDS / max(credit, PERIOD_ODDS)
-                odds = scale * (credit - lost[period, entry, traffic])
+                credit = gain * max(passed[period, entry, traffic], 0) * is_known
+                # A loss brings more probes. Scaling their period down would make the loss count for less.
+                odds = min(credit - lost[period, entry, traffic], PERIOD_ODDS)
                 by_entry[0, entry, traffic] += odds
-                by_entry[1, entry, traffic] += scale * credit
+                by_entry[1, entry, traffic] += min(credit, PERIOD_ODDS)
                 by_entry[2, entry, traffic] += odds * PERIODS / OUTLOOK_PERIODS * (0 < age <= OUTLOOK_PERIODS)
     found = np.full((3, gear.switches, SENDINGS, passed.shape[2]), np.inf, np.float32)
     for node in range(gear.switches):

@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from hopsight.base.jit import hot, inner
-from hopsight.cluster.experiments import AFTER, BEFORE, DIED, DUE, ENTIRE, HOST, LONG, NEXT, PARTIAL, PROBES, TAIL
+from hopsight.cluster.experiments import AFTER, BEFORE, DIED, DUE, ENTIRE, HOST, LONG, NEXT, PARTIAL, PROBES, RUNS, TAIL
 from hopsight.localizer.experiments.gear import (
     LOUD,
     SILENT_S,
@@ -37,8 +37,8 @@ def _note_passed(gear, port, now):
     link = gear.links[port]
     if link["blocked_at"] < np.inf:
         gear.nodes[gear.graph.owner[port]]["changed_at"] = gear.nodes[gear.graph.peer[port]]["changed_at"] = now
+        link["is_dead"] = False
     link["looped_at"], link["deaths"], link["dying_at"], link["blocked_at"] = now, 0, np.inf, np.inf
-    link["is_dead"] = False
 
 
 @inner
@@ -104,11 +104,15 @@ def _note_routed_deaths(gear, node, side, tor, counts, now):
     for port in range(first_port(gear, node, side), first_port(gear, node, side + 1)):
         link = gear.links[port]
         if _leads_on(gear, port, side, tor) and _is_stopped(link, now) and _would_show_life(gear, port):
-            link["routed_deaths"] += counts[DIED] / stopped
-            link["routed_share"] += counts[PROBES] / ways
-            link["routed_dying_at"] = min(link["routed_dying_at"], now if counts[DIED] else np.inf)
-            is_enough = link["routed_deaths"] >= max(DEAD_PROBES, DEAD_SHARE * link["routed_share"])
-            link["is_dead"] |= is_enough and now - link["routed_dying_at"] >= DEAD_S
+            _add_routed_deaths(link, counts[DIED] / stopped, counts[PROBES] / ways, now)
+
+
+@inner
+def _add_routed_deaths(link, died, share, now):
+    link["routed_deaths"], link["routed_share"] = link["routed_deaths"] + died, link["routed_share"] + share
+    link["routed_dying_at"] = min(link["routed_dying_at"], now if died else np.inf)
+    is_enough = link["routed_deaths"] >= max(DEAD_PROBES, DEAD_SHARE * link["routed_share"])
+    link["is_dead"] |= is_enough and now - link["routed_dying_at"] >= DEAD_S
 
 
 @inner
@@ -120,6 +124,8 @@ def _note_routed(gear, row, now):
             link = gear.links[port]
             link["routed_at"], link["routed_dying_at"], link["is_dead"] = now, np.inf, False
             link["routed_deaths"] = link["routed_share"] = 0
+        elif port != NONE and gap == AFTER and 0 < row["hop"] < gear.graph.level[tor] - 1:  # see `ways.py`
+            _add_routed_deaths(gear.links[port], after[RUNS] * 1.0, after[RUNS] * 1.0, now)
     if node != NONE and after[PROBES] > after[DIED]:
         gear.nodes[node]["routed_at"] = now
     if role_of(row["arm"]) != SURVEY:
@@ -167,6 +173,7 @@ def fade_deaths(gear, seconds):
             link["routed_deaths"], link["routed_share"] = link["routed_deaths"] * kept, link["routed_share"] * kept
             if link["routed_deaths"] < 0.5:
                 link["routed_dying_at"] = np.inf
+                link["is_dead"] &= link["blocked_at"] < np.inf
 
 
 @hot

@@ -12,7 +12,7 @@ from hopsight.localizer.experiments.extent import Extents
 from hopsight.localizer.experiments.faults import Faults
 from hopsight.localizer.experiments.gear import COPIES, Gear
 from hopsight.localizer.experiments.parts import PARTS
-from hopsight.localizer.experiments.screen import LOG_ROWS, NOISY, Screen
+from hopsight.localizer.experiments.screen import HEADROOM, LOG_ROWS, NOISY, Screen
 from hopsight.localizer.experiments.table import BACK, OUT, POOLED, REFINING, TWIN_LOSSES
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, FOLLOW, OWN, REPLAY, ROUTED, SURVEY, tag_of
 from hopsight.localizer.experiments.trials import PROMISING, Trials
@@ -37,11 +37,12 @@ LONG_SHARES = (
     0.65,
     0.95,
 )  # chosen: of a trial's probes, as its losses lean to outages, neither way, and single ones
-TWIN_RATIOS = 2.0, 0.7  # chosen: an unmarked twin costs no copies; for a trial that has lost a probe, and before
+TWIN_RATIOS = 2.0, 0.3  # chosen: an unmarked twin costs no copies; for a trial that has lost a probe, and before
 UNMARKED_SHARE = 0.8  # chosen: of what the allowance for follow-up leaves beside the marked probes
 MOST_WISHES, MOST_ARMS = 400, 4096
-# Ranks. A trial's goes up from TRIAL_RANK with its promise, and a look's from LOOK_RANK with its score.
-WATCH_RANK, EXTENT_RANK, LOOK_RANK, TRIAL_RANK, FOLLOW_RANK = 0, 4, 5, 20, 60
+# Ranks, for `doses.py`; all chosen. A trial's and a look's go up from these, by one for so many of their log odds.
+LOOK_RANK, TRIAL_RANK, EXTENT_RANK, WATCH_RANK, FOLLOW_RANK, ODDS_OF_RANK = 1, 2, 3, 3, 7, 3
+LIKELY_RANK = 3.6  # derived: that of a trial whose score is near the screen's ceiling
 
 
 class Dispatcher:
@@ -52,6 +53,7 @@ class Dispatcher:
         self._extents, self._dice = extents, np.zeros(1, np.int64)
         self._arms, self._owners = np.zeros(MOST_ARMS, ARM), np.zeros(MOST_ARMS, np.int64)
         self._scratch = np.zeros((doses.IS_NEEDED + 1, 3 * site.nodes + 2))
+        self._shares = np.zeros((doses.GRANTED + 1, 2 * MOST_ARMS))
         room = 2 * MOST_ARMS, doses.MOST_LOADS
         self._loads = np.zeros(room, np.int32), np.zeros(room, np.float32), np.zeros(room[0], np.int64)
 
@@ -60,34 +62,26 @@ class Dispatcher:
         gear, site = self._gear, self._site
         stems.price(gear, self._screen.opens_at, now)
         tests = self._arms[: design.design_tests(gear, site.classes, self._arms, now, self._dice)].copy()
-        wishes = join([self._of_faults(now), self._of_trials(scores, now), self._of_sites(scores, watched, now)])
+        wishes = join([self._of_faults(now), self._of_trials(scores), self._of_sites(scores, watched, now)])
         wishes = join([wishes, self._extents.wishes(EXTENT_RANK)])
         wishes = wishes[np.argsort(-wishes["rank"], kind="stable")[:MOST_WISHES]]
         count = design.design(
             gear, self._screen, self._trials.tables, wishes, self._arms, self._owners, now, self._dice
         )
         urgent, leads = join([self._replays(now), tests]), self._leads(now)
-        looks_from = int(np.searchsorted(self._owners[:count], np.count_nonzero(wishes["rank"] >= TRIAL_RANK)))
-        arms = join([urgent, self._arms[:looks_from], leads, self._arms[looks_from:count]])
-        owners = np.concatenate(
-            [
-                np.full(len(urgent), -1),
-                self._owners[:looks_from],
-                np.full(len(leads), -2),
-                self._owners[looks_from:count],
-            ]
-        )
-        promising = int(np.sum(wishes["rank"] >= TRIAL_RANK + PROMISING + self._screen.opens_at / 2))
-        rates, promising = site.rates, len(urgent) + int(np.searchsorted(self._owners[:count], promising))
+        arms, rates = join([urgent, self._arms[:count], leads]), site.rates
+        own = wishes["rank"][self._owners[:count]]
+        ranks = np.concatenate([np.full(len(urgent), doses.TOP_RANK), own, np.full(len(leads), LOOK_RANK)])
         unmarked = UNMARKED_SHARE * site.scope.share * (rates.follow_up - rates.marked)
         kept = doses.share_out(
             gear,
             arms,
-            owners,
-            promising,
+            ranks,
+            LIKELY_RANK,
             float(unmarked),
             float(rates.marked),
             site.probing.nic_cap / 2,
+            self._shares,
             self._scratch,
             *self._loads,
             self._dice,
@@ -122,7 +116,7 @@ class Dispatcher:
         wishes["long_share"] = self._gear.nodes["is_slow"][wishes["node"]] & (wishes["sending"] == ROUTED)
         return wishes
 
-    def _of_trials(self, scores: np.ndarray, now: float) -> np.ndarray:
+    def _of_trials(self, scores: np.ndarray) -> np.ndarray:
         gear, trials = self._gear, self._trials.tables.trials
         trials = trials[slots := np.flatnonzero(trials["stage"]).tolist()]
         sites = np.array([trials["node"], trials["sending"], trials["traffic"]], int)
@@ -131,10 +125,8 @@ class Dispatcher:
         is_loud = trials["whole_runs"] + trials["cut_runs"] > LOUD_RUNS
         is_paged = [slot in self._trials.refined and self._trials.refined[slot].finding.is_critical for slot in slots]
         wishes["rate"] = np.where(is_likely & ~is_loud, TRIAL_RATE, SLOW_TRIAL_RATE) / (1 + np.array(is_paged, bool))
-        stuck_s = (now - trials["began_at"] - 3).clip(0)
-        wishes["rank"] = TRIAL_RANK + (trials["promise"] + score / 2 + 10 * is_loud - 2 * stuck_s).clip(0) * ~np.array(
-            is_paged, bool
-        )
+        odds = trials["promise"] + (score - self._screen.opens_at + 2).clip(0, 2 * HEADROOM)
+        wishes["rank"] = TRIAL_RANK + np.where(is_paged, 1, odds / ODDS_OF_RANK)
         lean = np.sign((trials["cut_runs"] - 2 * trials["whole_runs"]).round() // 2).astype(int)
         wishes["long_share"], wishes["ways"], wishes["is_refining"] = np.take(LONG_SHARES, lean + 1), 4, is_refining
         wishes["long_share"][gear.nodes["is_mute"][trials["node"]] & (trials["sending"] == ROUTED)] = 1
@@ -144,7 +136,7 @@ class Dispatcher:
         at_hosts, is_eaten = (trials["sending"] == ROUTED) & (trials["node"] >= gear.first_tor), lost[:, OUT, BEFORE]
         has_lost_replies = lost[:, [BACK, POOLED]].any(axis=(1, 2))
         wishes["twins"] = np.where(at_hosts & ~is_eaten & ~has_lost_replies, NO_CONTROL, controls)
-        wishes["twin_ratio"] = np.where(lost.any(axis=(1, 2)), *TWIN_RATIOS)
+        wishes["twin_ratio"] = np.where(trials["promise"] > 0, *TWIN_RATIOS)
         needs_mirror = is_eaten & (trials["whole_runs"] > 0.5)
         wishes["uplinks"] = at_hosts * np.where(needs_mirror, MARKED, controls * has_lost_replies)
         return wishes
@@ -172,14 +164,10 @@ class Dispatcher:
         part = np.choose(sending, (0, PARTS - 1, 3))
         look = (LOOK_RATE - screen.paces[node * PARTS + part, traffic]) * (score > least[sending, 0])
         wishes["rate"] = np.maximum(look / (1 + wishes["is_marked"]), watched[node, sending, traffic])
-        wishes["rank"] = np.where(
-            look > 0,
-            LOOK_RANK + score.clip(max=TRIAL_RANK - LOOK_RANK - 1),
-            WATCH_RANK + np.random.default_rng(int(self._dice[0])).random(len(sites)),
-        )
-        is_only_test = wishes["is_marked"] & is_routed & (watched[node, sending, traffic] >= MARKED_WATCH_RATE)
-        wishes["rank"][is_only_test] = TRIAL_RANK + 1 + wishes["rank"][is_only_test] / LOOK_RANK / 4
-        wishes["long_share"] = is_routed & nodes["is_slow"][node]
+        is_watched = watched[node, sending, traffic] > 0
+        wishes["rank"] = np.maximum(LOOK_RANK + score.clip(max=screen.opens_at) / ODDS_OF_RANK, WATCH_RANK * is_watched)
+        wishes["rank"] += np.random.default_rng(int(self._dice[0])).random(len(sites)) / 10  # for turns at MOST_WISHES
+        wishes["long_share"] = is_routed & (nodes["is_slow"] | nodes["is_mute"])[node]
         wishes["ways"], wishes["is_single"] = np.where(is_routed & ~wishes["is_marked"], 1, 2), True
         return wishes[(wishes["rate"] > 0) & ~(wishes["is_marked"] & (tables.slot_of[node, sending, traffic] != NONE))]
 

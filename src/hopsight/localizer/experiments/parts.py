@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import HOST
-from hopsight.localizer.experiments.gear import is_blocked, port_to, side_towards
+from hopsight.localizer.experiments.gear import LOUD, is_blocked, port_to, side_towards
 from hopsight.topology.graph import LOWER, NONE, UPPER
 
 FROM_ABOVE, FROM_BELOW, TO_ABOVE, TO_BELOW, EAST_WEST, PARTS = range(6)
@@ -74,8 +74,10 @@ def known_loss(gear, behind, node, is_pinned, now):
     if node < 0:
         return 0.0
     state, port = gear.nodes[node], port_to(gear, behind, node)
-    if is_pinned and (now < state["overrun_until"] or (port != NONE and is_blocked(gear, port))):
+    if is_pinned and port != NONE and is_blocked(gear, port):
         return 1.0
+    if is_pinned and now < state["overrun_until"]:  # how much is not known
+        return state["loss"] + 2 * LOUD
     return state["loss"] + (max(gear.links[port]["loss"], gear.links[port]["is_dead"]) if port != NONE else 0.0)
 
 

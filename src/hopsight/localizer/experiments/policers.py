@@ -22,9 +22,9 @@ from hopsight.cluster.experiments import (
     SEVERAL,
     TAIL,
 )
-from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, Gear
-from hopsight.localizer.experiments.tags import has_large_probes
-from hopsight.topology.graph import NONE
+from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, Gear, first_port, is_heard
+from hopsight.localizer.experiments.tags import has_large_probes, site_of
+from hopsight.topology.graph import LOWER, NONE, UPPER
 
 SIGNS = 3  # chosen: runs that were cut short, beyond those that chance would cut
 MEMORY_S = 0.25  # chosen: a few rounds
@@ -33,10 +33,12 @@ BASELINE_SETTLE_S = 1.3  # derived: the same for the baseline, which is planned 
 KEPT_SHARE = 0.88  # chosen: of the rate that got through
 MOST_S = 1.5  # chosen: the most that got through is forgotten over so long
 COPIES_MOST_KEPT = 0.9  # chosen: the same for a mirror, at each report of an analyzer
-FIRST_GROWTHS = 0.06, 0.25, 0.2  # chosen: of each kind's limit, a second, until it has been met twice
-GROWTH = 0.015  # chosen: and afterwards
+FIRST_GROWTHS = 0.01, 0.25, 0.1  # chosen: of each kind's limit, a second, until it has been met twice
+GROWTH = 0.005  # chosen: and afterwards
 LEAST = (60.0, 6000.0, 200.0)  # chosen: loopbacks, copies, and replies from one NIC
 FORGOTTEN = 200_000.0  # chosen: a limit that has grown so far binds nothing
+UNCOPIED = 40, 1000  # chosen: large probes in a row with no copy: more than a run; and than a policer misses
+UNCOPIED_S = 20.0  # chosen: after about so long, large ones are tried again
 COPIES_KEPT = 300.0  # chosen: a mirror's loss is that of so many copies
 
 
@@ -54,14 +56,19 @@ def _nics(gear, rack):
 
 @inner
 def note_copies(node, is_large, due, missed):
-    """A copy of a large probe may be too long for the management path."""
     size, kept = int(is_large), math.exp(-due / COPIES_KEPT)
     node["due"][size], node["missed"][size] = node["due"][size] * kept + due, node["missed"][size] * kept + missed
-    copies_small = node["missed"][0] < 0.5 * node["due"][0]
-    if is_large and due and copies_small and node["missed"][1] > max(0.99 * node["due"][1], 10):
-        node["copies_only_small"] = True
-    elif is_large and missed < due:
-        node["copies_only_small"] = False
+    node["uncopied"] += missed * (is_large and missed == due)
+
+
+@inner
+def _review_sizes(gear, node, seconds, now):
+    """A copy of a large probe may be too long for the management path. A policed mirror misses whole runs too."""
+    state = gear.nodes[node]
+    copies_small = is_heard(gear, node, now) and state["missed"][0] <= 0.5 * state["due"][0]
+    least = UNCOPIED[int(gear.policers[COPIES, node]["limit"] < np.inf)]
+    state["uncopied"] = min(state["uncopied"], 4 * least) * max(1 - seconds / UNCOPIED_S, 0) * copies_small
+    state["copies_only_small"] = state["uncopied"] > least
 
 
 @hot
@@ -88,6 +95,12 @@ def note_passages(gear, passages, now):
                 _note(gear.policers[COPIES, mirror], counts[DUE] + counts[NEXT], counts[MISSED], uncopied)
                 if row["rack"] == NONE or gap == BEFORE:
                     note_copies(gear.nodes[mirror], is_large, counts[DUE], counts[MISSED])
+                    # On its way up a loopback has shed more layers, so its copy may fit where the first did not.
+                    if is_large and counts[MISSED] < counts[DUE] and row["hop"] + gap == gear.graph.level[mirror]:
+                        gear.nodes[mirror]["uncopied"] = 0
+            elif is_large and gap == BEFORE and row["hop"] == gear.graph.level[site_of(row["arm"])[0]]:
+                # With no copy of a routed probe, nothing shows which switch it took.
+                gear.nodes[site_of(row["arm"])[0]]["uncopied"] += counts[MISSED] * (counts[MISSED] == counts[DUE])
 
 
 @hot
@@ -102,13 +115,14 @@ def note_census(gear, mirrors, now):
 
 @inner
 def _presume_alike(gear, node):
-    """Switches of one level tend to be set up alike. Each would otherwise have to be overrun to find that out."""
-    limits, level, met = gear.policers[DECAP], gear.graph.level, 0
-    for other in range(gear.switches):
-        met += level[other] == level[node] and limits[other]["met_at"] > -np.inf
-    for other in range(gear.switches if met > 2 else 0):
-        if level[other] == level[node] and limits[other]["limit"] == np.inf:
-            limits[other]["limit"] = max(limits[node]["limit"], limits[other]["most"])
+    """Siblings tend to be set up alike. Each would otherwise have to be overrun to find that out."""
+    above, limits, met = gear.graph.peer[first_port(gear, node, UPPER)], gear.policers[DECAP], 0
+    siblings = gear.graph.peer[first_port(gear, above, LOWER) : first_port(gear, above, LOWER + 1)]
+    for other in siblings:
+        met += limits[other]["met_at"] > -np.inf
+    for other in siblings:
+        if met > 1 and limits[other]["limit"] == np.inf:
+            limits[other]["limit"] = max(limits[node]["limit"], KEPT_SHARE * limits[other]["most"])
             limits[other]["growth"] = FIRST_GROWTHS[DECAP]
 
 
@@ -117,7 +131,9 @@ def _lower_limit(policer, kind, now):
     """The first estimate is rough, so the limit then grows fast until it is met again."""
     if now - policer["met_at"] > BASELINE_SETTLE_S:
         policer["growth"] = FIRST_GROWTHS[kind] if policer["met_at"] == -np.inf else GROWTH
-    policer["limit"], policer["met_at"] = max(KEPT_SHARE * policer["most"], LEAST[kind]), now
+    is_kept_to = kind == DECAP and now - policer["met_at"] > BASELINE_SETTLE_S  # and it was overrun all the same
+    most = min(policer["most"], policer["limit"]) if is_kept_to else policer["most"]
+    policer["limit"], policer["met_at"] = max(KEPT_SHARE * most, LEAST[kind]), now
 
 
 @inner
@@ -148,6 +164,8 @@ def note_copy_rates(gear: Gear, rates: np.ndarray) -> None:
 def review(gear, seconds, now):
     """Returns whether any switch is now known to be dropping loopbacks, and was not."""
     kept, is_news = math.exp(-seconds / MEMORY_S), False
+    for node in range(gear.switches):
+        _review_sizes(gear, node, seconds, now)
     for kind in (DECAP, COPIES, REPLIES):
         for node in range(gear.switches):
             policer, state = gear.policers[kind, node], gear.nodes[node]
@@ -159,7 +177,8 @@ def review(gear, seconds, now):
                 continue
             if kind != COPIES:
                 _measure(policer, seconds)
-            if policer["signs"] >= SIGNS and not (kind == REPLIES and state["is_slow"]):
+            is_full = kind == DECAP and policer["load"] + policer["steady"] > KEPT_SHARE * policer["limit"]
+            if policer["signs"] >= (1 if is_full else SIGNS) and not (kind == REPLIES and state["is_slow"]):
                 if kind == DECAP:
                     is_news |= state["overrun_until"] < now
                     settle_s = BASELINE_SETTLE_S if policer["steady"] > policer["load"] else SETTLE_S

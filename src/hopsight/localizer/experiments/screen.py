@@ -185,6 +185,11 @@ def _raise(gear, screen, loss, usual, weight):
     count, known = suspects_of(gear, loss, entries)
     loss["floor"] += known
     if loss["floor"] > LOUD:
+        # It is not held against those entries. So the probes that got through the same way cannot count for them.
+        survivors = loss["probes"] * loss["is_steady"] * max(1 / loss["floor"] - 1, 0)
+        for entry in entries[:count]:
+            if entry < screen.passed.shape[1]:
+                screen.passed[period_of(loss["at"]), entry, traffic] -= survivors
         return False
     if loss["is_marked"] and known > screen.sought[0] / 2:  # a trial's controls can tell more than the screen
         return True
@@ -232,8 +237,10 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
             if is_by_host and gear.nodes[row["path"][row["outward_hops"]]]["is_slow"]:
                 continue
             weight = 0.0 if is_by_host else 2.0 if row["shape"] == ENTIRE or row["shape"] == DAMAGED else 1.0
-            if hops > 1 and row["shape"] != DAMAGED:  # on a stem, which other probes test far better
-                continue
+            if hops > 1 and row["shape"] != DAMAGED:  # on a stem, or where a mirror is dark
+                weight = 0.0
+                if not loss["is_steady"]:
+                    continue
             if row["nic"] != NONE and row["last"] == 2 * row["outward_hops"]:
                 rack = row["path"][row["outward_hops"]] - gear.first_tor
                 screen.replies[rack, row["traffic"], 0] += 1
@@ -386,15 +393,17 @@ def _excuse(gear, screen, tor, traffic):
 
 
 @inner
-def _sum_up_pods(screen, racks, traffic, kept, pods):
-    """A rack's control is the other racks of its pod, whose probes take the same ways; less the worst of those."""
+def _sum_up_pods(screen, racks, floors, traffic, kept, pods):
+    """A rack's control is the other racks of its pod, whose probes take the same ways; less the worst of those. None
+    counts for much more than the pod's last `floors`, since several may have troubles of their own."""
     pods[:] = 0
     for rack in range(len(racks)):
         counts, pod = racks[rack, traffic], pods[screen.pod_of[rack]]
         counts[0], counts[1] = counts[0] * kept, counts[1] * kept
-        pod[0], pod[1] = pod[0] + counts[0], pod[1] + counts[1]
-        if counts[0] > pod[2]:
-            pod[2], pod[3] = counts[0], counts[1]
+        lost = min(counts[0], 2 + 1.5 * floors[rack, traffic] * counts[1])
+        pod[0], pod[1] = pod[0] + lost, pod[1] + counts[1]
+        if lost > pod[2]:
+            pod[2], pod[3] = lost, counts[1]
     for pod in pods:
         pod[0] = (pod[0] - pod[2]) / (pod[1] - pod[3] + 2000)
 
@@ -403,10 +412,10 @@ def _sum_up_pods(screen, racks, traffic, kept, pods):
 def _measure_racks(gear, screen, seconds, pods):
     kept = math.exp(-seconds / RACK_S)
     for traffic in range(screen.scores.shape[1]):
-        _sum_up_pods(screen, screen.replies, traffic, kept, pods)
+        _sum_up_pods(screen, screen.replies, screen.reply_floors, traffic, kept, pods)
         for rack in range(len(screen.racks)):
             screen.reply_floors[rack, traffic] = pods[screen.pod_of[rack], 0]
-        _sum_up_pods(screen, screen.racks, traffic, kept, pods)
+        _sum_up_pods(screen, screen.racks, screen.rack_floors, traffic, kept, pods)
         for rack in range(len(screen.racks)):
             floor = max(pods[screen.pod_of[rack], 0], gear.nodes[gear.first_tor + rack]["loss_above"])
             if floor > NOISY >= screen.rack_floors[rack, traffic]:

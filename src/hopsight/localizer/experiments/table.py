@@ -37,6 +37,7 @@ from hopsight.cluster.experiments import (
 from hopsight.localizer.experiments.gear import (
     SETTLED_S,
     first_port,
+    has_large_copies,
     is_blocked,
     is_heard,
     missed_share,
@@ -76,14 +77,19 @@ LATELY_S = 4.0  # chosen: over which a trial counts the runs that it has lost wh
 PASS_ODDS = 2.0  # chosen: the most that one pass may say against a rival, so that no single moment decides
 TAINT_ODDS, TAINT_S = -3.5, 1.5  # chosen: a rival that loses its control's probes is left out until it has stopped
 MOST_MISSED = 0.4  # chosen: of a mirror's copies; a gap that ends at one that misses more is left out
-LEAST_MISSED = 0.01  # derived: and each is taken to miss so many, since only its last 300 copies are counted
+UNSEEN_MISSED, UNSEEN_DUE = 3, 300  # derived: a mirror that has missed none of n copies may yet miss 3 in n
+# Chosen: where a larger share dies just beyond a gap, too few get on to test its far mirror, whose every lapse then
+# looks like loss in the gap.
+MOST_NEXT = 0.35
+BEYOND_S = 1.0  # chosen: over which the loss just beyond a gap is measured, and its far mirror's
+BACKGROUND = 4e-5  # given: the most that two sound switches lose, one on each side of a gap
 MOST_MISPLACED = 0.25  # chosen: a reading is left out if loss just beyond may have put so many losses in it
 WITNESS_S = 0.06  # chosen: a round and a half. A run that died whole counts only if others got over its link so lately
 SPELL_S = 0.07  # chosen: over a round, so that one moment is never two spells
 FULL_SHARE, STEADY_SHARE = 0.22, 0.55  # chosen: of runs, the most that a full queue hits; and what a loud fault does
 STEADY_PASS_ODDS = 5.0  # chosen: as PASS_ODDS
 TWIN_LOSSES = 3  # chosen: after so many, a trial's twins are marked, to learn where they are lost
-PROMISE_RATE, EVENT_PROMISE, MOST_PROMISE = 2e-4, 1.9, 12.0  # chosen: a running test of loss at that rate
+PROMISE_RATE, MOST_PROMISE = 1e-4, 12.0  # chosen: each gap has a running test of loss at that rate, with this ceiling
 PROMISE_DRIFT = 0.5  # chosen: a second, so that a trial which gets no probes ends
 
 FREE, TRYING, REFINING = range(3)
@@ -94,7 +100,7 @@ TRIAL = np.dtype(
         ("lost_at", "f8"),
         ("lingers_until", "f8"),
         ("node", "i4"),
-        ("promise", "f4"),  # the log of the odds that it is losing probes at all. Its table is cleared at 0
+        ("promise", "f4"),  # the highest of its gaps
         ("twin_losses", "f4"),
         ("whole_runs", "f4"),  # lost, fading; and those that lost a part
         ("cut_runs", "f4"),
@@ -115,15 +121,29 @@ CONTROL = np.dtype(
         ("odds", "f4"),  # that the arms lose there and their controls do not, against both losing alike
         ("own", "f4"),  # probes of the moment
         ("control", "f4"),
+        ("own_runs", "f4"),  # and their runs
+        ("control_runs", "f4"),
         ("own_events", "f4"),  # since the last pass
+        ("own_whole", "f4"),  # those of them that took a whole run
         ("control_events", "f4"),
     ],
     align=True,
 )
 STEADY = np.dtype([("odds", "f4"), ("gain", "f4")])  # that most long runs lose a probe; since the last pass
-# `next` and `onward` are the probes that got to its far point, and were last seen there or were not; of all readings.
 GAP = np.dtype(
-    [("spell_at", "f8"), ("spells", "i4"), ("steady", "f4"), ("has_news", "?"), ("next", "f4"), ("onward", "f4")],
+    [
+        ("spell_at", "f8"),
+        ("spells", "i4"),
+        ("steady", "f4"),
+        ("promise", "f4"),  # the log of the odds that probes are being lost in it. Its counts begin again under 0
+        ("probes", "f4"),  # these two are the sums of its counts
+        ("misplaced", "f4"),
+        ("next", "f4"),  # these four fade: probes that were last seen at its far point,
+        ("onward", "f4"),  # those that got further,
+        ("missed", "f4"),  # those of them that left no copy there,
+        ("stopped", "f4"),  # and how far the first exceed MOST_NEXT, in readings that were left out too
+        ("has_news", "?"),
+    ],
     align=True,
 )
 
@@ -137,7 +157,8 @@ class Tables(NamedTuple):
     counts: np.ndarray  # by leg, gap, ENTRY or EXIT, column, and what is counted
     steady: np.ndarray  # STEADY, by leg, gap, ENTRY or EXIT, and column
     controls: np.ndarray  # CONTROL, by leg, gap and the rival's column
-    uplinks: np.ndarray  # by column: the probes of the moment that UPLINK arms have sent over it
+    uplinks: np.ndarray  # CONTROL, by column: what UPLINK arms have sent over it
+    unpinned: np.ndarray  # scratch: the slots of the ROUTED trials above the racks
 
     @classmethod
     def of(cls, site: Site, slots: int) -> "Tables":
@@ -149,7 +170,8 @@ class Tables(NamedTuple):
             np.zeros((slots, LEGS, 2, 2, columns, COUNTED), np.float32),
             np.zeros((slots, LEGS, 2, 2, columns), STEADY),
             np.zeros((slots, LEGS, 2, columns), CONTROL),
-            np.zeros((slots, columns), np.float32),
+            np.zeros((slots, columns), CONTROL),
+            np.zeros(slots, np.int64),
         )
 
 
@@ -167,7 +189,7 @@ def column_of(gear, node, other, nic):
 @inner
 def _clear_gap(gear, tables, slot, leg, gap):
     summary = tables.gaps[slot, leg, gap]
-    summary["spells"] = summary["steady"] = summary["next"] = summary["onward"] = 0
+    summary["spells"] = summary["steady"] = summary["promise"] = summary["probes"] = summary["misplaced"] = 0
     for column in _columns(gear, tables.trials[slot]["node"]):
         control = tables.controls[slot, leg, gap, column]
         control["odds"] = min(control["odds"], 0)
@@ -185,6 +207,13 @@ def clear(gear, tables, slot, now):
             _clear_gap(gear, tables, slot, leg, gap)
 
 
+@inner
+def _fade(control, kept):
+    control["own"], control["control"] = control["own"] * kept, control["control"] * kept
+    control["own_runs"], control["control_runs"] = control["own_runs"] * kept, control["control_runs"] * kept
+    control["own_events"] = control["own_whole"] = control["control_events"] = 0
+
+
 @hot
 def forget_controls(gear, tables, slot):
     for leg in range(LEGS):
@@ -192,8 +221,9 @@ def forget_controls(gear, tables, slot):
             for column in _columns(gear, tables.trials[slot]["node"]):
                 control = tables.controls[slot, leg, gap, column]
                 control["odds"] = max(control["odds"], 0)
-                control["tainted_until"] = control["control_events"] = control["own_events"] = 0
-                control["own"] = control["control"] = tables.uplinks[slot, column] = 0
+                control["tainted_until"] = 0
+                _fade(control, 0.0)
+                _fade(tables.uplinks[slot, column], 0.0)
 
 
 @inner
@@ -219,7 +249,8 @@ def is_readable(gear, row, gap, now):
     near, far = (node, row["ahead"]) if gap == AFTER else (row["behind"], node)
     if not counts[PROBES] or near == HOST or near == NONE or missed_at(gear, row, gap) > MOST_MISSED:  # noqa: SIM109
         return False
-    if counts[DIED] <= counts[NEXT] and counts[NEXT] * max(missed_at(gear, row, gap), LEAST_MISSED) > MOST_MISPLACED:
+    misplaced = counts[NEXT] * max(missed_at(gear, row, gap), UNSEEN_MISSED / UNSEEN_DUE)
+    if counts[DIED] <= counts[NEXT] and misplaced > MOST_MISPLACED:
         return False
     if counts[DAMAGED] and gap == BEFORE:  # a switch copies a probe as it came in
         return False
@@ -237,12 +268,32 @@ def is_readable(gear, row, gap, now):
 
 
 @inner
+def _missed_lately(summary):
+    return (summary["missed"] + UNSEEN_MISSED) / (summary["onward"] + UNSEEN_DUE)
+
+
+@inner
+def _misplaced_lately(summary):
+    """The share of probes that seem lost in the gap, and were lost just beyond it."""
+    return _missed_lately(summary) * summary["next"] / (summary["next"] + summary["onward"] + 1e-9)
+
+
+@inner
+def _add_compared(control, counts, events):
+    control["own"], control["own_runs"] = control["own"] + counts[PROBES], control["own_runs"] + counts[RUNS]
+    control["own_events"], control["own_whole"] = control["own_events"] + events, control["own_whole"] + counts[ENTIRE]
+
+
+@hot
 def _add_own(gear, tables, slot, row, leg, gap):
     counts, trial, missed = row["counts"][gap], tables.trials[slot], missed_at(gear, row, gap)
     hit = counts[SINGLE] + counts[SEVERAL] + counts[ENTIRE] * (counts[SEVERAL] > 0)
     steady = hit * math.log(STEADY_SHARE / FULL_SHARE)
     steady += (counts[LONG_RUNS] - hit) * math.log((1 - STEADY_SHARE) / (1 - FULL_SHARE))
-    missed = max(missed, LEAST_MISSED)
+    summary = tables.gaps[slot, leg, gap]
+    missed = min(max(missed, _missed_lately(summary)), MOST_MISSED)
+    misplaced = counts[NEXT] * missed / (1 - missed)
+    summary["probes"], summary["misplaced"] = summary["probes"] + counts[PROBES], summary["misplaced"] + misplaced
     for end in (ENTRY, EXIT):
         other = row["ahead"] if end == EXIT else row["behind"]
         column = UNKNOWN if leg == POOLED and end == EXIT else column_of(gear, row["node"], other, row["nic"])
@@ -251,30 +302,26 @@ def _add_own(gear, tables, slot, row, leg, gap):
         for counted in KEPT:
             is_sent = counted <= PROBES
             tables.counts[slot, leg, gap, end, sent_by if is_sent else column, counted] += counts[counted]
-        tables.counts[slot, leg, gap, end, column, MISPLACED] += counts[NEXT] * missed / (1 - missed)
+        tables.counts[slot, leg, gap, end, column, MISPLACED] += misplaced
         tables.steady[slot, leg, gap, end, sent_by]["gain"] += steady
         if end == gap:
-            control = tables.controls[slot, leg, gap, column]
-            control["own"] += counts[PROBES]
-            control["own_events"] += events_in(counts)
+            _add_compared(tables.controls[slot, leg, gap, column], counts, events_in(counts))
     tables.steady[slot, leg, gap, ENTRY, UPLINKS]["gain"] += steady  # for all ports together
     for column in (UPLINKS, MIRROR):
-        tables.controls[slot, leg, gap, column]["own"] += counts[PROBES]
-        tables.controls[slot, leg, gap, column]["own_events"] += (
-            counts[ENTIRE] if column == MIRROR else events_in(counts)
-        )
+        compared = counts[ENTIRE] if column == MIRROR else events_in(counts)
+        _add_compared(tables.controls[slot, leg, gap, column], counts, compared)
     tables.controls[slot, leg, gap, MIRROR]["control_events"] += counts[DARK] * (
         counts[DARK] > 3 * missed**3 * counts[RUNS] + 1
     )
     events = events_in(counts) + counts[DAMAGED]
     if events:
         trial["has_lost"][leg, gap] = trial["has_news"] = tables.gaps[slot, leg, gap]["has_news"] = True
-    if leg != POOLED:
-        rival = row["ahead"] if gap == AFTER else row["behind"]
-        is_known = rival >= 0 and gear.nodes[rival]["loss"] > 0
-        beyond_chance = max(events + counts[ENTIRE] - 2 * counts[NEXT] * missed, 0) * (not is_known)
+    rival = row["ahead"] if gap == AFTER else row["behind"]
+    if rival < 0 or not gear.nodes[rival]["loss"]:
+        each = math.log1p(PROMISE_RATE / (BACKGROUND / 2 + 2 * _misplaced_lately(summary)))
+        summary["promise"] += each * (events + counts[ENTIRE]) - PROMISE_RATE * counts[PROBES]
+    if leg != POOLED or rival == NONE:  # otherwise it has been counted by its uplink
         gaps = 4 if trial["sending"] == ROUTED else 2
-        trial["promise"] += EVENT_PROMISE * beyond_chance - PROMISE_RATE * counts[PROBES] / gaps
         trial["whole_runs"] += counts[ENTIRE]
         trial["cut_runs"] += events - counts[ENTIRE]
         trial["long_probes"] += counts[LONG_PROBES] / gaps
@@ -283,24 +330,26 @@ def _add_own(gear, tables, slot, row, leg, gap):
 
 
 @inner
-def _add_control(control, probes, events):
-    control["control"] += probes
+def _add_control(control, probes, runs, events):
+    control["control"], control["control_runs"] = control["control"] + probes, control["control_runs"] + runs
     control["control_events"] += events
 
 
 @inner
-def _add_uplink(gear, tables, slot, leaf, probes, events):
-    tables.uplinks[slot, column_of(gear, tables.trials[slot]["node"], leaf, NONE)] += probes
+def _add_uplink(gear, tables, slot, leaf, probes, runs, events):
+    _add_control(tables.uplinks[slot, column_of(gear, tables.trials[slot]["node"], leaf, NONE)], probes, runs, events)
     tables.controls[slot, POOLED, AFTER, UPLINKS]["control_events"] += events
 
 
-@inner
+@hot
 def _read_own(gear, tables, slot, row, leg, gap, now):
     node, rival = row["node"], row["ahead"] if gap == AFTER else row["behind"]
-    tables.gaps[slot, leg, gap]["next"] += row["counts"][gap, NEXT]
-    tables.gaps[slot, leg, gap]["onward"] += row["counts"][gap, DUE]
+    summary, counts = tables.gaps[slot, leg, gap], row["counts"][gap]
+    summary["stopped"] += counts[NEXT] - MOST_NEXT * (counts[NEXT] + counts[DUE])
     if not is_readable(gear, row, gap, now):
         return
+    summary["next"], summary["onward"] = summary["next"] + counts[NEXT], summary["onward"] + counts[DUE]
+    summary["missed"] += counts[MISSED]
     for other in (row["behind"], row["ahead"]):  # a link's fault that has been shown must not hide another
         column = column_of(gear, node, other, row["nic"])
         is_lossy = column != UNKNOWN and gear.links[first_port(gear, node, UPPER) + column]["loss"] > 0
@@ -312,7 +361,7 @@ def _read_own(gear, tables, slot, row, leg, gap, now):
     if column != UNKNOWN or rival == HOST or row["counts"][gap, DAMAGED]:
         _add_own(gear, tables, slot, row, leg, gap)
     if row["behind"] == HOST and now >= tables.controls[slot, POOLED, gap, UNKNOWN]["tainted_until"]:
-        _add_own(gear, tables, slot, row, POOLED, gap)
+        _add_own(gear, tables, slot, row, np.int64(POOLED), gap)
 
 
 @inner
@@ -320,27 +369,48 @@ def _read_twin(gear, tables, slot, row, leg, gap, now):
     counts, rival = row["counts"][gap], row["ahead"] if gap == AFTER else row["behind"]
     column, events = column_of(gear, tables.trials[slot]["node"], rival, NONE), events_in(counts) + counts[TAIL]
     near = row["node"] if gap == AFTER else rival
-    if near >= 0 and row["rack"] == NONE and near != rival and now < gear.nodes[near]["overrun_until"]:
+    if near >= 0 and row["rack"] == NONE and now < gear.nodes[near]["overrun_until"]:
         return
     if column != UNKNOWN:
-        _add_control(tables.controls[slot, leg, gap, column], counts[PROBES], events)
+        _add_control(tables.controls[slot, leg, gap, column], counts[PROBES], counts[RUNS], events)
     is_left_out = column != UNKNOWN and now < tables.controls[slot, leg, gap, column]["tainted_until"]
     if row["behind"] == HOST and gap == AFTER and not is_left_out:
-        _add_control(tables.controls[slot, POOLED, gap, UNKNOWN], counts[PROBES], events)
+        _add_control(tables.controls[slot, POOLED, gap, UNKNOWN], counts[PROBES], counts[RUNS], events)
+
+
+@inner
+def _read_unpinned(gear, tables, slot, row, now):
+    """Hashing deals routed probes out at random, so all of them serve every such trial: as its own or as its twins."""
+    trial, leg = tables.trials[slot], BACK if row["hop"] >= gear.levels else OUT
+    is_alike = has_large_probes(row["arm"]) == has_large_copies(gear, np.int64(trial["node"]))
+    is_alike &= trial["traffic"] == site_of(row["arm"])[2]
+    for gap in range(2 if is_alike and gear.graph.level[row["node"]] == gear.graph.level[trial["node"]] else 0):
+        if row["node"] == trial["node"]:
+            _read_own(gear, tables, slot, row, leg, gap, now)
+        else:
+            _read_twin(gear, tables, slot, row, leg, gap, now)
 
 
 @hot
 def add_passages(gear, tables, passages, now):
+    unpinned = 0
+    for slot, trial in enumerate(tables.trials):
+        if trial["stage"] != FREE and trial["sending"] == ROUTED and trial["node"] < gear.first_tor:
+            tables.unpinned[unpinned], unpinned = slot, unpinned + 1
     for row in passages:
         (node, sending, traffic), role = site_of(row["arm"]), role_of(row["arm"])
-        slot = tables.slot_of[node, sending, traffic]
+        if row["rack"] != NONE and row["node"] < gear.first_tor:
+            for slot in tables.unpinned[: unpinned * (row["node"] != NONE and role in (OWN, TWIN))]:
+                _read_unpinned(gear, tables, slot, row, now)
+            continue
+        slot = np.int64(tables.slot_of[node, sending, traffic])
         if slot == NONE or row["node"] == NONE or gear.graph.level[row["node"]] != gear.graph.level[node]:
             continue
         leg = BACK if row["rack"] != NONE and row["hop"] >= gear.levels else OUT
         if role == UPLINK:
             before, after = row["counts"][BEFORE], row["counts"][AFTER]
-            _add_uplink(gear, tables, slot, row["ahead"], after[PROBES], events_in(after) + after[TAIL])
-            _add_control(tables.controls[slot, OUT, BEFORE, MIRROR], before[PROBES], before[DARK])
+            _add_uplink(gear, tables, slot, row["ahead"], after[PROBES], after[RUNS], events_in(after) + after[TAIL])
+            _add_control(tables.controls[slot, OUT, BEFORE, MIRROR], before[PROBES], before[RUNS], before[DARK])
         for gap in range(2 if role == OWN or role == OWN_PORT or role == TWIN else 0):  # noqa: SIM109
             if row["node"] == node:
                 _read_own(gear, tables, slot, row, leg, gap, now)
@@ -358,78 +428,103 @@ def add_tallies(gear, tables, tallies):
             continue
         hop, probes = gear.graph.level[node] + 2 * (sending == BELOW), row["answered"] + lost
         if role == UPLINK:
-            _add_uplink(gear, tables, slot, hop_of(gear, row, hop + 1), probes, lost)
+            _add_uplink(gear, tables, slot, hop_of(gear, row, hop + 1), probes, probes, lost)
         for gap in range(2 if role == TWIN else 0):
             column = column_of(gear, node, hop_of(gear, row, hop + 2 * gap - 1), NONE)
-            _add_control(tables.controls[slot, OUT, gap, column], probes, lost)
+            _add_control(tables.controls[slot, OUT, gap, column], probes, probes, lost)
         tables.trials[slot]["twin_losses"] += lost
         if tables.trials[slot]["twin_losses"] >= TWIN_LOSSES:
             forget_controls(gear, tables, slot)
 
 
 @inner
-def _compare(control, kept, now):
-    """Returns whether the rival has just been found to lose its control's probes."""
+def _odds_of_one(own, control):
+    """Against the rival, from one loss of the arm's, where it and its control were exposed so much."""
+    ratio = min(control / (own + 1e-9), MOST_RATIO)
+    return math.log((1 + ratio) / (1 + SPARED * ratio))
+
+
+@inner
+def _compare(control, seconds, kept, now):
+    """Returns whether the rival has just been found to lose its control's probes. An outage or a black hole takes a
+    run whole, however long it is. So for those losses the two are compared by their runs, and not by their probes."""
     is_news = False
     if control["own_events"] or control["control_events"]:
-        ratio = min(control["control"] / (control["own"] + 1e-9), MOST_RATIO)
-        each = math.log((1 + ratio) / (1 + SPARED * ratio))
-        gain = (control["own_events"] + control["control_events"]) * each + control["control_events"] * math.log(SPARED)
+        by_probes = _odds_of_one(control["own"], control["control"])
+        by_runs = _odds_of_one(control["own_runs"], control["control_runs"])
+        gain = control["own_whole"] * by_runs + (control["own_events"] - control["own_whole"]) * by_probes
+        gain += control["control_events"] * (min(by_probes, by_runs) + math.log(SPARED))
         control["odds"] += min(gain, PASS_ODDS)
         if control["control_events"] and (control["odds"] <= TAINT_ODDS or now < control["tainted_until"]):
             is_news = now >= control["tainted_until"]
             control["odds"], control["tainted_until"] = TAINT_ODDS / 2, now + TAINT_S
-    control["own"], control["control"] = control["own"] * kept, control["control"] * kept
-    control["own_events"] = control["control_events"] = 0
+    elif control["odds"] < 0 and now >= control["tainted_until"]:  # what a rival lost long ago says nothing now
+        control["odds"] *= max(1 - seconds / LATELY_S, 0)
+    _fade(control, kept)
     return is_news
 
 
 @inner
 def _weigh_uplinks(gear, tables, slot, kept):
     """Replies take any uplink that is open, so their control is only as good as that of the one probed least."""
-    node, least, ways = tables.trials[slot]["node"], np.inf, 0
+    node, probes, runs, ways = tables.trials[slot]["node"], np.inf, np.inf, 0
     for port in range(first_port(gear, node, UPPER), first_port(gear, node, LOWER)):
-        column = port - first_port(gear, node, UPPER)
+        uplink = tables.uplinks[slot, port - first_port(gear, node, UPPER)]
         if not is_blocked(gear, port) or gear.links[port]["is_dead"]:
-            least, ways = min(least, tables.uplinks[slot, column]), ways + 1
-        tables.uplinks[slot, column] *= kept
-    tables.controls[slot, POOLED, AFTER, UPLINKS]["control"] = least * ways if ways else 0
+            probes, runs, ways = min(probes, uplink["control"]), min(runs, uplink["control_runs"]), ways + 1
+        _fade(uplink, kept)
+    control = tables.controls[slot, POOLED, AFTER, UPLINKS]
+    control["control"], control["control_runs"] = (probes * ways, runs * ways) if ways else (0.0, 0.0)
 
 
 @inner
-def _close_gap(gear, tables, slot, leg, gap, kept, now):
-    summary, is_spoilt = tables.gaps[slot, leg, gap], False
+def _was_policed(gear, tables, slot, gap, column, now):
+    """Whether the column holds what a policer of IP-in-IP dropped before it was noticed."""
+    node = np.int64(tables.trials[slot]["node"])
+    if column < 0 or tables.trials[slot]["sending"] == ROUTED or not tables.counts[slot, OUT, gap, gap, column, TAIL]:
+        return False
+    near = node if gap == AFTER else np.int64(gear.graph.peer[first_port(gear, node, UPPER) + column])
+    return now < gear.nodes[near]["overrun_until"]
+
+
+@inner
+def _close_gap(gear, tables, slot, leg, gap, seconds, now):
+    summary, kept = tables.gaps[slot, leg, gap], math.exp(-seconds / MOMENT_S)
+    # Loss just beyond the gap that has ended would go on hiding loss in it.
+    is_spoilt = summary["misplaced"] > 1 + 3 * _misplaced_lately(summary) * summary["probes"] or summary["stopped"] > 0
     for column in _columns(gear, tables.trials[slot]["node"]):
-        if _compare(tables.controls[slot, leg, gap, column], kept, now) and column != MIRROR:
+        if _compare(tables.controls[slot, leg, gap, column], seconds, kept, now) and column != MIRROR:
             is_spoilt |= column < 0 or events_in(tables.counts[slot, leg, gap, gap, column]) > 1
+        is_spoilt |= _was_policed(gear, tables, slot, gap, column, now)
         for end in (ENTRY, EXIT):
             steady = tables.steady[slot, leg, gap, end, column]
             steady["odds"], steady["gain"] = max(steady["odds"] + min(steady["gain"], STEADY_PASS_ODDS), 0), 0
             summary["steady"] = max(summary["steady"], steady["odds"])
     if summary["has_news"] and now - summary["spell_at"] > SPELL_S:
         summary["spells"], summary["spell_at"] = summary["spells"] + 1, now
-    summary["has_news"] = False
-    if is_spoilt:
+    summary["has_news"], kept = False, math.exp(-seconds / BEYOND_S)
+    summary["next"], summary["onward"] = summary["next"] * kept, summary["onward"] * kept
+    summary["missed"], summary["stopped"] = summary["missed"] * kept, summary["stopped"] * kept
+    summary["promise"] = min(summary["promise"], MOST_PROMISE) - PROMISE_DRIFT * seconds
+    if is_spoilt or summary["promise"] < 0:
         _clear_gap(gear, tables, slot, leg, gap)
-    return is_spoilt
 
 
 @hot
 def close_pass(gear, tables, seconds, now):
     """Compares what the arms and their controls have lost since the last pass."""
-    kept, lately = math.exp(-seconds / MOMENT_S), math.exp(-seconds / LATELY_S)
+    lately = math.exp(-seconds / LATELY_S)
     for slot, trial in enumerate(tables.trials):
         if trial["stage"] == FREE:
             continue
         if trial["sending"] == ROUTED:
-            _weigh_uplinks(gear, tables, slot, kept)
+            _weigh_uplinks(gear, tables, slot, math.exp(-seconds / MOMENT_S))
+        trial["promise"] = 0
         for leg in range(LEGS if trial["sending"] == ROUTED else 1):
             for gap in (BEFORE, AFTER):
-                if _close_gap(gear, tables, slot, leg, gap, kept, now):
-                    trial["promise"] = min(trial["promise"], EVENT_PROMISE)
+                _close_gap(gear, tables, slot, leg, gap, seconds, now)
+                trial["promise"] = max(trial["promise"], tables.gaps[slot, leg, gap]["promise"])
         trial["lost_at"] = now if trial["has_news"] else trial["lost_at"]
-        trial["promise"] = min(trial["promise"], MOST_PROMISE) - PROMISE_DRIFT * seconds
         trial["whole_runs"], trial["cut_runs"] = trial["whole_runs"] * lately, trial["cut_runs"] * lately
-        is_outdated = gear.nodes[trial["node"]]["changed_at"] > trial["counted_from"]
-        if is_outdated or trial["promise"] < 0:
+        if gear.nodes[trial["node"]]["changed_at"] > trial["counted_from"] or not trial["promise"]:
             clear(gear, tables, slot, now)

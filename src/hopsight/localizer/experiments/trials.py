@@ -40,7 +40,7 @@ from hopsight.localizer.experiments.table import (
     UPLINKS,
     Tables,
 )
-from hopsight.localizer.experiments.tags import BELOW, OWN, OWN_PORT, ROUTED, role_of, site_of
+from hopsight.localizer.experiments.tags import BELOW, OWN, OWN_PORT, ROUTED, TWIN, role_of, site_of
 from hopsight.localizer.experiments.verdict import CHIP_COST, LINK_COST, SPELLS, Finding, Gap, Sort, verdict
 from hopsight.plan.rounds import join
 from hopsight.plan.site import Site
@@ -54,9 +54,6 @@ PROMISING, DOUBTED = 2.5, 7.0  # derived: the promise of two losses close togeth
 QUEUE_PROBES = 10_000  # derived: the promised loss would take ten of them
 NOISY_S = 5.0  # chosen: for so long after a trial has not found what a rack's unmarked probes lose
 LISTED, REPLAYS = 3, 5  # given: an alert rests on several probes. Chosen: flows that are sent again
-# Chosen: where a larger share dies just beyond a gap, too few get on to test its far mirror, whose every lapse then
-# looks like loss in the gap.
-MOST_NEXT = 0.35
 CUT_OFF_S = 2.0  # measured: a dead switch's links are all shown dead within so long of each other
 MOST_ROWS = 200
 LISTED_SHAPES = {
@@ -182,8 +179,6 @@ class Trials:
         if is_tor and leg == BACK and gear.nodes["is_slow"][node]:
             return None  # late replies come one by one, so only loopbacks can tell a full queue
         summary = tables.gaps[slot, leg, gap]
-        if summary["next"] > MOST_NEXT * (summary["next"] + summary["onward"]):
-            return None
         columns, controls = [*range(len(ports)), UNKNOWN], tables.controls[slot, leg, gap]["odds"]
         counts, peers = tables.counts[slot, leg, gap][:, columns], graph.peer[ports.start : ports.stop]
         is_at_hosts = is_tor and sending == ROUTED
@@ -266,8 +261,10 @@ class Trials:
         """Rows of LOST_PROBE that its last verdict counted, the surest first."""
         gear, graph, (node, sending, _) = self._gear, self._site.graph, fault.site
         rows = join([np.zeros(0, LOST_PROBE), *(rows for at, rows in self._losses if at >= fault.counted_from)])
-        rows = rows[np.isin(role_of.py_func(rows["arm"]), (OWN, OWN_PORT))]
-        rows = rows[np.equal(fault.site, np.transpose(site_of.py_func(rows["arm"]))).all(axis=1)][::-1]
+        is_shared = sending == ROUTED and node < gear.first_tor  # the probes of any site's routed arms count for it
+        rows = rows[np.isin(role_of.py_func(rows["arm"]), (OWN, TWIN if is_shared else OWN_PORT))]
+        is_alike = np.equal(fault.site, np.transpose(site_of.py_func(rows["arm"])))
+        rows = rows[is_alike[:, int(is_shared) :].all(axis=1)][::-1]
         level = int(graph.level[node])
         hop = level + 2 * (sending == BELOW) if fault.leg == OUT else 2 * gear.levels - 1 - level
         is_own = (rows["path"][:, hop] == node) & (rows["last"] >> 1 == hop - (fault.gap == BEFORE))

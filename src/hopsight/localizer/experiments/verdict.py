@@ -28,10 +28,9 @@ from hopsight.cluster.experiments import (
     SINGLE,
     TAIL,
 )
-from hopsight.localizer.experiments.table import ENTRY, EXIT, MISPLACED
+from hopsight.localizer.experiments.table import BACKGROUND, ENTRY, EXIT, MISPLACED
 from hopsight.topology.graph import NONE
 
-BACKGROUND = 4e-5  # given: the most that two sound switches lose, one on each side of a gap
 QUIET_SHARE = 0.2  # given: of `alerting.critical`; loss at this rate never pages
 SPELLS = 4  # derived: gear that is switched off or on shows whole runs lost in two or three
 BEYOND_ODDS = 13.0  # derived: a month of trials at full size has some e^16, few of them at switches that lose so much
@@ -44,7 +43,12 @@ LINK_COST, CHIP_COST = (
 RIVAL_ODDS = 8.0  # chosen: against faults in the neighbours
 CONTROL_ODDS = 3.0  # chosen: of those, from controls alone, since one cause may be at work in all the neighbours
 SPREAD_ODDS = 5.0  # chosen: against faults on single links, which may be their far ends'
-NARROW_ODDS = 4.0  # chosen: for one link or chip against the whole switch, beside the cost of choosing it
+NARROW_ODDS = 7.0  # derived: for one link or chip against the whole switch, which then seems narrow once in 1,000
+WHOLE_ODDS = 4.0  # chosen: the other way, for a trial to end
+# Chosen: ports are compared as if there were at most so many losses. Outages, and faults nearby, make the ports of one
+# faulty switch differ twofold, which more losses would take for proof of separate faults.
+COMPARED = 40
+ONLY_SHARE = math.exp(-NARROW_ODDS / COMPARED)  # derived: a port with more of the probes cannot earn NARROW_ODDS
 POOLED_ODDS = 6.0  # chosen: from each of the two controls for lost replies, and from that for a dark mirror
 PATTERN_ODDS = 8.0  # chosen: against a full queue or a token bucket
 STEADY_ODDS = 16.0  # chosen: for a port losing from most of its runs. Those of one moment are not independent
@@ -121,9 +125,11 @@ def _judge(gap: Gap, sort: Sort, critical: float) -> Finding | Wait:
     misplaced = counts[..., MISPLACED] * events[ENTRY].sum() / max(counts[ENTRY, :, DIED].sum(), 1)
     expected = BACKGROUND * counts[..., among] + 2 * misplaced * (sort is not Sort.damage)
     gains = odds_beyond(events, expected)
-    place, gain, lead = _likeliest_place(gap, events, expected, gains)
-    if gain < BEYOND_ODDS:
+    if _likeliest_place(gap, events, expected, gains)[1] < BEYOND_ODDS:
         return Wait.losses
+    kept = COMPARED / max((events - expected)[ENTRY].sum(), COMPARED)
+    gains *= kept
+    place, gain, lead = _likeliest_place(gap, kept * events, kept * expected, gains)
 
     if gap.pooled:
         least, blocked = gap.pooled
@@ -139,7 +145,8 @@ def _judge(gap: Gap, sort: Sort, critical: float) -> Finding | Wait:
             worst = int(rivals.argmax())
             if odds[worst] < RIVAL_ODDS or rivals[worst] < BEYOND_ODDS:
                 return Wait.rival
-            if rivals[worst] < gain:
+            sent = counts[gap.rival_end, :, among]
+            if rivals[worst] < gain + NARROW_ODDS * (sent[worst] < ONLY_SHARE * sent.sum()):
                 return Wait.link
             place = Place(gap.rival_end, worst)
 
@@ -149,7 +156,7 @@ def _judge(gap: Gap, sort: Sort, critical: float) -> Finding | Wait:
         return Wait.rival
     lost = float(own[SHAPES[sort]].sum())
     loudness = -lost * math.log(QUIET_SHARE) - own[among] * critical * (1 - QUIET_SHARE)
-    is_settled = not -2 * CRITICAL_ODDS < loudness < CRITICAL_ODDS and abs(lead) >= NARROW_ODDS
+    is_settled = not -2 * CRITICAL_ODDS < loudness < CRITICAL_ODDS and not -WHOLE_ODDS < lead < NARROW_ODDS
     is_by_runs = sort is Sort.outage or (shown is Sort.random and own[SEVERAL] < own[SINGLE] / 4)
     rate = lost / own[among] if is_by_runs else (own[DIED] or lost) / own[PROBES]
     is_critical = loudness >= CRITICAL_ODDS and shown is not Sort.queue

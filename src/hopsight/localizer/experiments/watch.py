@@ -7,7 +7,7 @@ import numpy as np
 from hopsight.cluster import messages
 from hopsight.cluster.experiments import LOST_PROBE, PASSAGE, TALLY, ArmOrders, Census, Readings, Unmarked
 from hopsight.localizer.decider import Received
-from hopsight.localizer.experiments import links, policers, screen, table
+from hopsight.localizer.experiments import links, policers, screen, table, ways
 from hopsight.localizer.experiments.design import NEW_BLOCK_S
 from hopsight.localizer.experiments.extent import Extents
 from hopsight.localizer.experiments.faults import Faults
@@ -15,7 +15,7 @@ from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, SI
 from hopsight.localizer.experiments.health import HEALTHY_ODDS, odds_of_health
 from hopsight.localizer.experiments.notices.host_watch import HostWatch
 from hopsight.localizer.experiments.orders import MARKED_WATCH_RATE, WATCH_RATE, Dispatcher
-from hopsight.localizer.experiments.parts import HOSTS, PARTS, sum_up_known_loss
+from hopsight.localizer.experiments.parts import EAST_WEST, HOSTS, PARTS, sum_up_known_loss
 from hopsight.localizer.experiments.probers import Probers
 from hopsight.localizer.experiments.screen import HOP_LOSSES, NOISY, PERIOD_S, PERIODS, Screen
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, ROUTED
@@ -97,6 +97,7 @@ class Watch:
             table.add_tallies(gear, self.trials.tables, tallies)
             self.hosts.add_tallies(tallies)
         if rows["passages"] and len(passages := join([np.zeros(0, PASSAGE), *rows["passages"]])):
+            ways.complete_passages(gear, passages)
             links.note_passages(gear, passages, now)
             policers.note_passages(gear, passages, now)
             self._is_overrun |= policers.review(gear, 0.0, now)  # before its losses can count as a switch's
@@ -107,6 +108,7 @@ class Watch:
             self.hosts.add_passages(passages)
         for kind in ("marked", "unmarked"):
             if rows[kind] and len(losses := join([np.zeros(0, LOST_PROBE), *rows[kind]])):
+                ways.complete_losses(gear, losses)
                 screen.add_losses(gear, self.screen, losses, kind == "marked", self.trials.tables.slot_of, now)
                 self.hosts.add_losses(losses, kind == "marked")
                 self._steady[0, 0] += (
@@ -224,14 +226,19 @@ class Watch:
         ripe, watched = min((now - self.began_at - 1.5) / (PERIODS * PERIOD_S), 1), self._watched[: gear.switches]
         is_short = (odds < np.where(watched > 0, *WATCH_MARGINS[::-1]) * HEALTHY_ODDS * ripe) | (outlook < HEALTHY_ODDS)
         watched[:] = WATCH_RATE * (is_short & (ripe > 0)) * (1 + (odds < 0))
+        # Where the baseline goes round the switches below, nothing else would find a fault in time.
+        above_racks = watched[: gear.first_tor, BELOW]
+        is_left_out = self.screen.paces[EAST_WEST : gear.first_tor * PARTS : PARTS] < WATCH_RATE / 2
+        above_racks[is_left_out & self._spared.any()] = MARKED_WATCH_RATE
         watched[:, : BELOW + 1] *= ~self.is_unpinnable[: gear.switches, :, None]
         # Where unmarked probes show nothing, or loopbacks cannot go, marked probes to hosts must find the faults.
         tors = slice(gear.first_tor, gear.switches)
         is_noisy = (self.screen.rack_floors > NOISY) | ((now < nodes["noisy_until"]) | nodes["is_slow"])[tors, None]
+        is_noisy |= (nodes["is_mute"] & nodes["has_egress"] & (now - nodes["copied_at"] < SILENT_S))[tors, None]
         if len(unpinnable := np.flatnonzero(self.is_unpinnable[: gear.first_tor].any(axis=1))):
             is_below = np.unpackbits(np.bitwise_or.reduce(gear.ancestors[unpinnable]).view(np.uint8), bitorder="little")
             is_noisy |= is_below[tors, None] > 0
-        marked = MARKED_WATCH_RATE * (1 + nodes["is_slow"][tors, None])  # slow hosts answer only a part in time
+        marked = MARKED_WATCH_RATE * (1 + 3 * nodes["is_slow"][tors, None])  # slow hosts answer only a part in time
         watched[tors, ROUTED] = np.where(is_noisy, marked, watched[tors, ROUTED])
 
     def orders(self, now: float) -> ArmOrders:
