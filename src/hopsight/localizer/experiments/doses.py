@@ -14,14 +14,16 @@ from hopsight.localizer.experiments.tags import OWN, ROUTED, role_of, site_of
 from hopsight.plan.rounds import NICS, SWITCHES
 from hopsight.topology.graph import LOWER, UPPER
 
-TOP_RANK = 10
+TOP_RANK = 12  # chosen: for the few probes that are never cut
+SPARE_RANK = 2  # chosen: the highest, for what an arm wishes for beyond its need
 LEAST_ROOM = 0.15  # chosen: of a limit, what arms may take even if the baseline takes it all
 LEAST_SHARE = 0.005  # chosen: an arm that would get less of its wish is left out
 FOREIGN_SHARE = 0.4  # chosen: of the limit of another cell's switch, which that cell and others use too
 LOAD_WEIGHT = 0.4  # chosen: of each order, in the running average of what a policer is offered
 MOST_LOADS = 64
 ROOM, WANTED, TAKEN, IS_NEEDED = range(4)  # the rows of the scratch array. Its last two columns are the allowances
-GIVEN, ASKED, GRANTED = range(3)  # rows by arm: of its wish, so far and in this step; and the share of that which fits
+# The rows of `shares`, by arm: its pace; the shares of its wish that it needs, has, and asks for; and how much fits.
+PACE, NEED, GIVEN, ASKED, GRANTED = range(5)
 
 
 @inner
@@ -65,10 +67,12 @@ def _binds(scratch, entry, weight):
 
 
 @hot
-def _grow(arms, ranks, level, shares, scratch, loads, weights, counts):
-    """One step, after which the arms from that rank up have their wish if there is room for it."""
+def _grow(arms, step, shares, scratch, loads, weights, counts):
+    """Each arm asks for `step` times its pace, as a share of its wish, and gets what there is room for."""
     for at, arm in enumerate(arms):
-        shares[ASKED, at] = (min(2.0 ** (ranks[at] - level), 1) - shares[GIVEN, at]) * (shares[GRANTED, at] > 0)
+        paced, spare = shares[PACE, at] * step, min(shares[PACE, at], 2.0**SPARE_RANK) * step
+        due = min(max(min(paced, shares[NEED, at]), spare), 1)
+        shares[ASKED, at] = (due - shares[GIVEN, at]) * (shares[GRANTED, at] > 0)
         for place in range(counts[at] if shares[ASKED, at] else 0):
             entry, weight = loads[at, place], weights[at, place]
             scratch[WANTED, entry] += shares[ASKED, at] * arm["rate"] * abs(weight) * _binds(scratch, entry, weight)
@@ -92,9 +96,9 @@ def _grow(arms, ranks, level, shares, scratch, loads, weights, counts):
 
 
 @hot
-def share_out(gear, arms, ranks, likely, unmarked, marked, most_to_nic, shares, scratch, loads, weights, counts, dice):
+def share_out(gear, arms, likely, unmarked, marked, most_to_nic, shares, scratch, loads, weights, counts, dice):
     """Replies must not overrun the mirrors that the trials from rank `likely` up need. `unmarked` and `marked` are the
-    allowances. Returns how many arms are left."""
+    allowances. `shares` has each arm's PACE and NEED. Returns how many arms are left."""
     nodes = len(gear.nodes)
     scratch[:] = 0
     scratch[ROOM, 3 * nodes], scratch[ROOM, 3 * nodes + 1] = unmarked, marked
@@ -105,13 +109,13 @@ def share_out(gear, arms, ranks, likely, unmarked, marked, most_to_nic, shares, 
             scratch[ROOM, kind * nodes + node] = room * (1.0 if gear.nodes[node]["is_tried"] else FOREIGN_SHARE)
     for at, arm in enumerate(arms):
         counts[at] = _loads_of(gear, arm, loads[at], weights[at], dice)
-        is_trial = ranks[at] >= likely and arm["marked"] and role_of(arm["number"]) == OWN
+        is_trial = shares[PACE, at] >= 2**likely and arm["marked"] and role_of(arm["number"]) == OWN
         if is_trial and (site_of(arm["number"])[1] != ROUTED or not arm["hops"]):
             for place in range(counts[at]):
                 scratch[IS_NEEDED, loads[at, place]] += weights[at, place] > 0
     shares[GIVEN, : len(arms)], shares[GRANTED, : len(arms)], kept = 0, 1, 0
     for level in range(TOP_RANK + 2, -2, -1):
-        _grow(arms, ranks, level, shares, scratch, loads, weights, counts)
+        _grow(arms, 0.5**level, shares, scratch, loads, weights, counts)
     for at in range(len(arms)):
         arms[at]["rate"] *= shares[GIVEN, at]
         if shares[GIVEN, at] > LEAST_SHARE:

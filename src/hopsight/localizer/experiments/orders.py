@@ -10,12 +10,12 @@ from hopsight.localizer.experiments import design, doses, stems
 from hopsight.localizer.experiments.design import MARKED, NO_CONTROL, UNMARKED, WISH
 from hopsight.localizer.experiments.extent import Extents
 from hopsight.localizer.experiments.faults import Faults
-from hopsight.localizer.experiments.gear import COPIES, Gear
+from hopsight.localizer.experiments.gear import COPIES, DECAP, Gear
 from hopsight.localizer.experiments.parts import PARTS
 from hopsight.localizer.experiments.screen import HEADROOM, LOG_ROWS, NOISY, Screen
-from hopsight.localizer.experiments.table import BACK, OUT, POOLED, REFINING, TWIN_LOSSES
-from hopsight.localizer.experiments.tags import ABOVE, BELOW, FOLLOW, OWN, REPLAY, ROUTED, SURVEY, tag_of
-from hopsight.localizer.experiments.trials import PROMISING, Trials
+from hopsight.localizer.experiments.table import BACK, OUT, POOLED, REFINING
+from hopsight.localizer.experiments.tags import ABOVE, BELOW, FOLLOW, FOR_RATE, OWN, REPLAY, ROUTED, SURVEY, tag_of
+from hopsight.localizer.experiments.trials import DOUBTED, PROMISING, Trials
 from hopsight.plan.arms import ANY_PROBER, ARM
 from hopsight.plan.rounds import EVERY_MS, NICS, SWITCHES, join
 from hopsight.plan.site import Site
@@ -25,13 +25,15 @@ TRIAL_RATE, SLOW_TRIAL_RATE = (
     24_000,
     5000,
 )  # measured: for a trial that may show a fault; and one that lingers, or is loud
+NEEDED_RATE = 10_000  # derived: the promised loss is then shown in a second. Beyond it a trial has no precedence
 LOOK_RATE = 9000  # chosen: with the baseline, through a site that has lost a probe or two
+FAINT_LOOKS = 16  # chosen: in the whole fleet at once, for faint loss
 MARKED_WATCH_RATE, WATCH_RATE = 2500, 1300  # derived: for a noisy rack, as its baseline; to earn `healthy` in 5 s
 LEAD_RATE, LEAD_S, MOST_LEADS = 10_000, 0.25, 16  # derived: the promised loss takes 2.5 of a lost loopback's repeats
 FOLLOW_RATES, FOLLOW_LOSSES = (400, 3000), 2.5  # chosen: the least and most for a fault; the losses a second to aim for
 REPLAY_RATE, REPLAY_S = 60, 8.0
 LOOK_SCORE, PINNED_LOOK_MARGIN = 0.9, 4.5  # derived: one lost probe to a rack. A loopback has suspects at every hop
-LOUD_RUNS = 150  # chosen: a trial that has lately lost so many needs no more probes, only time
+LOUD_RUNS = 70  # chosen: a trial that has lately lost so many needs no more probes, only time
 LONG_SHARES = (
     0.1,
     0.65,
@@ -41,8 +43,8 @@ TWIN_RATIOS = 2.0, 0.3  # chosen: an unmarked twin costs no copies; for a trial 
 UNMARKED_SHARE = 0.8  # chosen: of what the allowance for follow-up leaves beside the marked probes
 MOST_WISHES, MOST_ARMS = 400, 4096
 # Ranks, for `doses.py`; all chosen. A trial's and a look's go up from these, by one for so many of their log odds.
-LOOK_RANK, TRIAL_RANK, EXTENT_RANK, WATCH_RANK, FOLLOW_RANK, ODDS_OF_RANK = 1, 2, 3, 3, 7, 3
-LIKELY_RANK = 3.6  # derived: that of a trial whose score is near the screen's ceiling
+LOOK_RANK, TRIAL_RANK, EXTENT_RANK, WATCH_RANK, FOLLOW_RANK, ODDS_OF_RANK = 1, 1, 3, 2, 7, 2
+LIKELY_RANK = 3.75  # derived: that of a trial whose score is near the screen's ceiling
 
 
 class Dispatcher:
@@ -62,7 +64,7 @@ class Dispatcher:
         gear, site = self._gear, self._site
         stems.price(gear, self._screen.opens_at, now)
         tests = self._arms[: design.design_tests(gear, site.classes, self._arms, now, self._dice)].copy()
-        wishes = join([self._of_faults(now), self._of_trials(scores), self._of_sites(scores, watched, now)])
+        wishes = join([self._of_faults(now), self._of_trials(scores, now), self._of_sites(scores, watched, now)])
         wishes = join([wishes, self._extents.wishes(EXTENT_RANK)])
         wishes = wishes[np.argsort(-wishes["rank"], kind="stable")[:MOST_WISHES]]
         count = design.design(
@@ -72,11 +74,13 @@ class Dispatcher:
         arms, rates = join([urgent, self._arms[:count], leads]), site.rates
         own = wishes["rank"][self._owners[:count]]
         ranks = np.concatenate([np.full(len(urgent), doses.TOP_RANK), own, np.full(len(leads), LOOK_RANK)])
+        self._shares[doses.PACE, : len(arms)], self._shares[doses.NEED] = 2**ranks, 1
+        needs = np.where(wishes["is_marked"], NEEDED_RATE / wishes["rate"], 1)
+        self._shares[doses.NEED, len(urgent) :][:count] = needs[self._owners[:count]]
         unmarked = UNMARKED_SHARE * site.scope.share * (rates.follow_up - rates.marked)
         kept = doses.share_out(
             gear,
             arms,
-            ranks,
             LIKELY_RANK,
             float(unmarked),
             float(rates.marked),
@@ -116,35 +120,59 @@ class Dispatcher:
         wishes["long_share"] = self._gear.nodes["is_slow"][wishes["node"]] & (wishes["sending"] == ROUTED)
         return wishes
 
-    def _of_trials(self, scores: np.ndarray) -> np.ndarray:
+    def _of_trials(self, scores: np.ndarray, now: float) -> np.ndarray:
         gear, trials = self._gear, self._trials.tables.trials
         trials = trials[slots := np.flatnonzero(trials["stage"]).tolist()]
         sites = np.array([trials["node"], trials["sending"], trials["traffic"]], int)
         wishes, score, is_refining = self._wishes(sites.T, OWN), scores[tuple(sites)], trials["stage"] == REFINING
         is_likely = (trials["promise"] >= PROMISING) | (score > self._screen.opens_at - 1) | is_refining
+        is_likely |= self._screen.faint_sites[tuple(sites)] > self._screen.opens_at - 1
         is_loud = trials["whole_runs"] + trials["cut_runs"] > LOUD_RUNS
         is_paged = [slot in self._trials.refined and self._trials.refined[slot].finding.is_critical for slot in slots]
         wishes["rate"] = np.where(is_likely & ~is_loud, TRIAL_RATE, SLOW_TRIAL_RATE) / (1 + np.array(is_paged, bool))
-        odds = trials["promise"] + (score - self._screen.opens_at + 2).clip(0, 2 * HEADROOM)
-        wishes["rank"] = TRIAL_RANK + np.where(is_paged, 1, odds / ODDS_OF_RANK)
+        odds = trials["promise"] + (np.where(is_refining, np.inf, score) - self._screen.opens_at + 3).clip(
+            0, HEADROOM + 3
+        )
+        wishes["rank"] = TRIAL_RANK + np.where(is_paged, 2, odds / ODDS_OF_RANK)
         lean = np.sign((trials["cut_runs"] - 2 * trials["whole_runs"]).round() // 2).astype(int)
         wishes["long_share"], wishes["ways"], wishes["is_refining"] = np.take(LONG_SHARES, lean + 1), 4, is_refining
         wishes["long_share"][gear.nodes["is_mute"][trials["node"]] & (trials["sending"] == ROUTED)] = 1
 
         # A ToR's hosts need controls only once it is known where their probes are lost.
-        controls, lost = np.where(trials["twin_losses"] >= TWIN_LOSSES, MARKED, UNMARKED), trials["has_lost"] > 0
+        controls, lost = np.where(now < trials["twins_marked_until"], MARKED, UNMARKED), trials["has_lost"] > 0
         at_hosts, is_eaten = (trials["sending"] == ROUTED) & (trials["node"] >= gear.first_tor), lost[:, OUT, BEFORE]
         has_lost_replies = lost[:, [BACK, POOLED]].any(axis=(1, 2))
         wishes["twins"] = np.where(at_hosts & ~is_eaten & ~has_lost_replies, NO_CONTROL, controls)
         wishes["twin_ratio"] = np.where(trials["promise"] > 0, *TWIN_RATIOS)
         needs_mirror = is_eaten & (trials["whole_runs"] > 0.5)
         wishes["uplinks"] = at_hosts * np.where(needs_mirror, MARKED, controls * has_lost_replies)
-        return wishes
+
+        # Where copies are scarce, marked probes need only show the place. Unmarked ones show the rate.
+        is_measured = (
+            (trials["promise"] >= DOUBTED) & (trials["sending"] != ROUTED) & ~np.array(is_paged, bool) & ~is_loud
+        )
+        is_scarce = np.isfinite(gear.policers["limit"][:, trials["node"]])
+        measures = wishes[is_measured & is_scarce[COPIES] & ~is_scarce[DECAP]]
+        measures["flow"], measures["is_marked"], measures["is_single"], measures["long_share"] = (
+            FOR_RATE,
+            False,
+            True,
+            0,
+        )
+        measures["twins"], measures["twin_ratio"], measures["rate"] = UNMARKED, 1, NEEDED_RATE
+        measures["rank"] = LIKELY_RANK
+        return join([wishes, measures])
 
     def _of_sites(self, scores: np.ndarray, watched: np.ndarray, now: float) -> np.ndarray:
         """Looks and watches, which are unmarked wherever that shows anything."""
         gear, screen, nodes = self._gear, self._screen, self._gear.nodes
         least = np.array([max(2 * LOOK_SCORE, screen.opens_at - PINNED_LOOK_MARGIN)] * 2 + [LOOK_SCORE])[:, None]
+        faint = screen.faint_sites * (self._trials.tables.slot_of == NONE) * nodes["is_tried"][:, None, None]
+        faint *= faint <= screen.opens_at  # beyond that it only waits for a trial
+        faint *= faint >= np.sort(faint[faint > least])[-math.ceil(FAINT_LOOKS * self._site.scope.share) :].min(
+            initial=np.inf
+        )
+        is_urgent, scores = scores > least, np.maximum(scores, faint)
         tables, is_wanted = self._trials.tables, (scores > least) | (watched > 0)
         # Where copies are scarce a trial may have to wait for them. Meanwhile unmarked probes can clear its switch.
         is_scarce = np.isfinite(gear.policers["limit"][COPIES]).any()
@@ -164,8 +192,11 @@ class Dispatcher:
         part = np.choose(sending, (0, PARTS - 1, 3))
         look = (LOOK_RATE - screen.paces[node * PARTS + part, traffic]) * (score > least[sending, 0])
         wishes["rate"] = np.maximum(look / (1 + wishes["is_marked"]), watched[node, sending, traffic])
+        looks = LOOK_RANK + (score - least[sending, 0]).clip(0, HEADROOM) / ODDS_OF_RANK
         is_watched = watched[node, sending, traffic] > 0
-        wishes["rank"] = np.maximum(LOOK_RANK + score.clip(max=screen.opens_at) / ODDS_OF_RANK, WATCH_RANK * is_watched)
+        wishes["rank"] = np.maximum(
+            looks * is_urgent[node, sending, traffic], (WATCH_RANK + wishes["is_marked"]) * is_watched
+        )
         wishes["rank"] += np.random.default_rng(int(self._dice[0])).random(len(sites)) / 10  # for turns at MOST_WISHES
         wishes["long_share"] = is_routed & (nodes["is_slow"] | nodes["is_mute"])[node]
         wishes["ways"], wishes["is_single"] = np.where(is_routed & ~wishes["is_marked"], 1, 2), True

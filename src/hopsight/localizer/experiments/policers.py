@@ -33,7 +33,7 @@ BASELINE_SETTLE_S = 1.3  # derived: the same for the baseline, which is planned 
 KEPT_SHARE = 0.88  # chosen: of the rate that got through
 MOST_S = 1.5  # chosen: the most that got through is forgotten over so long
 COPIES_MOST_KEPT = 0.9  # chosen: the same for a mirror, at each report of an analyzer
-FIRST_GROWTHS = 0.01, 0.25, 0.1  # chosen: of each kind's limit, a second, until it has been met twice
+FIRST_GROWTHS = 0.12, 0.25, 0.1  # chosen: of each kind's limit, a second, until it has been met twice
 GROWTH = 0.005  # chosen: and afterwards
 LEAST = (60.0, 6000.0, 200.0)  # chosen: loopbacks, copies, and replies from one NIC
 FORGOTTEN = 200_000.0  # chosen: a limit that has grown so far binds nothing
@@ -62,13 +62,13 @@ def note_copies(node, is_large, due, missed):
 
 
 @inner
-def _review_sizes(gear, node, seconds, now):
+def _review_sizes(gear, node, is_suspected, seconds, now):
     """A copy of a large probe may be too long for the management path. A policed mirror misses whole runs too."""
     state = gear.nodes[node]
     copies_small = is_heard(gear, node, now) and state["missed"][0] <= 0.5 * state["due"][0]
     least = UNCOPIED[int(gear.policers[COPIES, node]["limit"] < np.inf)]
     state["uncopied"] = min(state["uncopied"], 4 * least) * max(1 - seconds / UNCOPIED_S, 0) * copies_small
-    state["copies_only_small"] = state["uncopied"] > least
+    state["copies_only_small"] = state["uncopied"] > (SIGNS if is_suspected else least)
 
 
 @hot
@@ -123,16 +123,18 @@ def _presume_alike(gear, node):
     for other in siblings:
         if met > 1 and limits[other]["limit"] == np.inf:
             limits[other]["limit"] = max(limits[node]["limit"], KEPT_SHARE * limits[other]["most"])
-            limits[other]["growth"] = FIRST_GROWTHS[DECAP]
+            limits[other]["growth"] = limits[node]["growth"]
 
 
 @inner
 def _lower_limit(policer, kind, now):
-    """The first estimate is rough, so the limit then grows fast until it is met again."""
+    """The first estimate from a sudden load is rough, so the limit then grows fast until it is met again."""
+    growth = policer["growth"]
     if now - policer["met_at"] > BASELINE_SETTLE_S:
-        policer["growth"] = FIRST_GROWTHS[kind] if policer["met_at"] == -np.inf else GROWTH
+        is_rough = policer["met_at"] == -np.inf and (kind != DECAP or policer["load"] > policer["steady"])
+        policer["growth"] = FIRST_GROWTHS[kind] if is_rough else GROWTH
     is_kept_to = kind == DECAP and now - policer["met_at"] > BASELINE_SETTLE_S  # and it was overrun all the same
-    most = min(policer["most"], policer["limit"]) if is_kept_to else policer["most"]
+    most = min(policer["most"], policer["limit"] / (1 + growth)) if is_kept_to else policer["most"]
     policer["limit"], policer["met_at"] = max(KEPT_SHARE * most, LEAST[kind]), now
 
 
@@ -164,8 +166,11 @@ def note_copy_rates(gear: Gear, rates: np.ndarray) -> None:
 def review(gear, seconds, now):
     """Returns whether any switch is now known to be dropping loopbacks, and was not."""
     kept, is_news = math.exp(-seconds / MEMORY_S), False
+    shown = 0  # mirrors share the management path, so after two have shown it the others need to miss only a few
     for node in range(gear.switches):
-        _review_sizes(gear, node, seconds, now)
+        shown += gear.nodes[node]["uncopied"] > UNCOPIED[int(gear.policers[COPIES, node]["limit"] < np.inf)]
+    for node in range(gear.switches):
+        _review_sizes(gear, node, shown > 1 and gear.policers[COPIES, node]["limit"] == np.inf, seconds, now)
     for kind in (DECAP, COPIES, REPLIES):
         for node in range(gear.switches):
             policer, state = gear.policers[kind, node], gear.nodes[node]

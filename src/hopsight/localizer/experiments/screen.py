@@ -3,6 +3,8 @@
 Each entry (`parts.py`) has a running score in each class: the log of the odds that it has begun to lose the sought
 share of its probes, never under 0. A probe that passes lowers it. A lost one raises it for all that it may have died
 at, and the less so the more another cause is known or likely to lose there.
+
+Each part of a switch has a second, far slower score, for *faint* loss: a tenth of what is promised.
 """
 
 import math
@@ -47,6 +49,9 @@ from hopsight.topology.graph import ACROSS, LOWER, NONE, WAYS
 from hopsight.topology.routes import MAX_HOPS
 
 SOUGHT_SHARE = 0.55  # chosen: of the promised loss; between it and a bad link's share of its switch's probes
+FAINT_SHARE = 0.1  # given: of the promised loss, the least that is looked for
+FAINT_DRIFT = 0.05  # derived: DRIFT, for so much less loss
+FAINT_PRIOR = 1.0  # chosen: taken off its score, so that one lost probe does not bring seconds of probing
 LINK_SHARE = 0.4  # given: a link is due an alert from this share of the promised loss, times its lower end's uplinks
 HOP_LOSSES = 4e-6, 1.8e-5  # chosen: the least and most that a probe is taken to lose at each hop of a sound path
 RACK_HOP_LOSS = 9e-6  # measured: the least for a probe to a host, which also meets its rack's queues
@@ -110,6 +115,8 @@ class Screen(NamedTuple):
     logged: np.ndarray  # how many have ever been put there
     entries: np.ndarray  # scratch
     hop_loss: np.ndarray  # one element: what steady loopbacks have lately lost at each hop, while they lost least
+    faint: np.ndarray  # as `scores`, for the nodes' entries alone
+    faint_sites: np.ndarray  # as `sites`
     opens_at: float  # the score that opens a trial
 
     @classmethod
@@ -128,13 +135,26 @@ class Screen(NamedTuple):
             np.zeros((racks, classes, 2)), np.zeros((racks, classes)), np.zeros((racks, classes)),
             np.zeros((racks, classes, 2)), np.zeros((racks, classes)), np.unique(first_leaves, return_inverse=True)[1],
             np.zeros((site.nodes, SENDINGS, classes), np.float32), np.zeros(LOG_ROWS, LOSS), np.zeros(1, np.int64),
-            np.zeros(MOST_ENTRIES, np.int64), np.array([np.mean(HOP_LOSSES)]), opens_at,
+            np.zeros(MOST_ENTRIES, np.int64), np.array([np.mean(HOP_LOSSES)]), np.zeros((own, classes), np.float32),
+            np.zeros((site.nodes, SENDINGS, classes), np.float32), opens_at,
         )  # fmt: skip
 
 
 @inner
 def score_of(screen, entry, traffic):
     return screen.scores[entry, traffic] - screen.handicaps[entry]
+
+
+@inner
+def _faint_loss(screen):
+    return screen.sought[0] * FAINT_SHARE / SOUGHT_SHARE
+
+
+@inner
+def _likely_faint_loss(screen, entry, traffic):
+    if entry >= len(screen.faint):
+        return 0.0
+    return _faint_loss(screen) / (1 + math.exp(screen.opens_at + PRIOR - screen.faint[entry, traffic]))
 
 
 @inner
@@ -193,9 +213,10 @@ def _raise(gear, screen, loss, usual, weight):
         return False
     if loss["is_marked"] and known > screen.sought[0] / 2:  # a trial's controls can tell more than the screen
         return True
-    likely = highest = 0.0
+    likely = likely_faint = highest = 0.0
     for entry in entries[:count]:
         likely += _likely_loss(screen, entry, traffic)
+        likely_faint += _likely_faint_loss(screen, entry, traffic)
         highest = max(highest, score_of(screen, entry, traffic))
     for entry in entries[:count]:
         own, floor = _likely_loss(screen, entry, traffic), usual + KNOWN_MARGIN * loss["floor"]
@@ -204,6 +225,10 @@ def _raise(gear, screen, loss, usual, weight):
         screen.scores[entry, traffic] = min(
             screen.scores[entry, traffic] + weight * gain, screen.opens_at + HEADROOM + screen.handicaps[entry]
         )
+        if entry < len(screen.faint):  # a fault of its own that is not faint explains the loss as well as any other
+            others = floor + likely + likely_faint - _likely_faint_loss(screen, entry, traffic)
+            faint = screen.faint[entry, traffic] + min(weight, 1) * math.log1p(_faint_loss(screen) / others)
+            screen.faint[entry, traffic] = min(faint, screen.opens_at + FAINT_PRIOR + 1)
     loss["wants_replay"] = loss["is_pinned"] and not loss["is_marked"] and highest < 1 and loss["floor"] < usual
     return True
 
@@ -263,12 +288,13 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
 
 
 @inner
-def _lower(screen, count, traffic, probes, trials, now):
-    """So many probes passed those entries. For `healthy` they count as so many `trials`."""
+def _lower(screen, count, traffic, every, probes, trials, now):
+    """`every` probe passed those entries. They count as so many `probes` in a score, and `trials` for `healthy`."""
     for entry in screen.entries[:count]:
         screen.scores[entry, traffic] = max(screen.scores[entry, traffic] - screen.sought[entry] * probes, 0)
         if entry < screen.passed.shape[1]:
             screen.passed[period_of(now), entry, traffic] += trials
+            screen.faint[entry, traffic] = max(screen.faint[entry, traffic] - _faint_loss(screen) * every, 0)
 
 
 @hot
@@ -284,11 +310,12 @@ def add_passages(gear, screen, passages, now):
             count = add_rack(gear, row["node"], row["nic"], is_large, screen.entries, count)
         if row["behind"] == HOST:
             screen.replies[row["rack"], site_of(tag)[2], 1] += after[PROBES]
-        probes = min(after[PROBES], 8 * after[RUNS]) / (2 if row["rack"] != NONE else 1)
+        legs = 2 if row["rack"] != NONE else 1
+        probes = min(after[PROBES], 8 * after[RUNS]) / legs
         tests_all = is_large and not has_long_runs(tag) and (row["rack"] == NONE or is_to_host)
         if is_to_host and gear.nodes[row["node"]]["is_mute"]:
             tests_all = False
-        _lower(screen, count, site_of(tag)[2], probes, after[RUNS] * tests_all, now)
+        _lower(screen, count, site_of(tag)[2], after[PROBES] / legs, probes, after[RUNS] * tests_all, now)
 
 
 @hot
@@ -306,7 +333,7 @@ def add_tallies(gear, screen, tallies, now):
         for hop in range(row["hops"] if row["rack"] == NONE and is_large else 0):
             behind, ahead = hop_of(gear, row, hop - 1), hop_of(gear, row, hop + 1)
             count = add_passage(gear, behind, row["path"][hop], ahead, True, screen.entries, count)
-        _lower(screen, count, traffic, row["telling"], row["telling"] * (row["nic"] == NONE), now)
+        _lower(screen, count, traffic, row["telling"], row["telling"], row["telling"] * (row["nic"] == NONE), now)
         if row["rack"] != NONE and row["nic"] == NONE:
             _spread(gear, screen, gear.first_tor + row["rack"], LOWER, traffic, row["telling"])
 
@@ -382,12 +409,15 @@ def take_back(gear, screen, since):
             for entry in screen.entries[:count]:
                 screen.scores[entry, loss["traffic"]] *= 0.5 * (known < LOUD)
                 screen.losing[entry, loss["traffic"]] = 0
+                if entry < len(screen.faint):
+                    screen.faint[entry, loss["traffic"]] *= 0.5 * (known < LOUD)
 
 
 @inner
 def _excuse(gear, screen, tor, traffic):
     """What its unmarked probes have just lost has another cause."""
     screen.scores[tor * PARTS + HOSTS, traffic] = screen.scores[tor * PARTS + HOSTS_LARGE, traffic] = 0
+    screen.faint[tor * PARTS + HOSTS, traffic] = screen.faint[tor * PARTS + HOSTS_LARGE, traffic] = 0
     for port in range(first_port(gear, tor, LOWER), first_port(gear, tor, LOWER + 1)):
         screen.scores[link_entry(gear, port), traffic] = 0
 
@@ -440,11 +470,31 @@ def put_down_to_queues(gear, screen, tor, traffic):
     _excuse(gear, screen, tor, traffic)
 
 
+@inner
+def _sending_of(gear, node, is_below):
+    return ABOVE if not is_below else ROUTED if node >= gear.first_tor else BELOW
+
+
+@inner
+def _advance_faint(gear, screen, seconds):
+    screen.faint_sites[:] = 0
+    for entry in range(len(screen.faint)):
+        for traffic in range(screen.faint.shape[1]):
+            if screen.faint[entry, traffic] <= 0:
+                continue
+            fall = seconds * (_faint_loss(screen) * screen.paces[entry, traffic] + FAINT_DRIFT)
+            score = screen.faint[entry, traffic] = max(screen.faint[entry, traffic] - fall, 0)
+            node, part = divmod(entry, PARTS)
+            site = node, _sending_of(gear, node, part == FROM_BELOW or part >= TO_BELOW), traffic
+            screen.faint_sites[site] = max(screen.faint_sites[site], score - FAINT_PRIOR)
+
+
 @hot
 def advance(gear, screen, pods, seconds):
     """Lowers the scores by the baseline's pace, and works out `sites`. `pods` is scratch, with four for each pod."""
     scores, kept, own = screen.scores, math.exp(-seconds / LOSING_S), len(gear.nodes) * PARTS
     _measure_racks(gear, screen, seconds, pods)
+    _advance_faint(gear, screen, seconds)
     screen.sites[:] = 0
     for node in gear.nodes:
         node["suspicion"] = 0
@@ -467,5 +517,5 @@ def advance(gear, screen, pods, seconds):
                 is_below = upper >= len(gear.nodes)
                 if not is_below:
                     screen.sites[upper, BELOW, traffic] = max(screen.sites[upper, BELOW, traffic], score - FAR_END)
-            sending = ABOVE if not is_below else ROUTED if node >= gear.first_tor else BELOW
+            sending = _sending_of(gear, node, is_below)
             screen.sites[node, sending, traffic] = max(screen.sites[node, sending, traffic], score)

@@ -46,12 +46,14 @@ from hopsight.localizer.experiments.gear import (
 from hopsight.localizer.experiments.parts import hop_of
 from hopsight.localizer.experiments.tags import (
     BELOW,
+    FOR_RATE,
     OWN,
     OWN_PORT,
     ROUTED,
     SENDINGS,
     TWIN,
     UPLINK,
+    flow_of,
     has_large_probes,
     role_of,
     site_of,
@@ -89,6 +91,8 @@ SPELL_S = 0.07  # chosen: over a round, so that one moment is never two spells
 FULL_SHARE, STEADY_SHARE = 0.22, 0.55  # chosen: of runs, the most that a full queue hits; and what a loud fault does
 STEADY_PASS_ODDS = 5.0  # chosen: as PASS_ODDS
 TWIN_LOSSES = 3  # chosen: after so many, a trial's twins are marked, to learn where they are lost
+TWIN_LOSS = 1.5e-4  # derived: the most that the seven hops of a sound loopback lose
+TWINS_MARKED_S = 1.5  # chosen: and they stay so until they have lost nothing beside the rival for so long
 PROMISE_RATE, MOST_PROMISE = 1e-4, 12.0  # chosen: each gap has a running test of loss at that rate, with this ceiling
 PROMISE_DRIFT = 0.5  # chosen: a second, so that a trial which gets no probes ends
 
@@ -99,9 +103,11 @@ TRIAL = np.dtype(
         ("counted_from", "f8"),  # when its table was last cleared
         ("lost_at", "f8"),
         ("lingers_until", "f8"),
+        ("twins_marked_until", "f8"),
         ("node", "i4"),
         ("promise", "f4"),  # the highest of its gaps
-        ("twin_losses", "f4"),
+        ("twin_losses", "f4"),  # of unmarked twins, beyond what sound paths lose
+        ("unmarked", "f4", 3),  # see `verdict.Gap`
         ("whole_runs", "f4"),  # lost, fading; and those that lost a part
         ("cut_runs", "f4"),
         ("long_probes", "f4"),  # these three are since it began
@@ -202,6 +208,7 @@ def _clear_gap(gear, tables, slot, leg, gap):
 def clear(gear, tables, slot, now):
     """Its counts begin again. What its controls have lost is kept."""
     tables.trials[slot]["counted_from"], tables.trials[slot]["promise"] = now, 0
+    tables.trials[slot]["unmarked"][:] = 0
     for leg in range(LEGS):
         for gap in (BEFORE, AFTER):
             _clear_gap(gear, tables, slot, leg, gap)
@@ -371,6 +378,8 @@ def _read_twin(gear, tables, slot, row, leg, gap, now):
     near = row["node"] if gap == AFTER else rival
     if near >= 0 and row["rack"] == NONE and now < gear.nodes[near]["overrun_until"]:
         return
+    if events and (column != UNKNOWN or row["behind"] == HOST):
+        tables.trials[slot]["twins_marked_until"] = now + TWINS_MARKED_S
     if column != UNKNOWN:
         _add_control(tables.controls[slot, leg, gap, column], counts[PROBES], counts[RUNS], events)
     is_left_out = column != UNKNOWN and now < tables.controls[slot, leg, gap, column]["tainted_until"]
@@ -410,6 +419,8 @@ def add_passages(gear, tables, passages, now):
         if role == UPLINK:
             before, after = row["counts"][BEFORE], row["counts"][AFTER]
             _add_uplink(gear, tables, slot, row["ahead"], after[PROBES], after[RUNS], events_in(after) + after[TAIL])
+            if events_in(after):
+                tables.trials[slot]["twins_marked_until"] = now + TWINS_MARKED_S
             _add_control(tables.controls[slot, OUT, BEFORE, MIRROR], before[PROBES], before[RUNS], before[DARK])
         for gap in range(2 if role == OWN or role == OWN_PORT or role == TWIN else 0):  # noqa: SIM109
             if row["node"] == node:
@@ -419,12 +430,17 @@ def add_passages(gear, tables, passages, now):
 
 
 @hot
-def add_tallies(gear, tables, tallies):
+def add_tallies(gear, tables, tallies, now):
     """An unmarked control may have lost a probe anywhere on its way. Each counts as its rival's, which errs safely."""
     for row in tallies:
         (node, sending, traffic), role = site_of(row["arm"]), role_of(row["arm"])
         slot, lost = tables.slot_of[node, sending, traffic], row["unanswered"]
-        if slot == NONE or (role != TWIN and role != UPLINK) or tables.trials[slot]["twin_losses"] >= TWIN_LOSSES:
+        trial = tables.trials[slot]
+        if slot != NONE and flow_of(row["arm"]) == FOR_RATE and role in (OWN, TWIN):
+            trial["unmarked"][0] += (row["answered"] + lost) * (role == OWN)
+            trial["unmarked"][1 + (role == TWIN)] += lost
+            continue
+        if slot == NONE or (role != TWIN and role != UPLINK) or now < trial["twins_marked_until"]:
             continue
         hop, probes = gear.graph.level[node] + 2 * (sending == BELOW), row["answered"] + lost
         if role == UPLINK:
@@ -432,8 +448,9 @@ def add_tallies(gear, tables, tallies):
         for gap in range(2 if role == TWIN else 0):
             column = column_of(gear, node, hop_of(gear, row, hop + 2 * gap - 1), NONE)
             _add_control(tables.controls[slot, OUT, gap, column], probes, probes, lost)
-        tables.trials[slot]["twin_losses"] += lost
-        if tables.trials[slot]["twin_losses"] >= TWIN_LOSSES:
+        trial["twin_losses"] = max(trial["twin_losses"] + lost - TWIN_LOSS * probes, 0)
+        if trial["twin_losses"] > TWIN_LOSSES - 1:
+            trial["twin_losses"], trial["twins_marked_until"] = 0, now + TWINS_MARKED_S
             forget_controls(gear, tables, slot)
 
 

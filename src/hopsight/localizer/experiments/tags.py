@@ -22,6 +22,7 @@ FOLLOW = 6  # through a fault that has been shown
 REPLAY = 7  # a lost probe's flow again
 
 MOST_FLOWS = 8
+FOR_RATE = 1  # the flow of an unmarked OWN arm, and of its twin, that measure a fault's rate
 
 
 @step

@@ -41,13 +41,15 @@ from hopsight.localizer.experiments.table import (
     Tables,
 )
 from hopsight.localizer.experiments.tags import BELOW, OWN, OWN_PORT, ROUTED, TWIN, role_of, site_of
-from hopsight.localizer.experiments.verdict import CHIP_COST, LINK_COST, SPELLS, Finding, Gap, Sort, verdict
+from hopsight.localizer.experiments.verdict import CHIP_COST, COMPARED, LINK_COST, SPELLS, Finding, Gap, Sort, verdict
 from hopsight.plan.rounds import join
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE, UPPER, ports_of
 
 SLOTS = 96  # chosen: more than the allowance of marked probes can serve at once
+FAINT_SLOTS = 12  # derived: what that allowance serves in full. While so many are in use, faint loss waits
 SHORTEST_S, LONGEST_S = 0.45, 15.0  # derived: until the first readings are in. Chosen: the screen may then open it anew
+FAINT_LONGEST_S = 45.0  # derived: the same for faint loss, which takes some 400,000 probes to tell from background
 REFINING_S = 5.0  # chosen: half the time that a page has to become precise
 CLEARED_SCORE = 1.5  # chosen: a trial that has lost nothing ends once the screen's score is so low
 PROMISING, DOUBTED = 2.5, 7.0  # derived: the promise of two losses close together, and of four
@@ -98,11 +100,15 @@ class Trials:
                 scores[node, sending, traffic], nodes["noisy_until"][node] = 0, now
             elif self._is_done(slot, float(scores[node, sending, traffic]), now):
                 self._end(slot, now)
-        is_due = (scores > self._screen.opens_at) & (self.tables.slot_of == NONE)
-        is_due &= (nodes["is_tried"] & (nodes["loss"] == 0))[:, None, None]
+        may_be_tried = (nodes["is_tried"] & (nodes["loss"] == 0))[:, None, None]
+        is_due = (scores > self._screen.opens_at) & (self.tables.slot_of == NONE) & may_be_tried
         for node, sending, traffic in np.argwhere(is_due[: self._gear.switches]).tolist():
             if (slot := self._open(site := (node, sending, traffic), now)) != NONE and is_unhealthy[site]:
                 trials[slot]["lingers_until"] = now + ACTIVE_S
+        is_due = (self._screen.faint_sites > self._screen.opens_at) & (self.tables.slot_of == NONE) & may_be_tried
+        room = max(math.ceil(FAINT_SLOTS * self._site.scope.share) - np.count_nonzero(trials["stage"]), 0)
+        for node, sending, traffic in np.argwhere(is_due[: self._gear.switches])[:room].tolist():
+            self._open((node, sending, traffic), now)
         for fault in self._faults:
             if fault.growth > GROWTH_ODDS:
                 self.refine(fault, now)
@@ -136,12 +142,17 @@ class Trials:
         age_s = now - trial["began_at"]
         if fault := self.refined.get(slot):
             is_settled = fault.finding.is_settled or fault.finding.sort is Sort.queue
-            return bool(age_s > REFINING_S or (is_settled and fault.proved_at >= trial["began_at"]))
-        if self._gear.nodes["loss"][trial["node"]] or age_s > LONGEST_S:
+            may_page = not fault.finding.is_critical and trial["promise"] >= PROMISING
+            return bool(
+                age_s > (LONGEST_S if may_page else REFINING_S) or (is_settled and fault.proved_at >= trial["began_at"])
+            )
+        faint = self._screen.faint_sites[trial["node"], trial["sending"], trial["traffic"]]
+        is_faint = trial["whole_runs"] + trial["cut_runs"] < COMPARED / 2
+        if self._gear.nodes["loss"][trial["node"]] or age_s > (FAINT_LONGEST_S if is_faint else LONGEST_S):
             return True
         return bool(
             age_s > SHORTEST_S
-            and score < CLEARED_SCORE
+            and max(score, faint) < CLEARED_SCORE
             and trial["promise"] < PROMISING
             and now > trial["lingers_until"]
         )
@@ -201,6 +212,7 @@ class Trials:
             if needs_mirror or now < tables.controls[slot, leg, gap, MIRROR]["tainted_until"]
             else math.inf,
             (min(controls[UNKNOWN], controls[UPLINKS]), is_blocked.mean()) if leg == POOLED else None,
+            tuple(tables.trials[slot]["unmarked"].tolist()),
         )
 
     def _accept(self, slot: int, leg: int, gap: int, counts: Gap, found: Finding, now: float) -> Wait | None:

@@ -35,6 +35,7 @@ QUIET_SHARE = 0.2  # given: of `alerting.critical`; loss at this rate never page
 SPELLS = 4  # derived: gear that is switched off or on shows whole runs lost in two or three
 BEYOND_ODDS = 13.0  # derived: a month of trials at full size has some e^16, few of them at switches that lose so much
 CRITICAL_ODDS = 8.5  # derived: a minute at the quiet rate has some 30 fresh starts, and is to page once in 200
+AGREEING_ODDS = 2.0  # chosen: of those, from marked probes, since a full queue may be what takes the unmarked
 FAULT_COST = 3.0  # chosen: for supposing a fault in one more switch, as if one in twenty had one
 LINK_COST, CHIP_COST = (
     6.0,
@@ -82,6 +83,8 @@ class Gap(NamedTuple):
     mirror_odds: float = math.inf  # against whole runs being lost by hosts while the switch's mirror was dark
     # For a ToR's replies, taken together: the lesser odds from its two controls; and the share of blocked uplinks.
     pooled: tuple[float, float] | None = None
+    # Unmarked loopbacks through the switch, and as many through its siblings: those sent each way, and lost by each.
+    unmarked: tuple[float, float, float] = 0.0, 0.0, 0.0
 
 
 class Place(NamedTuple):
@@ -127,9 +130,11 @@ def _judge(gap: Gap, sort: Sort, critical: float) -> Finding | Wait:
     gains = odds_beyond(events, expected)
     if _likeliest_place(gap, events, expected, gains)[1] < BEYOND_ODDS:
         return Wait.losses
-    kept = COMPARED / max((events - expected)[ENTRY].sum(), COMPARED)
-    gains *= kept
-    place, gain, lead = _likeliest_place(gap, kept * events, kept * expected, gains)
+    usual = BACKGROUND * counts[..., among]
+    events = (events - expected + usual).clip(0)
+    kept = COMPARED / max((events - usual)[ENTRY].sum(), COMPARED)
+    gains = kept * odds_beyond(events, usual)
+    place, gain, lead = _likeliest_place(gap, kept * events, kept * usual, gains)
 
     if gap.pooled:
         least, blocked = gap.pooled
@@ -146,7 +151,8 @@ def _judge(gap: Gap, sort: Sort, critical: float) -> Finding | Wait:
             if odds[worst] < RIVAL_ODDS or rivals[worst] < BEYOND_ODDS:
                 return Wait.rival
             sent = counts[gap.rival_end, :, among]
-            if rivals[worst] < gain + NARROW_ODDS * (sent[worst] < ONLY_SHARE * sent.sum()):
+            is_only = sent[worst] > ONLY_SHARE * sent.sum() and rivals[worst] >= gain
+            if place != Place(gap.rival_end, worst) and not is_only and (place.chip == NONE or rivals[worst] < gain):
                 return Wait.link
             place = Place(gap.rival_end, worst)
 
@@ -156,11 +162,19 @@ def _judge(gap: Gap, sort: Sort, critical: float) -> Finding | Wait:
         return Wait.rival
     lost = float(own[SHAPES[sort]].sum())
     loudness = -lost * math.log(QUIET_SHARE) - own[among] * critical * (1 - QUIET_SHARE)
+    loudness += _unmarked_loudness(*gap.unmarked, critical) if loudness > AGREEING_ODDS else 0
     is_settled = not -2 * CRITICAL_ODDS < loudness < CRITICAL_ODDS and not -WHOLE_ODDS < lead < NARROW_ODDS
     is_by_runs = sort is Sort.outage or (shown is Sort.random and own[SEVERAL] < own[SINGLE] / 4)
     rate = lost / own[among] if is_by_runs else (own[DIED] or lost) / own[PROBES]
     is_critical = loudness >= CRITICAL_ODDS and shown is not Sort.queue
     return Finding(shown, place, bool(is_critical), bool(is_settled), lost, min(float(rate), 1), float(own[among]))
+
+
+def _unmarked_loudness(sent: float, lost: float, lost_by_twins: float, critical: float) -> float:
+    """They cost no copies, and show how much is lost but not where. What the twins lose is taken to be lost anyway."""
+    floor = (lost_by_twins + 2 * math.sqrt(lost_by_twins) + 1) / (sent + 1)
+    each = math.log((floor + critical) / (floor + QUIET_SHARE * critical))
+    return max(lost * each - sent * critical * (1 - QUIET_SHARE), 0)
 
 
 def _likeliest_place(
@@ -196,6 +210,8 @@ def _by_pattern(gap: Gap, sort: Sort, own: np.ndarray) -> Sort | None:
         return sort
     if own[PARTIAL] + 4 * own[TAIL] > 3 * (own[SINGLE] + own[SEVERAL]):  # too few have witnesses
         return None
+    if gap.pooled and gap.pooled[0] >= PATTERN_ODDS:  # the loopbacks that were spared went through the same queues
+        return sort
     alone = own[LONELY] + own[SINGLE] * math.log(1 - SEVERAL_SHARES[0])
     alone += own[SEVERAL] * math.log(SEVERAL_SHARES[0] / SEVERAL_SHARES[1])
     if alone >= PATTERN_ODDS:

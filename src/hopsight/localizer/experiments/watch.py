@@ -94,7 +94,7 @@ class Watch:
             links.note_tallies(gear, tallies, now)
             policers.note_tallies(gear, tallies)
             screen.add_tallies(gear, self.screen, tallies, now)
-            table.add_tallies(gear, self.trials.tables, tallies)
+            table.add_tallies(gear, self.trials.tables, tallies, now)
             self.hosts.add_tallies(tallies)
         if rows["passages"] and len(passages := join([np.zeros(0, PASSAGE), *rows["passages"]])):
             ways.complete_passages(gear, passages)
@@ -222,9 +222,10 @@ class Watch:
         self._choose_watched(now)
 
     def _choose_watched(self, now: float) -> None:
-        gear, nodes, (odds, _, outlook) = self.gear, self.gear.nodes, self.health
+        gear, nodes, (odds, clean, outlook) = self.gear, self.gear.nodes, self.health
         ripe, watched = min((now - self.began_at - 1.5) / (PERIODS * PERIOD_S), 1), self._watched[: gear.switches]
         is_short = (odds < np.where(watched > 0, *WATCH_MARGINS[::-1]) * HEALTHY_ODDS * ripe) | (outlook < HEALTHY_ODDS)
+        is_short &= (odds > -2 * HEALTHY_ODDS) | (clean < 2 * HEALTHY_ODDS)  # no more probes make up for heavy loss
         watched[:] = WATCH_RATE * (is_short & (ripe > 0)) * (1 + (odds < 0))
         # Where the baseline goes round the switches below, nothing else would find a fault in time.
         above_racks = watched[: gear.first_tor, BELOW]
