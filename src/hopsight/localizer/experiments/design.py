@@ -96,6 +96,15 @@ def _lost_by(gear, tables, wish, port, leg, end):
     return events, probes
 
 
+@inner
+def _clearness(gear, tables, wish, port):
+    """Under 1 where the twins are lost too. That neighbour's own trial needs its mirror more."""
+    slot, odds = tables.slot_of[wish["node"], wish["sending"], wish["traffic"]], 0.0
+    for gap in range(2 if slot != NONE else 0):
+        odds = min(odds, tables.controls[slot, OUT, gap, port - first_port(gear, wish["node"], UPPER)]["odds"])
+    return math.exp(odds)
+
+
 @hot
 def _draw_port(gear, screen, tables, wish, side, end, now, dice):
     """More of the draws go by the links that are suspected. Returns NONE if no port is of use."""
@@ -114,7 +123,7 @@ def _draw_port(gear, screen, tables, wish, side, end, now, dice):
         weight = 1 / (stop - first) + math.exp(score_of(screen, link_entry(gear, port), traffic)) / suspected
         events, probes = _lost_by(gear, tables, wish, port, OUT, end)
         weight += FOCUS * max(events - 1 - lost * probes / sent, 0) / lost
-        weight *= _usefulness(gear, wish, port, now)
+        weight *= _usefulness(gear, wish, port, now) * _clearness(gear, tables, wish, port)
         weight *= wish["chip"] == NONE or wish["end"] != end or gear.graph.chip[port] == wish["chip"]
         total += weight
         chosen = np.int64(port) if weight > 0 and draw(dice) * total <= weight else chosen

@@ -3,6 +3,8 @@
 Rates are probes a second. All of this only costs time or probes, and no verdict rests on it.
 """
 
+import math
+
 import numpy as np
 
 from hopsight.cluster.experiments import BEFORE
@@ -12,6 +14,7 @@ from hopsight.localizer.experiments.extent import Extents
 from hopsight.localizer.experiments.faults import Faults
 from hopsight.localizer.experiments.gear import COPIES, DECAP, Gear
 from hopsight.localizer.experiments.parts import PARTS
+from hopsight.localizer.experiments.policers import FULL_SHARE
 from hopsight.localizer.experiments.screen import HEADROOM, LOG_ROWS, NOISY, Screen
 from hopsight.localizer.experiments.table import BACK, OUT, POOLED, REFINING
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, FOLLOW, FOR_RATE, OWN, REPLAY, ROUTED, SURVEY, tag_of
@@ -31,6 +34,7 @@ FAINT_LOOKS = 16  # chosen: in the whole fleet at once, for faint loss
 MARKED_WATCH_RATE, WATCH_RATE = 2500, 1300  # derived: for a noisy rack, as its baseline; to earn `healthy` in 5 s
 LEAD_RATE, LEAD_S, MOST_LEADS = 10_000, 0.25, 16  # derived: the promised loss takes 2.5 of a lost loopback's repeats
 FOLLOW_RATES, FOLLOW_LOSSES = (400, 3000), 2.5  # chosen: the least and most for a fault; the losses a second to aim for
+POLICER_RATE = 130  # chosen: four long runs a second
 REPLAY_RATE, REPLAY_S = 60, 8.0
 LOOK_SCORE, PINNED_LOOK_MARGIN = 0.9, 4.5  # derived: one lost probe to a rack. A loopback has suspects at every hop
 LOUD_RUNS = 70  # chosen: a trial that has lately lost so many needs no more probes, only time
@@ -39,6 +43,7 @@ LONG_SHARES = (
     0.65,
     0.95,
 )  # chosen: of a trial's probes, as its losses lean to outages, neither way, and single ones
+WATCH_LONG_SHARE = 0.25  # chosen: of marked probes to a rack; only long runs show a policer, and a lost probe's way
 TWIN_RATIOS = 2.0, 0.3  # chosen: an unmarked twin costs no copies; for a trial that has lost a probe, and before
 UNMARKED_SHARE = 0.8  # chosen: of what the allowance for follow-up leaves beside the marked probes
 MOST_WISHES, MOST_ARMS = 400, 4096
@@ -65,7 +70,7 @@ class Dispatcher:
         stems.price(gear, self._screen.opens_at, now)
         tests = self._arms[: design.design_tests(gear, site.classes, self._arms, now, self._dice)].copy()
         wishes = join([self._of_faults(now), self._of_trials(scores, now), self._of_sites(scores, watched, now)])
-        wishes = join([wishes, self._extents.wishes(EXTENT_RANK)])
+        wishes = join([wishes, self._of_policers(), self._extents.wishes(EXTENT_RANK)])
         wishes = wishes[np.argsort(-wishes["rank"], kind="stable")[:MOST_WISHES]]
         count = design.design(
             gear, self._screen, self._trials.tables, wishes, self._arms, self._owners, now, self._dice
@@ -120,6 +125,16 @@ class Dispatcher:
         wishes["long_share"] = self._gear.nodes["is_slow"][wishes["node"]] & (wishes["sending"] == ROUTED)
         return wishes
 
+    def _of_policers(self) -> np.ndarray:
+        """Single probes that overrun a policer look like a fault. A few long runs beside them show what it is."""
+        decap = self._gear.policers[DECAP]
+        nodes = np.flatnonzero(
+            (decap["load"] + decap["steady"] > FULL_SHARE * decap["limit"]) & self._gear.nodes["is_tried"]
+        )
+        wishes = self._wishes(np.outer(nodes, (1, 0, 0)), SURVEY)
+        wishes["rate"], wishes["rank"], wishes["long_share"], wishes["ways"] = POLICER_RATE, doses.TOP_RANK, 1, 1
+        return wishes
+
     def _of_trials(self, scores: np.ndarray, now: float) -> np.ndarray:
         gear, trials = self._gear, self._trials.tables.trials
         trials = trials[slots := np.flatnonzero(trials["stage"]).tolist()]
@@ -139,7 +154,10 @@ class Dispatcher:
         wishes["long_share"][gear.nodes["is_mute"][trials["node"]] & (trials["sending"] == ROUTED)] = 1
 
         # A ToR's hosts need controls only once it is known where their probes are lost.
-        controls, lost = np.where(now < trials["twins_marked_until"], MARKED, UNMARKED), trials["has_lost"] > 0
+        controls, lost = (
+            np.where(now < trials["twins_marked_until"], MARKED, UNMARKED),
+            self._trials.tables.gaps["promise"][slots] > 0,
+        )
         at_hosts, is_eaten = (trials["sending"] == ROUTED) & (trials["node"] >= gear.first_tor), lost[:, OUT, BEFORE]
         has_lost_replies = lost[:, [BACK, POOLED]].any(axis=(1, 2))
         wishes["twins"] = np.where(at_hosts & ~is_eaten & ~has_lost_replies, NO_CONTROL, controls)
@@ -198,7 +216,8 @@ class Dispatcher:
             looks * is_urgent[node, sending, traffic], (WATCH_RANK + wishes["is_marked"]) * is_watched
         )
         wishes["rank"] += np.random.default_rng(int(self._dice[0])).random(len(sites)) / 10  # for turns at MOST_WISHES
-        wishes["long_share"] = is_routed & (nodes["is_slow"] | nodes["is_mute"])[node]
+        is_silent = (nodes["is_slow"] | nodes["is_mute"])[node]
+        wishes["long_share"] = (is_routed & wishes["is_marked"]) * np.where(is_silent, 1, WATCH_LONG_SHARE)
         wishes["ways"], wishes["is_single"] = np.where(is_routed & ~wishes["is_marked"], 1, 2), True
         return wishes[(wishes["rate"] > 0) & ~(wishes["is_marked"] & (tables.slot_of[node, sending, traffic] != NONE))]
 

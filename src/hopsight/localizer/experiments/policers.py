@@ -31,6 +31,7 @@ MEMORY_S = 0.25  # chosen: a few rounds
 SETTLE_S = 0.35  # measured: from a new limit until the readings show its effect
 BASELINE_SETTLE_S = 1.3  # derived: the same for the baseline, which is planned 0.8 s ahead
 KEPT_SHARE = 0.88  # chosen: of the rate that got through
+FULL_SHARE = 0.7  # chosen: of a limit, which may be estimated too high; from there on one sign is enough
 MOST_S = 1.5  # chosen: the most that got through is forgotten over so long
 COPIES_MOST_KEPT = 0.9  # chosen: the same for a mirror, at each report of an analyzer
 FIRST_GROWTHS = 0.12, 0.25, 0.1  # chosen: of each kind's limit, a second, until it has been met twice
@@ -182,7 +183,7 @@ def review(gear, seconds, now):
                 continue
             if kind != COPIES:
                 _measure(policer, seconds)
-            is_full = kind == DECAP and policer["load"] + policer["steady"] > KEPT_SHARE * policer["limit"]
+            is_full = kind == DECAP and policer["load"] + policer["steady"] > FULL_SHARE * policer["limit"]
             if policer["signs"] >= (1 if is_full else SIGNS) and not (kind == REPLIES and state["is_slow"]):
                 if kind == DECAP:
                     is_news |= state["overrun_until"] < now

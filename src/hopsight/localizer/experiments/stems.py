@@ -3,6 +3,7 @@
 import numpy as np
 
 from hopsight.base.jit import hot, inner
+from hopsight.cluster.experiments import LONG
 from hopsight.localizer.experiments.gear import DECAP, LOUD, first_port, is_blocked, port_to, side_towards
 from hopsight.plan.arms import ANY_PROBER
 from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, SWITCHES
@@ -11,6 +12,9 @@ from hopsight.wire.octets import mix
 
 # What it costs to cross something. All are chosen, and only their order counts.
 CHANCE, STAND_IN, POLICED, SUSPECTED, QUIET, DETOUR, SPOILT = 0.25, 0.3, 0.4, 0.7, 2.0, 50.0, 100.0
+# Chosen: short runs are sent at every step, to meet short outages. That costs system calls, so single probes are only
+# from this rate up.
+SPREAD_RATE = 2000
 
 
 @inner
@@ -139,4 +143,4 @@ def tor_below(gear, node, dice):
 def shape(arm, tag, rate, run, is_marked):
     arm["number"], arm["rate"], arm["run"], arm["marked"] = tag, rate, run, is_marked
     arm["traffic"], arm["large"], arm["port"] = tag >> 8 & 3, tag >> 3 & 1, 0
-    arm["every"] = 1 if run < 8 and rate > 4000 else EVERY_MS  # short runs are to meet short outages
+    arm["every"] = 1 if run < LONG and rate > (SPREAD_RATE if run == 1 else 0) else EVERY_MS

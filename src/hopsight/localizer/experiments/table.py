@@ -117,7 +117,6 @@ TRIAL = np.dtype(
         ("sending", "u1"),
         ("traffic", "u1"),
         ("has_news", "?"),
-        ("has_lost", "u1", (LEGS, 2)),  # by leg and gap
     ],
     align=True,
 )
@@ -322,7 +321,7 @@ def _add_own(gear, tables, slot, row, leg, gap):
     )
     events = events_in(counts) + counts[DAMAGED]
     if events:
-        trial["has_lost"][leg, gap] = trial["has_news"] = tables.gaps[slot, leg, gap]["has_news"] = True
+        trial["has_news"] = tables.gaps[slot, leg, gap]["has_news"] = True
     rival = row["ahead"] if gap == AFTER else row["behind"]
     if rival < 0 or not gear.nodes[rival]["loss"]:
         each = math.log1p(PROMISE_RATE / (BACKGROUND / 2 + 2 * _misplaced_lately(summary)))
