@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.base.jit import hot, inner
+from hopsight.base.jit import hot, inner, signed
 from hopsight.cluster.experiments import (
     AFTER,
     BEFORE,
@@ -411,7 +411,7 @@ def add_passages(gear, tables, passages, now):
             for slot in tables.unpinned[: unpinned * (row["node"] != NONE and role in (OWN, TWIN))]:
                 _read_unpinned(gear, tables, slot, row, now)
             continue
-        slot = np.int64(tables.slot_of[node, sending, traffic])
+        slot = signed(tables.slot_of[node, sending, traffic])
         if slot == NONE or row["node"] == NONE or gear.graph.level[row["node"]] != gear.graph.level[node]:
             continue
         leg = BACK if row["rack"] != NONE and row["hop"] >= gear.levels else OUT
