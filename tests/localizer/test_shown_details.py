@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from hopsight.base.records import AlertEvent, Wait
+from hopsight.base.records import AlertEvent, Part, Wait
 from hopsight.cli import display
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.events import Events
@@ -75,3 +75,40 @@ def test_nor_is_the_way_down_said_to_be_spared_where_its_losses_leave_no_copy_ab
     bench.drop(spine, 0.002, ahead="leaf-*", eats_copy=True)
     bench.probe(across, seconds=3)
     assert said_of(bench, spine).direction != "across"
+
+
+@pytest.mark.parametrize(("others_lost", "traffic_class"), [(0, "default"), (1, None)])
+def test_one_class_is_not_named_while_the_baseline_loses_the_other_too(bench, others_lost, traffic_class) -> None:
+    """The marked probes of the other class are all spared, as now and then they are by chance."""
+    for _ in bench.rounds(1):
+        bench.drops.clear()
+        bench.send(bench.to_hosts(TOR), 100, traffic=1)
+        bench.drop(TOR, 0.002, ahead="host")
+        bench.send(bench.to_hosts(TOR), 100)
+        bench.lose_unmarked(bench.to_hosts(TOR), 1)
+        bench.lose_unmarked(bench.to_hosts(TOR), others_lost, traffic=1)
+    assert said_of(bench, TOR).traffic_class == traffic_class
+
+
+def test_the_rate_leaves_out_the_probes_from_before_the_fault_began(bench) -> None:
+    bench.probe(bench.to_hosts(TOR), 5, rate=8000)
+    bench.drop(TOR, 0.01, ahead="host")
+    bench.probe(bench.to_hosts(TOR), 1.5, rate=8000)
+    assert said_of(bench, TOR).loss.estimate == pytest.approx(0.01, rel=0.3)
+
+
+def test_replies_that_a_dead_spine_took_are_not_put_on_their_tor_once_it_is_mended(bench) -> None:
+    """Some lack their leaf's copy, and so are last seen at the ToR."""
+    spine, known = "spine-1-0", bench.evidence.known
+    sound_ways = [route for route in bench.loopbacks(TOR) if spine not in route]
+    bench.drop(spine, 1, behind="leaf-*", eats_copy=True)
+    dead, _ = Events(bench.evidence).read_signature(bench.number[spine], Part(kind="down"))
+    known.set(bench.number[spine], dead)
+    bench.missing[LEAF] = 0.2
+    bench.probe(bench.to_hosts(TOR), 1, rate=400, run=1)
+    bench.missing.clear()
+    bench.drops.clear()
+    bench.probe(sound_ways, 2, rate=4000)
+    assert bench.verdict(TOR) is Wait.rival
+    known.set(bench.number[spine], None)
+    assert bench.verdict(TOR) is Wait.rival

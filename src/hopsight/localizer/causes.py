@@ -61,6 +61,12 @@ def link_to_only_prober(site: Site, node: int, prober: int) -> Either:
     return Either(causes=[link, _cause(site, "fault", [node], "anywhere in {}, which no other prober tests")])
 
 
+def link_or_switch(site: Site, node: int, peer: int) -> Either:
+    """No other link on that side of the switch could be compared with this one."""
+    link = _cause(site, "link", [node, peer], "the fault is on the link between {}")
+    return Either(causes=[link, _cause(site, "fault", [node], "in {}, whose other links on that side are untested")])
+
+
 def stopped_twins(site: Site, stopped: list[int], rows: np.ndarray) -> Group:
     """They share their traffic, and some of that dies."""
     texts = "one is dead and another was switched off", "more than one is dead"

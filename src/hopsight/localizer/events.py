@@ -57,6 +57,12 @@ def direction_for(kind: Kind, direction: str) -> str:
     return "any" if (kind, direction) == ("blackhole", "across") else direction
 
 
+def without_refuted_causes(event: AlertEvent) -> AlertEvent:
+    """Neither short outages nor a full queue kill the same flows each time that they are sent."""
+    is_refuted = event.kind == "blackhole" and event.either and any(c.kind == "full_queue" for c in event.either.causes)
+    return event.model_copy(update={"either": None, "congestion_ruled_out": True}) if is_refuted else event
+
+
 class Events:
     def __init__(self, evidence: Evidence, edge: Edge | None = None) -> None:
         self._evidence, self._site, self._edge = evidence, evidence.site, edge or Edge(evidence.site)
@@ -83,7 +89,7 @@ class Events:
             ),
             evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
-            either=either.of_proof(self._evidence, fault, listed, now),
+            either=either.of_proof(self._evidence, fault, listed, hops, now),
             signature=self._signature(fault, aim),
             **self.naming.of_link(node, int(fault["port"])),
         )

@@ -110,11 +110,13 @@ def alerts_for(record: Record, fault: Fault, at: float) -> list[Alert]:
 
 def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
     """A link has one chip at each end, and a chip may have a single link."""
+    causes = {(cause.kind, *cause.switches) for cause in alert.either.causes} if alert.either else set()
     if fault.peer:
+        if not alert.peer and causes & {("link", fault.switch, fault.peer), ("link", fault.peer, fault.switch)}:
+            return None  # it says that the fault is on that link, or in the switch at one end
         if {alert.switch, alert.peer} != {fault.switch, fault.peer}:
             return "does not name the link"
         return None if alert.chip is None or alert.chip == _chip_of_link(record, alert) else "names a sound chip"
-    causes = {(cause.kind, *cause.switches) for cause in alert.either.causes} if alert.either else set()
     links = {("link", alert.switch, alert.peer), ("link", alert.peer, alert.switch)}
     if ("fault", fault.switch) in causes and causes & links:
         return None  # it says that the fault is on that link, or anywhere in this switch

@@ -2,7 +2,8 @@
 
 import pytest
 
-from hopsight.base.records import AlertEvent
+from hopsight.base.records import AlertEvent, Wait
+from hopsight.localizer.inference.proof import check
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import ZERO, Simulation
 
@@ -222,8 +223,15 @@ def test_an_uplink_to_a_leaf_that_goes_dark_is_cleared_only_if_mended(fault: dic
 @pytest.mark.parametrize(
     ("lasts", "states"), [({}, ["firing"]), ({"for": 9}, ["firing", "resolved"])], ids=["bad", "mended"]
 )
-def test_so_is_a_black_hole_that_is_named_from_that_leaf(lasts: dict, states: list) -> None:
-    """The replies that it loses are then last seen at the ToR, and only those that get through name the leaf."""
+def test_so_is_a_black_hole_that_is_named_from_that_leaf(lasts: dict, states: list, monkeypatch) -> None:
+    """The replies that it loses are then last seen at the ToR, and only those that get through name the leaf. Either
+    end may be the first to prove the link, so here the ToR is held back until the leaf stops ending IP-in-IP."""
+
+    def check_leaf_first(evidence, weighing, now: float):
+        is_held = now - ZERO < 7 and evidence.site.name_of(weighing.fault["node"]) == "tor-0-1"
+        return Wait.far_end if is_held else check(evidence, weighing, now)
+
+    monkeypatch.setattr("hopsight.localizer.search.trials.check", check_leaf_first)
     alerts = told(
         58,
         UPLINK | {"at": 3, "kind": "blackhole", "rate": 0.2} | lasts,

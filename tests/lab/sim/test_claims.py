@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from hopsight.localizer.events import Events
 from hopsight_lab.checks.precision import NEARLY_ALL
 from hopsight_lab.scenario.schema import Scenario, load_scenario
 from hopsight_lab.sim.campaigns import draw_scenario
@@ -72,12 +73,15 @@ def test_a_tor_is_not_named_for_one_leafs_link_to_it_and_the_whole_of_its_other_
         pytest.param({"kind": "switch_down", "every": 2, "active": 1}, {"down"}, id="it flaps"),
     ],
 )
-def test_a_leaf_that_was_called_down_stays_so_only_if_it_is(fault: dict, kinds: set[str]) -> None:
-    """On this seed the page comes before any news of the replies."""
+def test_a_leaf_that_was_called_down_stays_so_only_if_it_is(fault: dict, kinds: set[str], monkeypatch) -> None:
+    """A page that comes before any news of the replies says `down`. That is rare, so here it is made to."""
     noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 100]}
     fields = {"seed": 11, "duration": 9, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": noise}
     events = [fault | {"at": 1, "switch": "leaf-1-1"}]
-    claims = Simulation(Scenario.model_validate(fields | {"events": events})).run().claims
+    simulation, true_kind = Simulation(Scenario.model_validate(fields | {"events": events})), Events.kind
+    if "down" not in kinds:
+        monkeypatch.setattr(Events, "kind", lambda *given: true_kind(*given) if simulation.ledger.alerts else "down")
+    claims = simulation.run().claims
     assert "down" in {alert.kind for alert in claims}
     assert claims[-1].kind in kinds
 

@@ -80,3 +80,26 @@ def test_a_switch_whose_only_uplink_is_shut_is_not_said_to_have_all_its_links_sh
     record = run_on("probers-in-racks", 8, {"at": 1, "kind": "link_down", "switch": "tor1-1", "peer": "leaf1-2"})
     said = {caveat for reading in record.coverage for caveat in reading.caveats if "all of its links" in caveat}
     assert said and all("towards the probers" in caveat for caveat in said)
+
+
+EATS_FROM_ABOVE = {"switch": "spine1", "rate": 0.01, "direction": "down", "eats_mirror": True}
+
+
+@pytest.mark.parametrize(
+    ("name", "fault", "dark", "link"),
+    [
+        ("probers-in-racks", {"switch": "leaf1-1", "peer": "tor1-1", "rate": 0.004}, [], ("leaf1-1", "tor1-1")),
+        ("two-probers-each-under-own-leaf", EATS_FROM_ABOVE, ["svc1"], ("spine1", "svc2")),
+    ],
+    ids=["the only link that is probed", "the only link that is mirrored"],
+)
+def test_a_link_that_no_other_can_be_compared_with_is_not_told_from_its_switch(name, fault, dark, link) -> None:
+    mirrors = [{"at": 0, "kind": "mirror_off", "switch": switch} for switch in dark]
+    page = run_on(name, 7, {"at": 4, "kind": "loss"} | fault, *mirrors).firing[0]
+    assert {(cause.kind, *cause.switches) for cause in page.either.causes} == {("link", *link), ("fault", link[0])}
+
+
+def test_a_dead_member_that_no_loopback_takes_is_not_called_slight_nor_a_full_queue() -> None:
+    fault = {"at": 10, "kind": "loss", "switch": "spine1", "peer": "leaf2", "member": 1, "stage": "ingress", "rate": 1}
+    claims = run_on("parallel-links", 16, fault, seed=105).claims
+    assert claims and all(claim.loss > 0.5 / 4 and claim.either is None for claim in claims)

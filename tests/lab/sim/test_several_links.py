@@ -105,3 +105,11 @@ def test_a_bundle_is_named_whole_at_both_ends_and_its_evidence_lies_on_it(fields
     assert {describe_place(probe) for probe in event.evidence} == {f"on the link from {ends[0]} to {ends[1]}"}
     for ladder in ladders_of(event.evidence):
         assert [*ladder.forward, *ladder.back][ladder.after_hop :][:2] == ends
+
+
+def test_two_links_that_are_all_of_a_chips_on_one_side_stay_two_links_through_restarts() -> None:
+    faults = [link(f"leaf-{pod}-0", at, 0.01, switch="spine-0-0", stage="egress") for pod, at in ((2, 0), (3, 2))]
+    restarts = [{"at": at, "for": 1, "kind": "kill", "process": "analyzer-0"} for at in (2, 8)]
+    events = told(15, *faults, *restarts, pods=4, hosts_per_tor=4, spine_chips=2)
+    said = {(event.page, *sorted(map(str, peers(event)))) for event in events}
+    assert said == {(1, "leaf-2-0"), (2, "leaf-2-0", "leaf-3-0")}

@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import LossLog, take
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
-from hopsight.localizer.inference.proof import may_be_policers
+from hopsight.localizer.inference.proof import may_be_policed_further_on, may_be_policers
 from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, KNOWN_MARGIN, LINK_SHARE, LOUD, RECENT_S, WINDOW_S
 from hopsight.topology.graph import NONE, UPPER
 
@@ -61,7 +61,7 @@ class LossyLinks:
         has_come_in = (ports[:, ENTERING] != NONE) & (rows["loss"]["last"] & 1 == 0)
         links = np.stack([np.where(has_come_in, graph.far_port[ports[:, ENTERING]], NONE), ports[:, LEAVING]], axis=1)
         is_known = (links != NONE) & (np.maximum(graph.owner[links], graph.peer[links]) < switches)
-        is_known &= ~may_be_policers(self._evidence, rows)[:, None]
+        is_known &= ~(may_be_policers(self._evidence, rows) | may_be_policed_further_on(self._evidence, rows))[:, None]
         return np.nonzero(is_known)[0], links[is_known]
 
     def _odds(self, link: int, crossed: np.ndarray, times: np.ndarray, events: np.ndarray, others: np.ndarray) -> float:

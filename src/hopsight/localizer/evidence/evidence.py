@@ -64,6 +64,8 @@ class Evidence:
         self.avoided_at = np.full(site.nodes, -np.inf)  # when routing last went round each node, or may have
         self.lifeless: list[int] = []  # switches that have passed no probe since all their links from above stopped
         self.lifeless_at = np.full(site.nodes, -np.inf)  # when each was last so
+        # Each node's last fault that lost more than LOUD, and when it was last known to go on.
+        self.heavy_faults, self.heavy_at = self.known.faults.copy(), np.full(site.nodes, -np.inf)
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
@@ -245,6 +247,8 @@ class Evidence:
         self.links.note_dead(self._taken_on_way_down())
         self._has_vanished = self._vanished(now)
         faults = self.known.faults
+        heavy = np.flatnonzero(faults["rate"] > LOUD)
+        self.heavy_faults[heavy], self.heavy_at[heavy] = faults[heavy], now
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
         eaten[self.lifeless] = eaten[self.lifeless] > LOUD  # a policed mirror makes a dead switch's rate read low
         self.twins.review(now)

@@ -52,6 +52,15 @@ class Flows:
     def add(self, rows: np.ndarray) -> None:
         self._log.add(take(rows, np.flatnonzero(rows["loss"]["flags"] & UNMARKED)))
 
+    def lost_through(self, node: int, since: float) -> np.ndarray:
+        """The lost unmarked probes whose path crosses that switch, and that no other switch's known fault explains."""
+        rows = self._log.since(0)
+        rows = rows[np.searchsorted(rows["at"], since) :]
+        nodes = rows["path"]["node"]
+        is_on_path = (nodes != NONE) & (np.arange(nodes.shape[1]) < rows["hops"][:, None])
+        is_faulty = (self._known.faults["rate"][nodes] > 0) & (nodes != node)
+        return take(rows, (is_on_path & (nodes == node)).any(axis=1) & ~(is_on_path & is_faulty).any(axis=1))
+
     def count_afresh(self, node: int, now: float) -> None:
         """For a fault that has just become known."""
         since, last = now - 2 * SILENT_S, self._tallies.get(node)

@@ -33,6 +33,7 @@ SPAN_S = RECENT_S / 2  # the first two are also kept by when the probes were sen
 PRIOR_COPIES = np.float32(4)  # chosen: added to a span's count, so that a handful of copies say little
 GAP_SHARE = 0.25  # chosen: a span in which a mirror missed this much more than it does now was a gap
 DARK_SHARE = 0.98  # chosen: a mirror that misses so many of its copies gives no coverage
+IN_GAP_SHARE = 1 / 256  # chosen: of the probes in a gap, next to none count. Not 0, since `fit.probed_by` scales it
 LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relied on
 # In odds, for a mirror that loses a third of that against one that loses that: a copy that came, and one that did not.
 CAME_ODDS, MISSED_ODDS = math.log((1 - LOSSY_SHARE / 3) / (1 - LOSSY_SHARE)), math.log(1 / 3)
@@ -184,6 +185,8 @@ def _add(tallies, totals, sums, shares, in_view, is_flickering):
                     by_policer = shares[node, size, ANY_COPY] - shares[node, size, LONE_COPY]
                     is_stopped = by_policer >= 1 - 1 / FEW**2 and not is_flickering[node]
                     in_view[node, size] = 1 if by_policer <= 1 / FEW or is_stopped else max(1 - by_policer, 1 / FEW**2)
+                    if is_flickering[node] and shares[node, size, ANY_COPY] > DARK_SHARE:
+                        in_view[node, size] = IN_GAP_SHARE
 
 
 @hot

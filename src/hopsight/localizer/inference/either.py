@@ -14,16 +14,17 @@ from hopsight.localizer.causes import Group
 from hopsight.localizer.evidence.cuts import LISTED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import SHOWN, take
+from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
-from hopsight.localizer.tuning import ACTIVE_S, FULL_SHARE, LOUD, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, FULL_SHARE, LOUD, PRECISE_ODDS, SHUT_S, SILENT_S
 from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
 
 COUNTED_S = 2.0  # measured: by then the count of losses has mostly shown if two twins are both dead
 ROUGHLY_ALL = 0.25  # measured: a count that began before a switch stopped may put its loss this low
 
 
-def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, now: float) -> Either | None:
-    """None if the packets show the cause. `rows` are the losses that the alert lists."""
+def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndarray, now: float) -> Either | None:
+    """None if the packets show the cause. `rows` are the losses that the alert lists, each lost at one of `hops`."""
     site, graph, port = evidence.site, evidence.site.graph, int(fault["port"])
     if fault["pattern"] == QUEUE or (rows["loss"]["flags"] & CORRUPTED).any():
         return None
@@ -40,7 +41,13 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, now: float) -
         return causes.outages_or_queue(site, [int(fault["node"])] + [int(graph.peer[port])] * bool(is_link))
     if is_link and _leads_to_only_prober(evidence, uplink, now):
         return causes.link_to_only_prober(site, node, graph.peer[uplink])
-    return None
+    if is_link and fault["precise"] <= PRECISE_ODDS and hidden_links(evidence, fault, now):
+        return causes.link_or_switch(site, int(fault["node"]), graph.peer[port])
+    only, *others = ports_of(graph, node, UPPER)
+    if others or graph.level[node] == 0 or node >= site.fabric.first_tor or node in evidence.lifeless:
+        return None
+    crossed = rows["path"]["ports"][np.arange(len(rows)), hops] == only
+    return causes.link_or_switch(site, node, graph.peer[only]) if is_link or crossed.any(axis=1).all() else None
 
 
 def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:

@@ -6,14 +6,14 @@ import numpy as np
 
 from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.known import ANY, is_hit
 from hopsight.localizer.evidence.losses import EATEN, HOST
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, RUNS, Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM, unit_of
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RIVAL_ODDS, SURE
+from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RECENT_S, RIVAL_ODDS, SURE
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, WAYS, ports_of
 
 SPARED_ODDS = PRECISE_ODDS + NARROW_COST
@@ -69,15 +69,25 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     is_in_spells = fault["pattern"] == OUTAGE and fault["rate"] < 1 / 2
     may_take_others = is_in_spells or _lost_unseen(fault, evidence.log.since(0), began) >= FEW / 2
     worst = _at_its_worst(places, weighing, hops["cell"] & LARGE != 0)
+    worst = max(_since_onset(places, weighing, worst), _of_routed(places, weighing), key=lambda each: each["rate"])
+    is_one_class = is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY)
     return Extent(
         by_size,
-        int(fault["traffic"]) if is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY) else ANY,
+        int(fault["traffic"]) if is_one_class and not _baseline_loses_others(evidence, fault, times.min()) else ANY,
         is_spared(of_small, "sort", fault["sort"] & ~LARGE),
         bool(of_small.sum() < -RIVAL_ODDS and _is_alike(seen[..., LARGE], seen[..., 0])),
         not may_take_others and all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
         bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
         _within_runs(_less_hosts(worst, weighing, hops), weighing, hops),
     )
+
+
+def _baseline_loses_others(evidence: Evidence, fault: np.void, since: float) -> bool:
+    """Whether unmarked probes of other classes keep being lost on paths through its switch. A trial sends few marked
+    ones of those, and one in some hundreds would find them all spared by chance."""
+    classes = evidence.flows.lost_through(int(fault["node"]), since)["loss"]["traffic"]
+    others = np.count_nonzero(classes != fault["traffic"])
+    return bool(others >= max(FEW / 2, (len(classes) - others) / FEW))
 
 
 def _is_on_one_way(weighing: Weighing, hops: np.ndarray) -> np.ndarray:
@@ -156,15 +166,57 @@ def _at_its_worst(places: Places, weighing: Weighing, is_large: np.ndarray) -> n
     Where they take most large ones, they take runs whole, and pass for outages or a black hole."""
     fault, large, losses = weighing.fault, np.array([weighing.fault])[0], weighing.rows["loss"]
     large["sort"] |= LARGE
-    units = [unit_of.py_func(fault["pattern"], is_pinned) for is_pinned in (False, True)]
-    by_runs = np.where(losses["nic"] < 0, units[True], units[False]) == RUNS
     large["probed"] = probed_by(places, large)
-    lost = np.where(by_runs, losses["runs"], losses["probes"]) * weighing.shares
+    lost = _in_own_unit(fault, losses) * weighing.shares
     times_mean = lost[is_large].sum() / lost.sum() * probed_by(places, fault) / max(large["probed"], 1)
     large["events"] *= np.average(is_large, weights=losses["events"] * weighing.shares)
     large["rate"] = min(fault["rate"] * times_mean, 1)
-    is_worse = times_mean > 1 and large["events"] * (np.log(times_mean) - 1 + 1 / times_mean) > RIVAL_ODDS
+    is_worse = _is_beyond_chance(times_mean, large["events"])
     return large if is_worse and (fault["pattern"] == RANDOM or large["rate"] > 1 / 2) else fault
+
+
+def _is_beyond_chance(times_mean: float, events: float) -> bool:
+    """That so many losses came at that many times the mean rate."""
+    return bool(times_mean > 1 and events * (np.log(times_mean) - 1 + 1 / times_mean) > RIVAL_ODDS)
+
+
+def _since_onset(places: Places, weighing: Weighing, fault: np.void) -> np.void:
+    """A count may begin before its fault does, and its mean is then far too low. So where the latest probes have
+    plainly lost far more than that, the rate is theirs. What waited for a slow host is told late, and is left out."""
+    rows, place = weighing.rows, int(fault["place"])
+    cells = [cell for cell in range(places.total.shape[1]) if is_hit.py_func(fault, cell)]
+    units = [unit_of.py_func(fault["pattern"], cell & PINNED != 0) for cell in cells]
+    counted = np.array([place, places.spread[place], places.spread[place] + 1])
+    now = max(float(rows["at"][-1]), float(places.updated_at[counted].max()))
+    probed = RECENT_S * places.rates(counted, now)[:, cells, units].sum(axis=1) @ [1, *places.share[place]]
+    is_counted = np.isin(rows["path"]["cell"][np.arange(len(rows)), weighing.hops], cells)
+    is_counted &= rows["at"] - rows["sent_by"] < RECENT_S
+    shares = weighing.shares * is_counted * np.exp((rows["at"] - now) / RECENT_S)  # as the counts of probes fade
+    lost, events = _in_own_unit(fault, rows["loss"]) @ shares, rows["loss"]["events"] @ shares
+    lately = np.array([fault])[0]
+    lately["rate"], lately["events"], lately["probed"] = lost / max(probed, lost, 1), events, max(probed, lost)
+    times_mean = lately["rate"] / fault["rate"]
+    return lately if times_mean > 2 and _is_beyond_chance(times_mean, events) else fault
+
+
+def _of_routed(places: Places, weighing: Weighing) -> np.void:
+    """A link's fault, fitted to the routed probes alone if it loses far more of those. On a bundle, all of a prober's
+    loopbacks may take a sound member."""
+    fault, losses, (routed, looped) = weighing.fault, weighing.rows["loss"], np.array([weighing.fault] * 2)
+    if fault["port"] == NONE or places.graph.far_port[fault["port"]] == NONE:
+        return fault
+    looped["sort"] |= PINNED
+    shares, probed = weighing.shares * (losses["nic"] >= 0), probed_by(places, fault) - probed_by(places, looped)
+    lost = _in_own_unit(fault, losses) @ shares
+    routed["rate"], routed["events"] = lost / max(probed, lost, 1), losses["events"] @ shares
+    routed["probed"] = max(probed, lost)
+    return routed if routed["events"] >= FEW and routed["rate"] > FEW * fault["rate"] else fault
+
+
+def _in_own_unit(fault: np.void, losses: np.ndarray) -> np.ndarray:
+    """The size of each loss, in runs or in probes: whichever the fault takes one at a time."""
+    units = [unit_of.py_func(fault["pattern"], is_pinned) for is_pinned in (False, True)]
+    return np.where(np.where(losses["nic"] < 0, units[True], units[False]) == RUNS, losses["runs"], losses["probes"])
 
 
 def _less_hosts(fault: np.void, weighing: Weighing, hops: np.ndarray) -> np.void:

@@ -42,6 +42,7 @@ from hopsight.localizer.inference.controls import (
     routed_lost_at,
 )
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
+from hopsight.localizer.inference.ended import may_be_of_ended_fault
 from hopsight.localizer.inference.extent import Extent, extent_of
 from hopsight.localizer.inference.last_uplink import (
     last_uplink,
@@ -159,6 +160,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= ~_were_lost_with_their_pod(evidence, weighing) & ~may_be_bound_for_bad_uplink(evidence, weighing)
     is_sure &= ~went_past_unseen(evidence, weighing) & ~_would_die_on_any_link(evidence, weighing)
     is_sure &= ~may_be_its_probers(site, int(fault["node"]), rows["loss"], weighing.shares)
+    is_sure &= ~may_be_of_ended_fault(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -309,10 +311,12 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         # that copy by chance are the surest, so the others count too.
         if all(each @ ~is_shared > FEW * (each @ is_shared) for each in (events, own_events)):
             return is_located & ~is_shared
-        share, logged = _other_links_in_view(evidence, fault, rows["at"][0], now)
-        return is_located & is_far_end_clear(
-            known, fault, rows, weighing.hops, share * events * is_shared, logged, is_tor
-        )
+        # Links to other switches with a proved fault accuse the far end, so it may also be cleared by the rest alone.
+        for hidden_from in (max(LOUD, FEW * fault["rate"]), fault["rate"] / FEW):
+            share, in_view = _other_links_in_view(evidence, fault, rows["at"][0], now, hidden_from)
+            if is_far_end_clear(known, fault, rows, weighing.hops, share * events * is_shared, in_view, is_tor):
+                return is_located
+        return np.zeros(len(rows), bool)
     # Policers cut runs on every link, and a share of those would make one neighbour's random loss seem spread.
     least = SURE * (may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM))
     # A loss that is as likely another's shows nothing: that neighbour may lose as much on all its links.
@@ -404,18 +408,25 @@ def _went_to_one(evidence: Evidence, node: int, now: float) -> bool:
     return bool(in_use.sum() > 1 and max(named) > max(FEW * (sum(named) - max(named)) + 1, unnamed / FEW**2))
 
 
-def _other_links_in_view(evidence: Evidence, fault: np.void, since: float, now: float) -> tuple[float, np.ndarray]:
-    """The far end is not cleared by a link whose losses are put on a proved fault: its own on that link, or a far
-    louder one of the switch there. Nor is it accused by one other link that plainly loses too. This is the share of
-    the probes on its other links that the remaining ones have, and the losses apart from that link's."""
+def _other_links_in_view(
+    evidence: Evidence, fault: np.void, since: float, now: float, hidden_from: float
+) -> tuple[float, np.ndarray]:
+    """The far end is not cleared by a link whose losses are put on a proved fault: its own on that link, or one of
+    the switch there that loses more than `hidden_from`. Nor is it accused by those, or by one other link that plainly
+    loses too. This is the share of the probes on its other links that the remaining ones have, and the losses apart
+    from the hidden links'."""
     graph, places, faults = evidence.site.graph, evidence.places, evidence.known.faults
     far_port, theirs = int(graph.far_port[fault["port"]]), faults[graph.peer[fault["port"]]]
     others = np.setdiff1d(ports_of(graph, graph.owner[far_port], side_of(graph, far_port)), far_port)
     logged = evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], since - RECENT_S) :]
-    if (is_hidden := faults["rate"][graph.peer[others]] > max(LOUD, FEW * fault["rate"])).any():
+    if (is_hidden := faults["rate"][graph.peer[others]] > hidden_from).any():
         left_by = logged["path"]["ports"][np.arange(len(logged)), logged["seen_at"], LEAVING]
-        is_hidden &= np.isin(others if fault["mode"] == EATEN else graph.far_port[others], left_by)
+        ways_out = others if fault["mode"] == EATEN else graph.far_port[others]
+        is_hidden &= np.isin(ways_out, left_by)
+        if hidden_from < fault["rate"]:  # `controls` leaves out only the losses of heavy faults
+            is_hidden &= faults["slot"][graph.peer[others]] < BY_CHIP
+            logged = take(logged, ~np.isin(left_by, ways_out[is_hidden]))
     stage = LEAVING if fault["mode"] == EATEN else ENTERING
     if not theirs["rate"] and len(others) > 2 and not (is_hidden.any() or graph.chip[others].any()):
         theirs = _lossiest_link(evidence, others.tolist(), stage, logged)
@@ -431,7 +442,8 @@ def _other_links_in_view(evidence: Evidence, fault: np.void, since: float, now: 
 def _for_neighbours(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     """The losses by which they are measured. One other bad link does not make a link's far end a loud neighbour."""
     if is_on_link.py_func(evidence.site.graph, weighing.fault):
-        return _other_links_in_view(evidence, weighing.fault, now - SILENT_S, now)[1]
+        hidden_from = max(LOUD, FEW * weighing.fault["rate"])
+        return _other_links_in_view(evidence, weighing.fault, now - SILENT_S, now, hidden_from)[1]
     return evidence.log.since(0)
 
 
@@ -543,6 +555,13 @@ def may_be_policers(evidence: Evidence, rows: np.ndarray) -> np.ndarray:
     hops = np.minimum(rows["seen_at"][:, None] + (0, 1), rows["hops"][:, None] - 1)
     limits = evidence.policers.limits[LOOPBACKS, np.take_along_axis(rows["path"]["node"], hops, axis=1)]
     return _fits_a_policer(rows["loss"]) & np.isfinite(limits).any(axis=1)
+
+
+def may_be_policed_further_on(evidence: Evidence, rows: np.ndarray) -> np.ndarray:
+    """The same at a later switch, which it may well have reached unseen, since the mirrors between were overrun."""
+    path = rows["path"]
+    is_there = np.isfinite(evidence.policers.limits[LOOPBACKS, path["node"]]) & (path["weights"][..., SHOWN] > 0.5)
+    return _fits_a_policer(rows["loss"]) & is_there.any(axis=1)
 
 
 def _is_like_a_policer(losses: np.ndarray) -> bool:

@@ -1,6 +1,7 @@
 """Tells a few bad links from a fault of their whole switch. A fit is of one fault, so it takes them for the switch."""
 
 import math
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +12,7 @@ from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, side_at
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, QUEUE
-from hopsight.localizer.inference.weigh import Weighing, best_weighing
+from hopsight.localizer.inference.weigh import Weighing, best_weighing, weigh
 from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS
 from hopsight.topology.graph import NONE, ports_of, side_of
 
@@ -28,12 +29,19 @@ class Split(NamedTuple):
 
 
 def one_link_of(
-    known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray, port: int = NONE, has_stood: bool = False
+    known: Known,
+    wide: Weighing,
+    rows: np.ndarray,
+    work: np.ndarray,
+    port: int = NONE,
+    has_stood: bool = False,
+    others: Collection[int] = (),
 ) -> tuple[Weighing, bool]:
     """If the losses lie on a few links, one of them weighed without the others' losses: `port`, if it is among them.
     Otherwise `wide` itself. Also whether more losses are needed to tell.
 
-    `has_stood` says that `port` has for some seconds been known as the switch's one bad link.
+    `has_stood` says that `port` has for some seconds been known as the switch's one bad link. `others` are its
+    other links that have been proved bad.
     """
     fault = wide.fault
     if fault["port"] != NONE or fault["pattern"] in (QUEUE, FLOWS) or fault["events"] < LEAST_EVENTS:
@@ -41,6 +49,9 @@ def one_link_of(
     hops = wide.rows["path"][np.arange(len(wide.rows)), wide.hops]
     events = wide.rows["loss"]["events"] * wide.shares * min(1.0, ENOUGH / fault["events"])
     stages = (int(fault["slot"]) & 1,) if fault["slot"] >= BY_CHIP else (ENTERING, LEAVING)
+    for stage in stages if others and port != NONE else ():
+        if np.average(np.isin(hops["ports"][:, stage], [port, *others]), weights=wide.shares) > 1 - STRAY_SHARE:
+            return _on_link(known, wide, rows, work, port, stage)
     split = max(_split(known, fault, hops, events, stage, side) for stage in stages for side in (0, 1))
     if split.odds < RIVAL_ODDS and has_stood and port != NONE:
         split = _pair_of(known, wide, hops, port) or split
@@ -49,10 +60,22 @@ def one_link_of(
     if split.odds < RIVAL_ODDS and not has_company:
         return wide, bool(split.odds > 0 and fault["events"] < ENOUGH / 2)
     port = port if port in split.ports else split.ports[0]
-    is_kept = np.ones(len(rows), bool)
-    is_kept[wide.numbers[(hops["ports"][:, split.stage] != port) & (wide.shares > 0.5)]] = False
-    found = best_weighing(known, int(fault["node"]), take(rows, np.flatnonzero(is_kept)), work=work)
+    found = best_weighing(known, int(fault["node"]), _without_other_links(wide, rows, port, split.stage), work=work)
     return (found, False) if found and found.fault["port"] == port else (wide, bool(fault["events"] < ENOUGH))
+
+
+def _without_other_links(wide: Weighing, rows: np.ndarray, port: int, stage: int) -> np.ndarray:
+    ports, is_kept = wide.rows["path"]["ports"][np.arange(len(wide.rows)), wide.hops, stage], np.ones(len(rows), bool)
+    is_kept[wide.numbers[(ports != port) & (wide.shares > 0.5)]] = False
+    return take(rows, np.flatnonzero(is_kept))
+
+
+def _on_link(
+    known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray, port: int, stage: int
+) -> tuple[Weighing, bool]:
+    """For losses that all lie on links which are known to be bad. Those show no wider fault, however well one fits."""
+    found = weigh(known, _narrowed(known, wide.fault, port, stage), _without_other_links(wide, rows, port, stage), work)
+    return (found, False) if found else (wide, True)
 
 
 def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, stage: int, side: int) -> Split:
@@ -71,7 +94,9 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
     stray = lost.sum() - lost[bad].sum()
     if len(bad) in (0, len(ports)) or stray > STRAY_SHARE * lost.sum() + 1:
         return none
-    probed = np.array([_probed_at(known, fault, port, stage) for port in ports.tolist()]).clip(1)
+    probed = np.array([probed_by(known.places, _narrowed(known, fault, port, stage)) for port in ports.tolist()]).clip(
+        1
+    )
     spared = min(probed.sum(), float(fault["probed"])) - probed[bad].sum()  # only those that the wide fault would hit
     if spared < 1 or (stray - 1) / spared > CLEAN_SHARE * (lost[bad] / probed[bad]).min():
         return none
@@ -82,12 +107,16 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
 
 
 def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split | None:
-    """Both links of a side that has only two, if the losses are theirs. No sound link is left to compare them with, but
-    one lost alone at first. Were the second fault the whole side's, it would still be true that both links lose."""
+    """Both links of a side, or of a chip on one side, that has only two, if the losses are theirs. No sound link is
+    left to compare them with, but one lost alone at first. Were the second fault the whole side's or chip's, it would
+    still be true that both links lose."""
     graph, fault, stage = known.places.graph, wide.fault, int(known.faults[wide.fault["node"]]["slot"]) & 1
     ports = np.array(ports_of(graph, int(fault["node"]), side_of(graph, port)))
+    ports = ports[graph.chip[ports] == graph.chip[port]] if fault["slot"] >= BY_CHIP else ports
     is_there = np.isin(hops["ports"][:, stage], ports)
-    is_theirs = fault["slot"] == BY_SIDE + stage and np.average(is_there, weights=wide.shares) > 1 - STRAY_SHARE
+    is_theirs = (
+        fault["slot"] - stage in (BY_SIDE, BY_CHIP) and np.average(is_there, weights=wide.shares) > 1 - STRAY_SHARE
+    )
     return (
         Split(math.inf, stage, ports.tolist())
         if len(ports) == 2 and is_theirs and _shows_loss(known, ports).all()
@@ -102,7 +131,7 @@ def _shows_loss(known: Known, ports: np.ndarray) -> np.ndarray:
     return np.asarray((known.links["state"][ports] == State.passing) & ~is_hidden)
 
 
-def _probed_at(known: Known, fault: np.void, port: int, stage: int) -> float:
+def _narrowed(known: Known, fault: np.void, port: int, stage: int) -> np.void:
     narrow = fault.copy()
     narrow["slot"], narrow["port"], narrow["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
-    return float(probed_by(known.places, narrow))
+    return narrow

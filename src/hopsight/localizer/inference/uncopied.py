@@ -11,11 +11,11 @@ from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import LARGE, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, HOST, near_hops, take
-from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.mirrors import ANY_COPY, RUN_END
 from hopsight.localizer.evidence.places import BY_CHIP, place_of
 from hopsight.localizer.inference.fit import hop_hit
 from hopsight.localizer.inference.patterns import ANY_FAULT, QUEUE, RANDOM
-from hopsight.localizer.tuning import COPY_MARGIN, FEW, LOUD
+from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, LOUD
 from hopsight.topology.graph import NONE, port_towards, ports_of
 
 
@@ -42,6 +42,19 @@ def copied_rows(known: Known, node: int, rows: np.ndarray) -> np.ndarray:
     if known.missing[node, :, ANY_COPY].max() <= 1 / FEW:
         return rows[:0]
     return take(rows, np.flatnonzero(rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]] == node))
+
+
+def short_of_probers(known: Known, rows: np.ndarray) -> np.ndarray:
+    """The rows, with less weight on their probers. A hop that no copy showed is at first not held against a cause
+    beyond it. But a reply got home only if each such hop missed its copy, as often as the worst mirror there does."""
+    rows, levels = take(rows, np.arange(len(rows))), known.places.graph.level
+    path, home, is_reply = rows["path"], rows["hops"] - 1, rows["seen_at"] > rows["loss"]["outward_hops"]
+    for level in range(int(rows["loss"]["outward_hops"][is_reply].max(initial=0)) - 1):
+        at, missing = home - 1 - level, known.missing[np.flatnonzero(levels == level), 0]
+        chance = COPY_MARGIN * missing[:, ANY_COPY] + GAP_MARGIN * missing[:, RUN_END] + 1 / COPIES_KEPT
+        unseen = np.flatnonzero(is_reply & (at > rows["seen_at"]) & (path["node"][np.arange(len(rows)), at] == NONE))
+        path["weights"][unseen, home[unseen]] *= min(chance.max(), 1)
+    return rows
 
 
 def share_of_unseen(

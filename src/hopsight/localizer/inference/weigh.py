@@ -47,7 +47,7 @@ from hopsight.localizer.inference.patterns import (
     chances_of,
 )
 from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, is_on_link, list_rivals, probed_at
-from hopsight.localizer.inference.uncopied import copied_rows, set_aside, share_of_unseen
+from hopsight.localizer.inference.uncopied import copied_rows, set_aside, share_of_unseen, short_of_probers
 from hopsight.localizer.inference.work import MOST_ROWS, PER_ENTRY, PER_ROW, PER_WEIGHING, allowance
 from hopsight.localizer.tuning import (
     BACKGROUND,
@@ -130,6 +130,10 @@ def best_weighing(
         weighing = weighing._replace(fault=link[0], supposed_rate=1.0)
     if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion or work[0] <= 0:
         return weighing
+    if weighing.rival != NONE and known.places.graph.level[weighing.rival] < 0 and weighing.fault["events"] > ENOUGH:
+        found = weigh(known, weighing.fault, short_of_probers(known, rows), work)
+        if found and found.margin > RIVAL_ODDS:
+            return found
     if part := _telling_part(known, first):
         found = weigh(known, part[0], rows, work)
         if found and found.margin > RIVAL_ODDS:

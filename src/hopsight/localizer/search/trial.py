@@ -87,6 +87,7 @@ class Trial:
     queue_shown_at: float = -math.inf  # when long runs last showed a full queue at its switch
     promising_since: float = math.inf
     crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
+    was_dark: bool = False  # its mirror seemed to have stopped
     # Once a fault has been proved
     fault: np.void | None = None
     fault_aim: Aim | None = None

@@ -14,6 +14,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
+from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.controls import lost_at_hosts
@@ -27,7 +28,7 @@ from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, check, may_be_policers, odds_against
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import one_link_of
-from hopsight.localizer.inference.weigh import Weighing, best_weighing
+from hopsight.localizer.inference.weigh import Weighing, best_weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.search.doubt import is_explained
 from hopsight.localizer.search.other_links import OtherLink
@@ -187,6 +188,7 @@ class Trials(dict[int, Trial]):
         evidence, node, trial.tally_before = self._evidence, trial.node, self.tally_of(trial)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
         trial.probed, trial.routed, trial.share_at_fault = (0.0, trial.probed[1]), (0.0, 0.0), 1.0
+        trial.was_dark = False
         self[node], evidence.places.is_tried[node], evidence.news[node] = trial, True, 0
         for link in trial.links.values():
             link.count(evidence, self.sought_of(link.fault), now)
@@ -253,6 +255,7 @@ class Trials(dict[int, Trial]):
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
             beside = fresh[self.area_of[node]] if self.is_crowded else math.inf
             is_loud = self._screen.tables.suspicions[node, LOUDER]["loss"] > LOUD  # so it needs few probes
+            is_loud |= rates.marked < WATCH_RATE and self._screen.is_strong(node)  # so few probes show no other loss
             if not beside or fresh.total() < max(most * (FEW if beside < MOST_IN_AREA else 1), 2 * FEW * is_loud):
                 fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
@@ -328,7 +331,9 @@ class Trials(dict[int, Trial]):
             port = NONE if trial.fault is None else int(trial.fault["port"])
             if weighing.fault["slot"] == BY_ALL and weighing.fault["events"] > ENOUGH / 2:
                 trial.spread_at = now
-            weighing, may_be_links = one_link_of(evidence.known, weighing, rows, work, port, trial.has_stood(now))
+            weighing, may_be_links = one_link_of(
+                evidence.known, weighing, rows, work, port, trial.has_stood(now), trial.links
+            )
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
             trial.is_masked = self._is_masked(trial, weighing, now)
@@ -438,6 +443,10 @@ class Trials(dict[int, Trial]):
     def _fault_or_congestion(self, trial: Trial, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
         known, node = self._evidence.known, trial.node
         weighing = best_weighing(known, node, rows, work=work) if len(rows) else None
+        if weighing and weighing.margin < 0 and trial.fault is not None and self._evidence.mirrors.is_flickering[node]:
+            # What a proved fault takes in its mirror's gaps seems eaten, which fits best and can never be proved.
+            proved = weigh(known, trial.fault, rows, work)
+            weighing = proved if proved and proved.margin > 0 else weighing
         if not weighing or weighing.margin >= 0 or work[0] <= 0 or (self._is_short and not weighing.is_queueing):
             return weighing
         if (trial.fault is not None and trial.fault["pattern"] != QUEUE) or not (rows["loss"]["together"] > 1).any():
@@ -625,7 +634,7 @@ class Trials(dict[int, Trial]):
         if self._is_withdrawn(trial):
             self.end(node)
             return
-        if self._has_overrun_mirror(trial, now):
+        if self._has_overrun_mirror(trial, now) or self._has_counted_a_gap(trial):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead
@@ -659,6 +668,8 @@ class Trials(dict[int, Trial]):
         elif is_clear or (is_stale and not trial.is_doubted):
             self._screen.clear(node, tier)
             self._cleared_at[node, tier], self._screen.tables.suspected[node] = now, 0
+            if is_clear and not trial.is_promising and self._was_doubted_for_known_fault(trial):
+                self.doubted_at[node] = -math.inf
             if is_clear and tier == LOUDER and trial.is_promising and not by_runs:
                 trial.move(Stage.quiet, now)
             elif is_again:
@@ -670,6 +681,12 @@ class Trials(dict[int, Trial]):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
+
+    def _was_doubted_for_known_fault(self, trial: Trial) -> bool:
+        """In its present count, by losses that a faulty neighbour could have had. By chance those are now and then
+        more than that neighbour's rate would give."""
+        is_known = trial.rival != NONE and self._evidence.known.faults["rate"][trial.rival] > 0
+        return bool(is_known and self.doubted_at[trial.node] >= trial.began_at)
 
     def _follow_screen(self, trial: Trial, now: float) -> None:
         """Behind a policer a trial takes seconds. In those the baseline may clear it, or show a loss that it is not
@@ -715,6 +732,16 @@ class Trials(dict[int, Trial]):
         if math.isinf(limit) or (trial.lead is not None and trial.lead["events"] > 2 * FEW):
             return False
         return bool(self._crossed(trial.node) > COPY_MARGIN * limit / LIMIT_SHARE * (now - trial.began_at + RECENT_S))
+
+    def _has_counted_a_gap(self, trial: Trial) -> bool:
+        """A mirror's first gap is taken for its end, and all probes are counted meanwhile. Once it is back, the losses
+        that its copies show would be set against those too, and read too low."""
+        mirrors, node = self._evidence.mirrors, trial.node
+        if not mirrors.is_flickering[node]:
+            trial.was_dark |= bool(
+                ((mirrors.shares[node, :, ANY_COPY] > DARK_SHARE) & (mirrors.in_view[node] == 1)).any()
+            )
+        return bool(trial.was_dark and mirrors.is_flickering[node] and trial.is_promising)
 
     def _has_stopped(self, trial: Trial) -> bool:
         """Its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would keep it
