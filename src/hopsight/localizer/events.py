@@ -292,6 +292,15 @@ class Events:
         small = lost[..., 0].sum() * (said.large_packets and hits_small)
         return bool(max(lost[spared].sum(), by_class, small) >= FEW)
 
+    def keeps_to_link(self, proof: Proof, said: AlertEvent) -> bool:
+        """Whether none of a wider fault's surest losses is off the link that the alert names. While that link gets
+        most of the probes, a wider fault fits them as well, and shows nothing of the other links."""
+        link, _ = self.read_signature(int(proof.fault["node"]), said)
+        hops, stage = proof.rows["path"][np.arange(len(proof.rows)), proof.hops], int(link["slot"]) & 1
+        is_on, is_unknown = hops["ports"][:, stage] == link["port"], hops["ports"][:, stage] == NONE
+        is_widened = np.isinf(proof.fault["precise"])  # by what its other links showed
+        return bool(link["port"] != NONE and not is_widened and (is_on | is_unknown).all() and is_on.mean() > 0.5)
+
     def _direction(self, proof: Proof) -> str:
         """One way through it is named only if the ways that share a side with it were probed as much. Loopbacks
         that turn back at it come from above and leave upwards, so they show a direction only for a link."""

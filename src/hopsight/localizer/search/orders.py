@@ -66,6 +66,7 @@ class Dispatcher:
             by_stage[Stage.followed].clear()
             half = site.rates.marked / 2  # the other half of a cell's share is for whichever cells are likely to page
             self._left = half if site.scope.folding else max(self._left, half)
+        self._give(streams.of_overdue(now), 1 - STEADY_SHARE, self._left / FEW)
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
         leisure = self._trials.leisure_rate(now)

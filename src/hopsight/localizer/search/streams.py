@@ -74,6 +74,10 @@ class Streams:
         )
         return self._of_lead(trial, now) + [self._following(other, now) for other in others]
 
+    def of_overdue(self, now: float) -> list[Stream]:
+        """More for each mended fault whose usual share, as at a policer, will not resolve its alert in time."""
+        return [self._following(trial, now) for trial in self._trials.values() if trial.is_short_of_odds]
+
     def _of_lead(self, trial: Trial, now: float) -> list[Stream]:
         if trial.stage is Stage.followed:
             return [self._following(trial, now), *self._for_repeats(trial, now), *self._off_chip(trial, 2 * WATCH_RATE)]

@@ -247,6 +247,12 @@ class Trial:
         """While the second is not yet proved."""
         return self.aside is None and now - self.second_at < ACTIVE_S / 2
 
+    @property
+    def is_short_of_odds(self) -> bool:
+        """Its fault has long been quiet, and its alert's deadline is near. After that there is no more hurry."""
+        is_near = QUIET_S + ACTIVE_S < self.clean_s < LONGEST_QUIET_S + 2 * ACTIVE_S
+        return self.fault is not None and is_near and self.clean < 3 * CLEAR_ODDS
+
     def is_over(self, now: float) -> bool:
         """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is
         enough that the promised loss is ruled out as surely as for `healthy`. So it is for congestion, which takes the

@@ -472,6 +472,8 @@ class Trials(dict[int, Trial]):
         took a probe here and there going on, when a policer beside it takes whole runs."""
         rows, events = weighing.rows, weighing.rows["loss"]["events"] * weighing.shares
         is_there = may_be_there(self._evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
+        if trial.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
+            is_there &= could_lose(self._evidence.places, fault, rows)
         if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
             is_there &= events @ may_be_policers(self._evidence, rows) < (1 - 1 / FEW) * events.sum()
         trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
