@@ -1,12 +1,12 @@
 # N973: A spine's quiet loss waits on a sound border, beside a lossy one
 
-- **State:** open
+- **State:** fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_simulation.py::test_bad_neighbours_are_named_and_not_the_sound_switch_between_them[neighbours-1]`
-- **Known issue:** Among several quiet faults that take their copies, one on a spine can go unalerted for over 10 s while a border above it loses as little.
 
 **How it showed.** The test passed at `5743450`. Now four of its five faults are paged, no sound switch is, and `spine-1-0` gets no alert in its 10 s.
 
-**Cause.** The spine leads `border-0` by ample odds, but none of its losses counts as sure and located, so there is no evidence to list. Why was not traced. It is not known whether a change of rules or of the draws brought it on.
+**Cause.** Once `border-1` was proved, the spine's losses counted only on its link with `border-0`. To name a link, its far end must lose far less on its other links. But three of those led to the other lossy spines,
+and only the losses of faults above 1% were left out of that count.
 
-While the test is expected to fail it cannot show a false alert in this scenario; its two siblings still can.
+**Fix.** The far end may also be cleared by just those links that lead to switches with no proved fault. The spine is now paged after 6 s.

@@ -1,9 +1,8 @@
 # N981: Two bad links of a spine page again with nothing changed
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** none yet
-- **Known issue:** Two bad links of one switch can be told as the whole switch, then as one link, then as both, and each widening pages again.
+- **Test:** `tests/lab/sim/test_several_links.py::test_two_links_that_are_all_of_a_chips_on_one_side_stay_two_links_through_restarts`
 
 **How it showed.** Once, on real processes, with 4 pods, `spine_chips: 2` and `cell_size: 1`. spine-0-0 lost 1% from leaf-2-0, and from second 16 also from leaf-3-0, just as analyzer-0 was killed.
 
@@ -17,6 +16,10 @@
 
 Pages 3 and 4 were for nothing, and the events at 19, 46 and 77 had a wrong place. After a restore it said both links, and kept to that.
 
-**Cause.** Not traced; 13 simulated runs of such links, with restarts, did not show it. The two links were half of the spine's downlinks, which is the most that
-`inference/several_links.py` tells from the whole. `growth.py` pages for a second part even just after the whole switch was named, since that may be a new cable;
-to excuse it there would lose that page.
+**Cause.** The two links were all that one line chip has towards the leaves, which the 13 earlier simulations had missed. The chip then fits their losses best, and no sound link of it is left to show otherwise.
+A chip that is not shown by twice the usual odds is told as the whole switch. Both the first widening and the last then came back in the simulator.
+
+**Fix.** A chip with two links on a side is treated as a side with two is: if one lost alone at first, they are two links. And losses that all lie on links which are already
+proved bad are never taken for a wider fault (`several_links.py`).
+
+Two such links that begin at the same moment give the same packets as their chip, and are told as the chip.

@@ -7,7 +7,7 @@
 
 **How it showed.** On `parallel-links.yaml`, which has one prober and bundles of two, with a fault on each member of one bundle in turn. All four faults at the spine's ingress
 were paged within 3 s. Of seven at its egress, two were paged and five were not within 13 s; the ToR read `partial` in the two of those that we looked at. The same loss on the whole bundle was paged in 0.7 s.
-No sound switch was named. One dead member at ingress was paged as a black hole of 0.5% and then 13%, "short outages or a full queue", which is not what it was.
+No sound switch was named. One had wrong details: [WIRE4](WIRE4.md).
 
 **Likely cause.** A loopback's outer header has the prober's address, the next switch's, and no ports. So it passes by the sound member, and counts as a control that clears the link,
 while the routed probes that die there leave no copy that shows their next hop.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import BACKGROUND
@@ -230,3 +230,17 @@ def test_a_switch_that_dropped_everything_gets_loopbacks_again_once_it_is_mended
     assert not bench.evidence.can_loop[trial.node]
     bench.probe(bench.to_hosts(TOR), seconds=5, rate=200)
     assert bench.evidence.can_loop[trial.node]
+
+
+def test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room(new_bench):
+    bench = new_bench(searching=True)
+    trial = proved(bench, LEAF, bench.loopbacks("leaf-3-*"), 0.005)
+    bench.probe(bench.loopbacks(LEAF), seconds=7, rate=200)
+    bench.evidence.policers.limits[COPIES, trial.node] = 1000
+
+    def probes_ordered(clean_s: float) -> int:
+        trial.clean_s, trial.stage = clean_s, Stage.followed
+        streams = bench.watch.dispatcher.orders([], bench.now).streams
+        return streams["runs"] @ (streams["run"] * (streams["first"] == trial.node) * streams["marked"])
+
+    assert probes_ordered(40) > 2 * probes_ordered(30) > 0

@@ -64,7 +64,9 @@ def link_to_only_prober(site: Site, node: int, prober: int) -> Either:
 def link_or_switch(site: Site, node: int, peer: int) -> Either:
     """No other link on that side of the switch could be compared with this one."""
     link = _cause(site, "link", [node, peer], "the fault is on the link between {}")
-    return Either(causes=[link, _cause(site, "fault", [node], "in {}, whose other links on that side are untested")])
+    return Either(
+        causes=[link, _cause(site, "fault", [node], "in {} itself: no other link on that side could be tested")]
+    )
 
 
 def stopped_twins(site: Site, stopped: list[int], rows: np.ndarray) -> Group:

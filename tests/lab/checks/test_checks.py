@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hopsight.base.records import Evidence, Outcome
+from hopsight.base.records import Cause, Either, Evidence, Outcome
 from hopsight_lab.checks.catalogue import EVERY_CHECK
 from hopsight_lab.drill.verdict import verdict_on
 from hopsight_lab.record.layout import Layout
@@ -482,6 +482,15 @@ def test_an_alert_gives_only_the_direction_class_and_size_of_its_fault(fault, sa
     alter(record, **fault)
     tell(record, **said)
     assert (not complaints(record, "alert_details_true")) == true
+
+
+@pytest.mark.parametrize(("far_end", "true"), [(LEAF, True), ("host-0-1-3", False)])
+def test_an_alert_on_a_whole_switch_names_a_bad_link_only_if_that_is_among_its_causes(far_end, true):
+    record = sound_record()
+    alter(record, peer=LEAF)
+    causes = [Cause(kind="link", switches=[FAULTY, far_end], text=""), Cause(kind="fault", switches=[FAULTY], text="")]
+    tell(record, either=Either(causes=causes))
+    assert (not complaints(record, "alerts_precise") + complaints(record, "every_alert_precise")) == true
 
 
 @pytest.mark.parametrize(

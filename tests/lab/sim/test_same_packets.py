@@ -99,6 +99,13 @@ def test_a_top_switchs_loss_on_its_way_down_and_that_of_its_link_to_the_only_pro
     assert heard(4, loss, probers=1) == heard(4, loss | {"peer": "prober-0"}, probers=1)
 
 
+def test_a_leafs_loss_on_its_way_down_and_that_of_its_only_uplink() -> None:
+    loss = {"at": 1, "kind": "loss", "switch": "leaf-0-0", "rate": 0.01, "direction": "down"}
+    whole = heard(3, loss, spines_per_plane=1)
+    assert whole == heard(3, loss | {"peer": "spine-0-0"}, spines_per_plane=1)
+    assert "the fault is on the link between leaf-0-0 and spine-0-0, or in leaf-0-0" in whole[1]
+
+
 def test_a_tor_that_eats_all_in_short_outages_and_one_whose_hosts_drop_all_while_its_mirror_is_off() -> None:
     """Without IP-in-IP. With it, loopbacks that pass in those moments are copied in the first case alone."""
     refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}

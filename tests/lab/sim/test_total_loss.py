@@ -93,7 +93,9 @@ def only_leaf_without_ip_in_ip() -> Record:
 
 
 def test_a_pods_only_leaf_that_drops_all_going_down_is_named_without_ip_in_ip() -> None:
-    findings = findings_of(only_leaf_without_ip_in_ip())
+    findings = findings_of(record := only_leaf_without_ip_in_ip())
+    due = next(reading for reading in record.coverage if reading.seen_at == 10)
+    assert {("decap_limited", "border-0"), ("decap_limited", "border-1")} <= due.notices
     assert not [str(timing) for timing in findings.timings if timing.late]
     assert {problem.check for problem in findings.problems} <= {"healthy_when_quiet", "notices_in_time"}
 

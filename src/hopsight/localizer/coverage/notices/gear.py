@@ -61,7 +61,10 @@ class Gear:
         """Loopbacks must be seen to reach the switch, since those that die above say nothing of it; and routed probes
         must pass it."""
         evidence, fabric = self._evidence, self._site.fabric
-        nodes = np.array([node for node in evidence.refusing if node < len(fabric)], int)
+        # A top switch's link to one of the probers may get too few loopbacks to read as shut. Those below it will do.
+        nodes = np.array(
+            sorted({*(node for node in evidence.refusing if node < len(fabric)), *self._closed_tops()}), int
+        )
         if not len(nodes):
             return nodes
         is_mute = evidence.baselines.is_short_of_replies(MUTE_SHARE) & ~evidence.baselines.has_late_replies()
@@ -71,6 +74,12 @@ class Gear:
         is_faulty = (faults["rate"] > NEARLY_ALL) & (faults["port"] == NONE) & (passed_at > 0)
         is_shown = (shown_at > now - ACTIVE_S) & ~is_mute[nodes] & evidence.mirrors.is_heard(now)[nodes]
         return nodes[is_shown & ~is_faulty & (np.maximum(passed_at, dead_at + SILENT_S) < now - SILENT_S)]
+
+    def _closed_tops(self) -> list[int]:
+        """The top switches whose links downwards all read as shut."""
+        graph, links = self._site.graph, self._evidence.links
+        tops = {node for node in graph.owner[links.having(State.shut)].tolist() if graph.level[node] == 0}
+        return [top for top in tops if (links.table["state"][ports_of(graph, top, LOWER)] == State.shut).all()]
 
     def _shut_links(self, now: float) -> np.ndarray:
         """Their upper ends, and their lower ends. Loopbacks must keep dying on the link while they pass the other
