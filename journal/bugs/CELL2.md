@@ -12,4 +12,4 @@ The ToR's hosts were stalled, so few replies were counted, and 14 such losses ma
 
 **Fix.** The localizer remembers each switch's last heavy fault, and when it was last known. A loss from that time, which that fault may have had, proves nothing of another switch (`inference/ended.py`).
 
-With this fix alone applied to ad6139a5, `production/cells-1:7800018` has the same draws and no false page.
+With this fix alone applied to ad6139a5, `production/cells-1:7800018` has the same draws, and no false page in the 38 s that were run.

@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Kind:** other
 - **Test:** `tests/lab/sim/test_hidden_faults.py::test_the_fault_is_found[two ToRs on the one sound leaf]`, `tests/lab/sim/test_side_by_side.py::test_a_tors_loss_is_put_on_all_of_it_in_time_though_one_of_its_leaves_loses_as_much`; what is left: `tests/lab/sim/test_claims.py::test_it_is_told_once_and_truly[and no wait for the other link, nor for what lost copies leave at the far end]`
-- **Known issue:** While a leaf loses a little, the alert for as little loss on a ToR below it may name only the ToR's other link for its first six seconds or so.
+- **Known issue:** While a leaf loses a little, the alert for as little loss on a ToR below it may not tell the ToR from its other link for its first six seconds or so.
 
 **How it showed.** In both tests a ToR has two leaves, and one leaf's fault explains what is lost on that side. In the first, neither of two ToRs that drop replies was
 alerted. In the second a ToR eats 0.1% from both leaves: of six seeds, one is alerted after 3.8 s and one names only the link to the sound leaf.
@@ -41,3 +41,5 @@ Nor can the first page say less: the link is true in both cases, and the whole T
 **The first test again.** On other draws one ToR stayed a warning: what it lost on the way to the lossy leaf was put on that leaf, so its rate read half. Its severity now goes by the replies to its sound leaves (`inference/onward.py`), and it pages after 4.5 s.
 
 What is left is vague and not false: the link that is named does lose.
+
+**Since [WIRE3](WIRE3.md)** such an alert lists the whole ToR as a cause beside the link, until the other link has shown which it is. So it is still slow to become exact, but says nothing false, and the last test passes.
