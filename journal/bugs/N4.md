@@ -47,3 +47,7 @@ That day has had neither since [N770](N770.md) to [N777](N777.md). None of those
 It has since shown on `production:9300013`, which the test now runs whole. No fix has been tried on that.
 
 That test now passes, but only since the draws have moved, so no test shows what is left. In [the sweep from 7800000](../closing-the-list.md) one link went unnamed and three black holes were called `loss`. Each said less than it could, and nothing false.
+
+**The link, traced.** That test failed again at e90436e4. The page named the link, and two seconds later an update widened it to the spine, on seven losses that all lay on that link. The trial sends most of its probes there,
+so a wider fault fits them as well, and pays nothing for being narrow. An alert now gives up its link only for a proof with a sure loss off that link (`Events.keeps_to_link`). With the same draws up to that moment, the test passes.
+A first page that names only the spine, and `loss` for a black hole, are left.
