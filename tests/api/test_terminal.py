@@ -160,7 +160,7 @@ def test_a_user_without_a_name_can_acknowledge_and_begin_work(desk, client, monk
     monkeypatch.setattr(getpass, "getuser", lambda: {}["getpwuid(): uid not found"])
     desk.append("tor-0-6")
     queries.ack("tor-0-6", config_file=desk.config_file)
-    maintenance.start("tor-0-6", config_file=desk.config_file)
+    maintenance.start(["tor-0-6"], config_file=desk.config_file)
     [work] = client.maintenance()
     client.end_maintenance("tor-0-6")
     assert desk.ledger.latest_alerts()["tor-0-6"].by == work.by == f"uid {os.getuid()}"

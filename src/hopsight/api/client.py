@@ -22,6 +22,7 @@ from hopsight.api.schema import (
     AlertPage,
     CoverageReport,
     HoleReport,
+    OpenAlerts,
     ProbeReport,
     ProbingReport,
     ProbingRequest,
@@ -61,6 +62,10 @@ class Refused(Exception):
 
 class Missing(Refused):
     """There is no such thing."""
+
+
+class Conflict(Refused):
+    """It cannot be done beside what holds now."""
 
 
 class Denied(Refused):
@@ -142,9 +147,9 @@ class Client:
     def probe(self, probe_id: int) -> ProbeReport:
         return ProbeReport.model_validate(self.ask("GET", f"/probes/{probe_id}", MAX_PATIENCE_S).json())
 
-    def alerts(self) -> AlertPage:
+    def alerts(self) -> OpenAlerts:
         """The events of the open alerts, and the feed's cursor at that moment."""
-        return AlertPage.model_validate(self.ask("GET", "/alerts").json())
+        return OpenAlerts.model_validate(self.ask("GET", "/alerts").json())
 
     def ack(self, switch: str, by: str, note: str = "", seq: int | None = None, at: float | None = None) -> AlertEvent:
         """Returns the durable `acknowledged` event. Safe to repeat. `seq` and `at` are the last seen event's."""
@@ -360,7 +365,7 @@ def _refusal(reply: httpx.Response) -> Refused:
         return Lost(_detail(reply), HoleReport.model_validate(reply.json()["hole"]))
     with suppress(ValueError, KeyError, TypeError):
         return WentBack(_detail(reply), WentBackReport.model_validate(reply.json()["went_back"]))
-    return (Missing if reply.status_code == 404 else Refused)(_detail(reply))
+    return {404: Missing, 409: Conflict}.get(reply.status_code, Refused)(_detail(reply))
 
 
 def _tell(news: WentBack, on_going_back: OnGoingBack) -> str:

@@ -5,7 +5,6 @@ its answer says whether it is `stale`. Every route that only reads takes a turn:
 """
 
 import asyncio
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -38,12 +37,11 @@ from hopsight.api.readers.turns import (
 from hopsight.api.readers.unsent import UnsentLimit
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.schema import (
-    AS_OF_HEADER,
     Acknowledgement,
     AlertPage,
     CoverageReport,
     HoleReport,
-    MaintenanceRequest,
+    OpenAlerts,
     ProbeReport,
     Problem,
     Status,
@@ -54,7 +52,7 @@ from hopsight.api.schema import (
 from hopsight.api.trace import trace
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
-from hopsight.base.records import AlertEvent, Maintenance
+from hopsight.base.records import AlertEvent
 from hopsight.base.versions import NewerRecord
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.archiver import Archiver
@@ -237,6 +235,7 @@ async def one_switch(node: Node, request: Request, switch: str) -> SwitchReport:
     return SwitchReport(
         **(picture.left_out(switch) if is_left_out else picture.switch(number_of(switch, picture.fabric))).model_dump(),
         alerts=list(alert.events) if alert else [],
+        mitigated=node.repairs.mitigated(picture, alerts).get(switch),
         lacking=alerts.lacking,
         notices=picture.notices_on(switch),
         suspect=picture.suspect(switch),
@@ -245,11 +244,15 @@ async def one_switch(node: Node, request: Request, switch: str) -> SwitchReport:
 
 
 @router.get("/alerts", responses=problems(503), dependencies=LISTS.for_route)
-def open_alerts(node: Node) -> AlertPage:
+def open_alerts(node: Node) -> OpenAlerts:
     """The events of the open alerts, worst first, and the cursor from which the feed continues them."""
     alerts = node.tracker.confirmed_alerts()
     events = [event for alert in alerts.worst_first() for event in alert.events]
-    return AlertPage(events=events, cursor=alerts.lineage.cursor("alerts", alerts.cursor), caught_up=True)
+    cursor, mitigated = (
+        alerts.lineage.cursor("alerts", alerts.cursor),
+        node.repairs.mitigated(node.tracker.picture(), alerts),
+    )
+    return OpenAlerts(events=events, cursor=cursor, caught_up=True, mitigated=mitigated)
 
 
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
@@ -275,30 +278,6 @@ async def _as_of(
 
 
 AsOf = Annotated[int, Depends(_as_of)]
-
-
-@router.get("/maintenance", responses=problems(503), dependencies=LISTS.for_route)
-def maintenance(node: Node, response: Response) -> list[Maintenance]:
-    """The switches in maintenance. The header `Hopsight-As-Of` has the `as_of` for a change."""
-    response.headers[AS_OF_HEADER] = str(node.ledger.revision())
-    return node.ledger.maintenance()
-
-
-@router.put("/maintenance/{switch:path}", responses=problems(404, 409, 503))
-def start_maintenance(node: Node, switch: str, asked: MaintenanceRequest, caller: Caller, as_of: AsOf) -> Maintenance:
-    """From this answer until it expires, the switch raises no new alert. An open one stays until it is clean."""
-    number_of(switch, node.fabric)
-    by = caller.name if caller else asked.by
-    work = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s)
-    return node.ledger.start_maintenance(work, as_of)
-
-
-@router.delete("/maintenance/{switch:path}", status_code=204, responses=problems(404, 409, 503))
-def end_maintenance(node: Node, switch: str, as_of: AsOf) -> None:
-    """If the switch still drops packets, an alert follows."""
-    if all(work.switch != switch for work in node.ledger.maintenance()):  # it may have left the topology
-        number_of(switch, node.fabric)
-    node.ledger.end_maintenance(switch, as_of)
 
 
 @router.get("/probes/{probe_id}", responses=problems(404, 410, 503), dependencies=LOOKUPS.for_route)

@@ -19,6 +19,7 @@ Paused = Annotated[
     str | None, Field(description="why nothing is probed, if an operator asked for that; it is then blind")
 ]
 Lacking = Annotated[str | None, Field(description="why its alerts that are only in the archive are left out")]
+Mitigated = Annotated[str | None, Field(description="why no traffic crosses the parts that the open alert names")]
 Untested = Annotated[list[str], Field(description="what `healthy` says nothing about")]
 
 
@@ -26,6 +27,12 @@ class AlertPage(BaseModel):
     events: list[AlertEvent]
     cursor: str = Field(description="resumes after the last event, at any API node")
     caught_up: bool = Field(description="the feed held nothing more")
+
+
+class OpenAlerts(AlertPage):
+    mitigated: dict[str, str] = Field(
+        {}, description="by switch: why no traffic crosses the parts that its alert names"
+    )
 
 
 class Signature(Strict):
@@ -111,6 +118,7 @@ class SwitchCoverage(BaseModel):
 
 class SwitchReport(SwitchCoverage):
     alerts: list[AlertEvent] = Field(description="the events of its last alert, open or not")
+    mitigated: Mitigated = None
     lacking: Lacking = None
     notices: list[Notice]
     suspect: Suspect | None = Field(description="why it has no alert yet, if probes are being lost near it")

@@ -21,6 +21,10 @@ class Work(Maintenance):
 
     peer: str | None = Field(None, description="the link's lower end: a switch or a host")
 
+    @property
+    def part(self) -> str:
+        return f"{self.switch}:{self.peer}" if self.peer else self.switch
+
 
 class Leg(BaseModel, frozen=True):
     """One stream of a verification's probes, which is sent in each class of traffic.

@@ -1,5 +1,6 @@
 """The answers about hosts, drains and repairs as text for a terminal."""
 
+import sys
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -8,9 +9,10 @@ from rich.text import Text
 
 from hopsight.api.client import ApiUnavailable, Client, Refused
 from hopsight.api.repair.client import RepairClient
+from hopsight.api.repair.drain_schema import DrainReport, WorksReport
 from hopsight.api.repair.schema import BetweenReport, Event, Impact, NicReport, TimelineReport
 from hopsight.api.wording import counted, duration, listed, percent
-from hopsight.cli.display import say
+from hopsight.cli.display import day_and_time, say
 from hopsight.cli.tables import printable
 
 NAMES_SHOWN = 12
@@ -88,3 +90,24 @@ def show_surroundings(client: Client, switch: str) -> None:
     """Of its open alert, which has been shown already. An api node of an earlier release has none of this."""
     with suppress(Refused, ApiUnavailable):
         show_impact(RepairClient(client).impact(switch, NAMES_SHOWN))
+
+
+def show_drain(report: DrainReport) -> None:
+    show_verdict(report.verdict, report.answer)
+    racks = [f"{r.rack}: {r.paths:,} of {r.of:,} paths, by {r.uplinks} of {r.of_uplinks} uplinks" for r in report.racks]
+    rest = report.racks_affected - len(racks[:NAMES_SHOWN])
+    show_section("What racks keep", racks[:NAMES_SHOWN] + [f"and {rest:,} more, which keep as much"] * bool(rest))
+    show_section(
+        f"Cut off ({report.cut_off:,})", [", ".join(report.cut_off_servers[:NAMES_SHOWN])] * bool(report.cut_off)
+    )
+    show_section("Labels of the servers that lose a port", [in_words(report.labels)] * bool(report.labels))
+    show_section("Not counted on", (f"{each.part}: {each.why}" for each in report.already[:NAMES_SHOWN]))
+    show_section("Not known", report.untested)
+
+
+def show_started(report: WorksReport) -> None:
+    for work in report.started:
+        effect = "Alertmanager gets no page for it" if work.peer else "raises no alert"
+        print(f"{work.part} is in maintenance, and {effect} until {day_and_time(work.until)}")
+    if report.drain.verdict != "safe":
+        print(f"warning, if you drain it: {printable(report.drain.answer)}", file=sys.stderr)

@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING
 
 from pydantic import BaseModel
@@ -20,7 +20,8 @@ from hopsight.api.wording import (
     describe_place,
     describe_servers,
 )
-from hopsight.base.records import AlertEvent, Maintenance, Notice, Part
+from hopsight.base.records import AlertEvent, Notice, Part
+from hopsight.base.repairs import Work
 from hopsight.cli.tables import printable
 from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 
@@ -37,6 +38,7 @@ _STYLES = {
     "warning": "yellow",
     "acknowledged": "yellow",
     "resolved": "green",
+    "mitigated": "blue",
     "healthy": "green",
     "partial": "yellow",
     "unobserved": "magenta",
@@ -88,12 +90,18 @@ def show_event(event: AlertEvent) -> None:
     say(_clock(event.at), _state(event.state, 14), severity, describe_event(event), affected)
 
 
-def show_open_alerts(events: list[AlertEvent]) -> None:
+def show_open_alerts(events: list[AlertEvent], mitigated: Mapping[str, str] = {}) -> None:
     """Each as it is now, and who has it."""
     for alert in AlertState().followed_by(events).worst_first():
         for event in sorted(filter(None, (alert.claim, alert.acknowledgement)), key=lambda event: event.seq):
             show_event(event)
         _show_worst(alert)
+        _show_mitigation(mitigated.get(alert.fired.switch))
+
+
+def _show_mitigation(why: str | None) -> None:
+    if why:
+        say(_clock(time.time()), _state("mitigated", 14), why)
 
 
 def _show_worst(alert: Alert) -> None:
@@ -201,6 +209,7 @@ def show_switch(report: SwitchReport) -> None:
             show_evidence(event)
     if alert.events:
         _show_worst(alert)
+    _show_mitigation(report.mitigated)
 
 
 def show_probe(report: ProbeReport) -> None:
@@ -235,9 +244,9 @@ def day_and_time(at: float) -> str:
     return time.strftime("%Y-%m-%d %H:%M", time.localtime(at))
 
 
-def show_maintenance(work: Maintenance) -> None:
+def show_maintenance(work: Work) -> None:
     span = f"since {day_and_time(work.at)}, until {day_and_time(work.until)}"
-    say(f"{work.switch}: {span}, by {work.by}" + (f": {work.note}" if work.note else ""))
+    say(f"{work.part}: {span}, by {work.by}" + (f": {work.note}" if work.note else ""))
 
 
 def show_capture(copies: list["Copy"], paths: list["HopPath"], others: int) -> None:

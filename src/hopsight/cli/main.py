@@ -23,6 +23,7 @@ from hopsight.cli import (
     preflight,
     probing,
     queries,
+    repair,
     roles,
     simulate,
     stores,
@@ -39,6 +40,7 @@ app = typer.Typer(
 )
 app.add_typer(queries.app)
 app.add_typer(between.app)
+app.add_typer(repair.app)
 app.add_typer(labels.app, name="labels", rich_help_panel=queries.PANEL)
 app.add_typer(maintenance.app, name="maintenance", rich_help_panel=queries.PANEL)
 app.add_typer(probing.app, name="probing", rich_help_panel=queries.PANEL)

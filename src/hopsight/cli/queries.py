@@ -17,6 +17,7 @@ from hopsight.base.inputs import BadInput, validate
 
 if TYPE_CHECKING:
     from hopsight.api.client import Client
+    from hopsight.api.schema import OpenAlerts
     from hopsight.base.records import AlertEvent, Notice
 
 app = typer.Typer()
@@ -91,7 +92,7 @@ def alerts(
 
     with connect(apis, config_file) as client:
         page = client.alerts()
-        _show_listing(page.events, as_json)
+        _show_listing(page, as_json)
         if notices or not as_json:  # a program that asks only for JSON takes every line for an alert event
             coverage = client.coverage()
             for notice in coverage.notices:
@@ -104,14 +105,14 @@ def alerts(
             _follow_alerts(client, page.cursor, as_json)
 
 
-def _show_listing(events: list["AlertEvent"], as_json: bool) -> None:
+def _show_listing(page: "OpenAlerts", as_json: bool) -> None:
     from hopsight.cli import display
 
     if as_json:
-        for event in events:
+        for event in page.events:
             display.show_json(event)
     else:
-        display.show_open_alerts(events)
+        display.show_open_alerts(page.events, page.mitigated)
 
 
 def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
@@ -129,7 +130,7 @@ def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
                 page = client.alerts()
                 break
             time.sleep(RETRY_PAUSE_S)
-        _show_listing(page.events, as_json)
+        _show_listing(page, as_json)
         cursor = page.cursor
 
 

@@ -2,8 +2,10 @@
 
 import json
 import shlex
+import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 from types import SimpleNamespace
@@ -12,12 +14,15 @@ import httpx
 import pytest
 from typer.testing import CliRunner
 
-from hopsight.api.client import Client
+from hopsight.api.client import ApiUnavailable, Client, Conflict
 from hopsight.api.repair.client import RepairClient
+from hopsight.api.repair.drain_schema import WorksRequest
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import Notice
+from hopsight.base.repairs import Work
 from hopsight.cli.main import app
 from hopsight.ledger.repairs.timeline import TimelineStore
+from hopsight.ledger.repairs.works import change_works, read_works
 
 pytestmark = pytest.mark.cluster
 LONG_S = 90
@@ -132,3 +137,73 @@ def test_a_notice_is_a_warning_for_tickets_until_it_ends_and_is_then_in_the_time
     desk.await_ready()
     found = json.loads(run("between host-1-6-0 --since 1d --json")[1])
     assert (found["verdict"], found["worst_nics"][0]["floor"]) == ("port", 1) and found["unrecorded_s"] > 80_000
+
+
+def test_maintenance_takes_patterns_and_links_and_warns_of_a_last_uplink(desk, client, run):
+    desk.until(lambda: run("drain-check leaf-0-0 --reserve --hours 1")[0] == 0, LONG_S)
+    assert run("drain-check leaf-0-1:tor-0-2 --reserve")[0] == 3
+    assert "it cuts off 2 servers" in run("maintenance start tor-0-2:leaf-0-1")[1]
+    as_released = httpx.put(
+        f"http://{desk.addresses[1]}/maintenance/leaf-0-1", json={"by": "ada"}, timeout=LONG_S
+    ).json()
+    assert as_released["switch"] == "leaf-0-1" and "it cuts off 16 servers" in as_released["warning"]
+    assert [work.switch for work in client.maintenance()] == ["leaf-0-0", "leaf-0-1"], "a link is not its switch"
+    run("maintenance start '*' '*:*'")
+    assert len(run("maintenance list")[1].splitlines()) == 26 + 48 + 32
+    run("maintenance end '*' '*:*'")
+    assert run("maintenance list") == (0, "")
+
+
+def test_a_check_that_another_drain_has_overtaken_starts_nothing(desk, run):
+    etcd = desk.ledger.etcd
+    read = read_works(etcd, time.time())
+    run("maintenance start leaf-1-0:tor-1-0")
+    assert not change_works(etcd, read, etcd.deadline(), [Work(switch="leaf-1-1", by="", at=time.time())], ())
+    run("maintenance end leaf-1-0:tor-1-0")
+    assert run("maintenance list") == (0, "")
+
+
+def test_two_drains_that_race_at_two_nodes_one_of_which_is_killed_do_not_both_pass(desk, run, nodes):
+    def reserve(side: int) -> bool:
+        with Client(desk.addresses[:: 1 - 2 * side], patient=True) as client:
+            together.wait()
+            while True:
+                try:
+                    return bool(RepairClient(client).start_works(WorksRequest(parts=[f"leaf-1-{side}"], by="ada")))
+                except Conflict:
+                    return False
+                except ApiUnavailable:
+                    time.sleep(0.1)
+
+    for killed_after_s in (*[None] * 8, 0.01, 0.03):
+        desk.await_ready()
+        desk.until(
+            lambda: all(node.drain_check([f"leaf-1-{n}"]).verdict == "safe" for n, node in enumerate(nodes)), LONG_S
+        )
+        together = threading.Barrier(3)
+        with ThreadPoolExecutor() as pool:
+            answers = pool.map(reserve, (0, 1))
+            together.wait()
+            if killed_after_s:
+                time.sleep(killed_after_s)  # any moment must do
+                desk.supervisor.kill("api-0")
+        passed = {f"leaf-1-{side}" for side, has_passed in enumerate(answers) if has_passed}
+        started = {work.switch for work in desk.ledger.maintenance()}
+        assert len(started) == 1 and passed <= started
+        run("maintenance end 'leaf-1-*'")
+
+
+def test_a_links_page_waits_for_the_end_of_its_maintenance_and_says_when_it_is_mitigated(desk, run, receivers):
+    run("maintenance start leaf-0-1:tor-0-4 --note NET-1234")
+    for address in desk.addresses:
+        asked = f"http://{address}/between?hosts=host-0-4-0"
+        desk.until(lambda asked=asked: "NET-1234" in httpx.get(asked, timeout=LONG_S).text, LONG_S)
+    desk.append("tor-0-4", peer="leaf-0-1")
+    desk.append("tor-0-6")
+    desk.until(lambda: "tor-0-6" in receivers.peer.alerts(), LONG_S)
+    assert "tor-0-4" not in receivers.peer.alerts()
+    run("maintenance end leaf-0-1:tor-0-4")
+    desk.until(lambda: receivers.pager.pages("tor-0-4") == ["firing"], LONG_S)
+    desk.view = replace(desk.view, notices=[Notice(kind="link_shut", switch="leaf-0-1", peer="tor-0-4", text="shut")])
+    desk.until(lambda: "mitigated" in receivers.peer.alerts()["tor-0-4"]["annotations"], LONG_S)
+    desk.until(lambda: "the link leaf-0-1:tor-0-4 is shut" in run("alerts")[1], LONG_S)

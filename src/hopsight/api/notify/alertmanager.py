@@ -76,6 +76,7 @@ class AlertmanagerNotifier(Notifier):
         super().__init__(name, peer)
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
+        self._repairs, self._mitigated = repairs, dict[str, str]()
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
         self._pages_at = math.inf  # unless a node sees before then
@@ -102,6 +103,8 @@ class AlertmanagerNotifier(Notifier):
                     self._call("POST", self._url, self._headers | {"content-type": "application/json"}, body)
 
     def _step(self) -> None:
+        if self._repairs:
+            self._repairs.catch_up_once()
         # The ledger is read only once the peer has answered. So nothing stale piles up at a peer that is paused,
         # and what the peer held but the ledger has not is surely over.
         asked_at = time.monotonic()
@@ -201,7 +204,9 @@ class AlertmanagerNotifier(Notifier):
         over = [alert for alert in _named(FAULT, held) if not self._is_open(alerts, alert["labels"])]
         there = {_key(alert["labels"]): alert["labels"] for alert in _named(FAULT, held)}
         wanted = {key: labels for key, labels in there.items() if self._is_open(alerts, labels)}
-        wanted |= {_key(labels): labels for labels in (self._fault_labels(alerts, switch) for switch in alerts.open)}
+        due = alerts.open - self._repairs.held_back(alerts) if self._repairs else alerts.open
+        wanted |= {_key(labels): labels for labels in (self._fault_labels(alerts, switch) for switch in due)}
+        self._mitigated = self._repairs.mitigated(self._tracker.picture(), alerts) if self._repairs else {}
         firing = {key: self._fault(alerts.last[labels["switch"]], labels, peer_now) for key, labels in wanted.items()}
         known = {_content(alert) for alert in _lasting(held, peer_now)}
         news = {key: alert for key, alert in firing.items() if _content(alert) not in known}
@@ -241,7 +246,7 @@ class AlertmanagerNotifier(Notifier):
     def _fault(self, alert: Alert, labels: dict[str, str], peer_now: float) -> Posted:
         posted = {
             "labels": labels,
-            "annotations": _annotations(alert),
+            "annotations": _annotations(alert, self._mitigated.get(alert.fired.switch)),
             "startsAt": timestamp(min(alert.raised.at, peer_now)),
             "endsAt": timestamp(peer_now + FIRING_LIFE_S),
         }
@@ -357,7 +362,7 @@ def as_resolved(alert: Posted, peer_now: float) -> Posted:
     return kept | {"startsAt": timestamp(min(_unix_s(alert["startsAt"]), peer_now)), "endsAt": timestamp(peer_now)}
 
 
-def _annotations(alert: Alert) -> dict[str, str]:
+def _annotations(alert: Alert, mitigated: str | None) -> dict[str, str]:
     claim, acknowledgement = alert.claim, alert.acknowledgement
     values = {
         "summary": describe_fault(claim),
@@ -368,6 +373,7 @@ def _annotations(alert: Alert) -> dict[str, str]:
         "suspects": " ".join(claim.suspects) if claim.is_of_group else None,
         "grew": describe_growth(alert.raised),
         "congestion": describe_congestion(claim),
+        "mitigated": mitigated,
         "seq": alert.last.seq,
         "probes": " ".join(evidence.probe_id for evidence in alert.evidenced.evidence[:PROBES_LISTED]),
         "acknowledged": describe_event(acknowledgement) if acknowledgement else None,

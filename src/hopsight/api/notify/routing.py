@@ -9,30 +9,18 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
-from hopsight.api.repair.happenings import faulty_places
+from hopsight.api.repair.happenings import faulty_places, scope_of
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.wiring import Place
 from hopsight.api.wording import listed
 from hopsight.base.config import Notify
-from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.topology.fabric import Fabric
 
 ROUTING, BEHIND = "routing", "behind"  # a label, and an annotation
 MOST_VALUES, TOO_MANY = 8, "many"
 
 Posted = dict[str, Any]  # an alert as Alertmanager's API has it
-
-
-def scope_of(claim: AlertEvent, fabric: Fabric) -> str:
-    """That of its widest part."""
-    if claim.is_of_group:
-        return "group"
-    if width := max(part.width for part in claim.all_parts):
-        return ("chip", "switch")[width - 1]
-    links = (part.peer in fabric.number or part.peer in fabric.prober_names for part in claim.all_parts)
-    return "link" if any(links) else "host_port"
 
 
 def routing_of(

@@ -5,9 +5,11 @@ from typing import Any
 from urllib.parse import urlencode
 
 from hopsight.api.client import BULK_PATIENCE_S, SLOW_PATH_PATIENCE_S, Client, in_path
+from hopsight.api.repair.drain_schema import DrainReport, WorksReport, WorksRequest
 from hopsight.api.repair.schema import BetweenReport, Impact, LabelReport, LabelRequest, TimelineReport
 from hopsight.api.schema import AS_OF_HEADER
 from hopsight.base.inputs import BadInput
+from hopsight.base.repairs import Work
 from hopsight.topology import hostlist
 
 MOST_QUERY_BYTES = 60_000  # derived: an api node takes 64 kB, with the headers
@@ -45,6 +47,24 @@ class RepairClient:
 
     def impact(self, switch: str, limit: int | None = None) -> Impact:
         return Impact.model_validate(self._read("/impact", switch=switch, limit=limit))
+
+    def drain_check(self, parts: Sequence[str]) -> DrainReport:
+        return DrainReport.model_validate(self._read("/drain-check", parts=[*parts]))
+
+    def works(self) -> list[Work]:
+        return [*map(Work.model_validate, self._client.ask("GET", "/maintenance", params={"links": True}).json())]
+
+    def start_works(self, asked: WorksRequest) -> WorksReport:
+        """Unless it is forced, it raises Conflict if the drain is not safe."""
+        request: dict[str, Any] = {"params": self._as_of("/maintenance"), "json": asked.model_dump()}
+        return WorksReport.model_validate(
+            self._client.ask("POST", "/maintenance", 2 * BULK_PATIENCE_S, **request).json()
+        )
+
+    def end_works(self, parts: Sequence[str]) -> None:
+        self._client.ask(
+            "DELETE", "/maintenance", BULK_PATIENCE_S, params=self._as_of("/maintenance") | {"parts": [*parts]}
+        )
 
     def _read(self, path: str, **query: Any) -> Any:
         """It is stale only if it is so at every node that answers."""

@@ -12,6 +12,7 @@ from hopsight.base.records import AlertEvent, Notice, Reason
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import Alert
 from hopsight.ledger.repairs.stretch import SWITCH, Happening
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.names import dotted, interface_of_nic
 
 HEALTHY_ON_LINKS = Reason.watched, Reason.hosts_not_probed
@@ -33,6 +34,16 @@ def faulty_places(claim: AlertEvent, wiring: Wiring) -> list[Place]:
     if claim.is_of_group:
         return [Place(switch) for switch in claim.suspects]
     return list(dict.fromkeys(wiring.place(claim.switch, part.peer) for part in claim.all_parts))
+
+
+def scope_of(claim: AlertEvent, fabric: Fabric) -> str:
+    """That of its widest part."""
+    if claim.is_of_group:
+        return "group"
+    if width := max(part.width for part in claim.all_parts):
+        return ("chip", "switch")[width - 1]
+    links = (part.peer in fabric.number or part.peer in fabric.prober_names for part in claim.all_parts)
+    return "link" if any(links) else "host_port"
 
 
 def of_alert(alert: Alert, wiring: Wiring, now: float, with_past: bool = False) -> Happening:
@@ -71,7 +82,7 @@ def of_picture(picture: Picture, works: Iterable[Work], since: float, now: float
     """The notices, the maintenance, and the rules that hold probes back from single hosts."""
     yield from (of_notice(notice, since, now) for notice in picture.notices if notice.kind != "maintenance")
     for work in works:
-        text = f"{Place(work.switch, work.peer)} is in maintenance, by {work.by}" + (f": {work.note}" * bool(work.note))
+        text = f"{work.part} is in maintenance, by {work.by}" + (f": {work.note}" * bool(work.note))
         span, place = [min(work.at, now), now], (work.switch, work.peer, None, None)
         yield Happening(
             "maintenance", work.switch, f"{work.peer or ''}/{work.at}", "maintenance", text, [span], [place]

@@ -9,13 +9,14 @@ import numpy as np
 import structlog
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair import happenings
+from hopsight.api.repair import absences, happenings
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.wiring import Wiring
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.repairs import Work
+from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.repairs.labels import LabelStore
@@ -40,6 +41,8 @@ class RepairKeeper:
         self._wiring = Wiring(tracker.fabric)
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: list[Work] = []
+        self._has_followed = False
+        self._mitigated: tuple[object, AlertState, dict[str, str]] | None = None
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
     def start(self) -> None:
@@ -76,6 +79,18 @@ class RepairKeeper:
         """The maintenance, as last read."""
         return [work for work in self._works if time.time() < work.until]
 
+    def mitigated(self, picture: Picture, alerts: AlertState) -> dict[str, str]:
+        """See `absences.mitigations`. It never waits, and callers share the answer until either argument changes."""
+        if (last := self._mitigated) is None or last[0] is not picture.notices or last[1] is not alerts:
+            last = self._mitigated = picture.notices, alerts, absences.mitigations(picture, self._wiring, alerts)
+        return last[2]
+
+    def held_back(self, alerts: AlertState) -> set[str]:
+        """The switches whose open alerts are only for links in maintenance."""
+        works = [work for work in self.works if work.peer]
+        ends = alerts.open.intersection(end for work in works for end in (work.switch, work.peer))
+        return {switch for switch in ends if absences.is_held_back(alerts.last[switch], self._wiring, works)}
+
     def note(self) -> float:
         """Brings the timeline up to now, and returns that time."""
         picture, now = self._tracker.picture(), time.time()
@@ -95,10 +110,18 @@ class RepairKeeper:
             seen.add(stretch, which, *span, matters)
         return seen
 
+    def catch_up_once(self) -> None:
+        """So that the first page of a node that has just started is routed, or held back, as any later one."""
+        if not self._has_followed:
+            with suppress(LedgerUnavailable):
+                self._follow()
+            self._has_followed = True
+
     def _follow(self) -> None:
+        self._works = list(read_works(self._etcd, time.time()).in_force.values())
         self.label_store.read()
         self.labels(self._tracker.fabric)
-        self._works = list(read_works(self._etcd, time.time()).in_force.values())
+        self._has_followed = True
 
     def _expire(self) -> None:
         now, retention_s = time.time(), self._config.archive.retention_days * SECONDS_PER_DAY

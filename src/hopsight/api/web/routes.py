@@ -55,7 +55,8 @@ async def _views(request: Request, node: Node) -> Views:
     state, picture = request.app.state, node.tracker.picture()
     if state.topology_index.fabric is not picture.fabric:
         state.topology_index = TopologyIndex(picture.fabric)
-    return Views(state.topology_index, picture, node.tracker.alerts, time.time())
+    alerts = node.tracker.alerts
+    return Views(state.topology_index, picture, alerts, time.time(), node.repairs.mitigated(picture, alerts))
 
 
 Moment = Annotated[Views, Depends(_views)]

@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import BaseModel, Field
 
-from hopsight.api.schema import Lacking, Paused, Stale, State, SwitchCoverage, Untested
+from hopsight.api.schema import Lacking, Mitigated, Paused, Stale, State, SwitchCoverage, Untested
 from hopsight.base.inputs import Strict
 from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
 
@@ -50,6 +50,10 @@ class AlertLine(BaseModel):
     affected: str
     grew: str | None = Field(description="why it last paged again, while nobody has acknowledged that")
     worst: str | None = Field(description="what it said at its worst, if that is not `fault`")
+    mitigated: Mitigated = None
+    pod: str = ""
+    tier: str = ""
+    scope: str = ""
     by: str | None
     note: str | None
 

@@ -1,10 +1,12 @@
 """What each of the console's pages says, from one moment's coverage and alerts. No I/O."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from itertools import zip_longest
 
 from hopsight.api.coverage import Picture
 from hopsight.api.curves import Curves
+from hopsight.api.repair.happenings import scope_of
 from hopsight.api.trace import outward_hops
 from hopsight.api.web import host as host_page
 from hopsight.api.web.schema import (
@@ -48,6 +50,7 @@ class Views:
     picture: Picture
     alerts: AlertState
     now: float  # the wall clock, only to say how long an alert has been open
+    mitigated: Mapping[str, str] = field(default_factory=dict)  # by switch
 
     def overview(self, troubles: list[str]) -> Overview:
         return Overview(
@@ -150,6 +153,8 @@ class Views:
 
     def _line(self, alert: Alert) -> AlertLine:
         fired, claim, taken = alert.fired, alert.claim, alert.acknowledgement
+        fabric = self.topology_index.fabric
+        number = fabric.number.get(fired.switch)
         return AlertLine(
             switch=fired.switch,
             seq=fired.seq,
@@ -163,6 +168,10 @@ class Views:
             affected=self._affected(claim),
             grew=describe_growth(alert.raised) if alert.state == "firing" else None,
             worst=None if (worst := alert.worst) is claim else describe_harm(worst),
+            mitigated=None if alert.state == "resolved" else self.mitigated.get(fired.switch),
+            pod="" if number is None else fabric.pods[number],
+            tier="" if number is None else fabric.tiers[number],
+            scope=scope_of(claim, fabric),
             by=taken.by if taken else None,
             note=taken.note if taken else None,
         )

@@ -1,0 +1,127 @@
+"""The routes for drains and maintenance."""
+
+import time
+from collections.abc import Iterable
+from typing import Annotated
+
+from fastapi import APIRouter, HTTPException, Query, Response
+
+from hopsight.api.auth import Caller
+from hopsight.api.readers.turns import LISTS, QUESTIONS
+from hopsight.api.repair.absences import absences
+from hopsight.api.repair.drain_schema import DrainReport, StartedMaintenance, WorksReport, WorksRequest
+from hopsight.api.repair.drains import DrainCheck
+from hopsight.api.repair.wiring import BadQuestion, NotFound, Place
+from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
+from hopsight.api.schema import AS_OF_HEADER, MaintenanceRequest
+from hopsight.base.records import Maintenance
+from hopsight.base.repairs import Work
+from hopsight.ledger.client import LedgerUnavailable, Overtaken
+from hopsight.ledger.etcd.calls import LEASE_S
+from hopsight.ledger.repairs.works import MOST_PARTS, change_works, read_works
+
+BUSY = "other changes of maintenance keep coming first; ask again"
+Parts = Annotated[list[str], Query(description="each is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, or a pattern")]
+
+router = APIRouter(tags=["repair"])
+
+
+@router.get("/drain-check", responses=problems(400, 404, 503), dependencies=QUESTIONS.for_route)
+def drain_check(node: Node, parts: Parts) -> DrainReport:
+    """May these parts be drained together? It reserves nothing: for that, see `POST /maintenance`."""
+    return _check(node, _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values())
+
+
+def _named(node: ApiNode, parts: list[str]) -> list[Place]:
+    if len(parts) > MOST_PARTS or len(places := node.repairs.wiring(node.fabric).named(parts)) > MOST_PARTS:
+        raise BadQuestion(f"give at most {MOST_PARTS:,} parts at a time")
+    return places
+
+
+def _check(node: ApiNode, places: list[Place], works: Iterable[Work]) -> DrainReport:
+    picture, alerts = node.tracker.confirmed_picture()
+    if gone := [place.switch for place in places if place.switch not in picture.fabric.number]:
+        raise NotFound(f"{gone[0]} has just left the topology")
+    known = node.repairs.labels(picture.fabric)
+    absent = absences(picture, known.wiring, alerts, works)
+    return DrainCheck(known, picture, absent, dict.fromkeys(places), node.config.repair.least_paths).report()
+
+
+@router.get("/maintenance", responses=problems(503), dependencies=LISTS.for_route, response_model_exclude_none=True)
+def maintenance(
+    node: Node, response: Response, links: Annotated[bool, Query(description="list those too")] = False
+) -> list[Work]:
+    """The switches in maintenance. The header `Hopsight-As-Of` has the `as_of` for a change."""
+    response.headers[AS_OF_HEADER] = str(node.ledger.revision())
+    return [work for work in read_works(node.ledger.etcd, time.time()).in_force.values() if links or not work.peer]
+
+
+@router.post("/maintenance", responses=problems(400, 404, 409, 503))
+def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: AsOf) -> WorksReport:
+    """Puts all of the parts in maintenance, if draining them is safe beside all that is there already; or else 409.
+
+    The check and the start are one step, at whichever api nodes two requests arrive. Safe to repeat.
+    """
+    places, etcd, signed = (
+        _named(node, asked.parts),
+        node.ledger.etcd,
+        asked.model_dump(include={"by", "note", "for_s"}),
+    )
+    signed |= {"by": caller.name} if caller else {}
+    deadline, since, give_up_at = etcd.deadline(), node.ledger.revision_at(as_of), time.monotonic() + LEASE_S
+    while time.monotonic() < give_up_at:
+        read = read_works(etcd, now := time.time(), since)
+        wanted = [Work(switch=place.switch, peer=place.peer, at=now, **signed) for place in places]
+        report = _check(node, places, read.in_force.values())
+        if read.changed.intersection(places):
+            standing = [read.in_force[place] for place in places if place in read.in_force and place in read.changed]
+            if [work.model_copy(update={"at": now}) for work in standing] != wanted:
+                raise Overtaken("the maintenance of one of those parts was changed meanwhile")
+            return WorksReport(started=standing, drain=report)
+        if report.verdict != "safe" and not asked.force:
+            raise HTTPException(503 if report.stale and report.verdict == "unknown" else 409, report.answer)
+        if change_works(etcd, read, deadline, wanted, ()):
+            return WorksReport(started=wanted, drain=report)
+    raise LedgerUnavailable(BUSY)
+
+
+@router.delete("/maintenance", status_code=204, responses=problems(400, 404, 409, 503))
+def end_works(node: Node, parts: Parts, as_of: AsOf) -> None:
+    """Takes the parts out of maintenance. If one still drops packets, an alert follows."""
+    etcd = node.ledger.etcd
+    deadline, since, give_up_at = etcd.deadline(), node.ledger.revision_at(as_of), time.monotonic() + LEASE_S
+    while time.monotonic() < give_up_at:
+        read = read_works(etcd, time.time(), since)
+        listed = {
+            str(place): place for place in map(Place._make, {*read.in_force, *read.changed})
+        }  # may have left the topology
+        places = {
+            *(listed[part] for part in parts if part in listed),
+            *_named(node, [p for p in parts if p not in listed]),
+        }
+        if restarted := places & read.changed & read.in_force.keys():
+            raise Overtaken(f"{Place(*min(restarted, key=str))} was put in maintenance meanwhile")
+        if change_works(etcd, read, deadline, (), places - read.changed):
+            return
+    raise LedgerUnavailable(BUSY)
+
+
+@router.put("/maintenance/{switch:path}", responses=problems(404, 409, 503))
+def start_maintenance(
+    node: Node, switch: str, asked: MaintenanceRequest, caller: Caller, as_of: AsOf
+) -> StartedMaintenance:
+    """From this answer until it expires, the switch raises no new alert. An open one stays until it is clean."""
+    number_of(switch, node.fabric)
+    by = caller.name if caller else asked.by
+    work = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s)
+    work = node.ledger.start_maintenance(work, as_of)
+    report = _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values())
+    return StartedMaintenance(**dict(work), warning=None if report.verdict == "safe" else report.answer)
+
+
+@router.delete("/maintenance/{switch:path}", status_code=204, responses=problems(404, 409, 503))
+def end_maintenance(node: Node, switch: str, as_of: AsOf) -> None:
+    """If the switch still drops packets, an alert follows."""
+    if all(work.switch != switch for work in node.ledger.maintenance()):  # it may have left the topology
+        number_of(switch, node.fabric)
+    node.ledger.end_maintenance(switch, as_of)
