@@ -158,7 +158,7 @@ class Picture:
             unwatched = {cell: why for cell, why in unwatched.items() if cell in probed}
         is_idle = bool(restricted and restricted.is_unprobed.all())
         was_blind = bool(_blindness(view, probers)) if is_idle else False
-        self.pause = restricted and restricted.pause(was_blind)  # why nothing is probed, if that is by request
+        self.pause = restricted.pause(was_blind) if restricted else None  # why nothing is probed, if by request
         if is_idle or (cells and len(unwatched) < len(cells)):  # such a notice speaks of all of hopsight
             view = replace(view, notices=[notice for notice in view.notices if notice.kind != "blind"])
         self.blindness = [NO_FRESH_VIEW, *filter(None, [advice])] if self.stale else _blindness(view, probers)

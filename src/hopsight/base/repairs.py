@@ -1,7 +1,9 @@
-"""What operators record on the way to a repair: hosts' labels, maintenance of links, and verifications. No I/O."""
+"""Records on the way to a repair: labels, maintenance of links, verifications and delays. No I/O."""
 
+from dataclasses import dataclass
 from typing import Literal
 
+import numpy as np
 from pydantic import BaseModel, Field
 
 from hopsight.base.controls import Signed
@@ -55,3 +57,27 @@ class Verification(Signed, frozen=True):
     avoided_switches: tuple[str, ...] = ()
     avoided_links: tuple[tuple[str, str], ...] = ()
     doubts: tuple[str, ...] = Field((), description="why it cannot pass, however little is lost")
+
+
+class StandingQueue(BaseModel, frozen=True):
+    """Every probe that has lately left a switch by one port was late, while the other ports on their ways were not."""
+
+    switch: str
+    peer: str
+    traffic_class: str
+    added_ms: float
+
+    @property
+    def sentence(self) -> str:
+        return f"a standing queue towards {self.peer} holds the {self.traffic_class} class for {self.added_ms:g} ms"
+
+
+@dataclass(frozen=True)
+class DelayReport:
+    """One prober's round trips. Each array has a row for each of its racks, and a column for each class."""
+
+    topology: int
+    first_rack: int
+    p50_s: np.ndarray  # float32; NaN where too few replies were timed
+    p99_s: np.ndarray
+    queues: list[StandingQueue]

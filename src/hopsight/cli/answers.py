@@ -10,7 +10,8 @@ from rich.text import Text
 from hopsight.api.client import ApiUnavailable, Client, Refused
 from hopsight.api.repair.client import RepairClient
 from hopsight.api.repair.drain_schema import DrainReport, WorksReport
-from hopsight.api.repair.schema import BetweenReport, Event, Impact, NicReport, TimelineReport
+from hopsight.api.repair.schema import BetweenReport, DelayTable, Event, Impact, NicReport, TimelineReport
+from hopsight.api.repair.verify_schema import VerifyReport
 from hopsight.api.wording import counted, duration, listed, percent
 from hopsight.cli.display import day_and_time, say
 from hopsight.cli.tables import printable
@@ -111,3 +112,29 @@ def show_started(report: WorksReport) -> None:
         print(f"{work.part} is in maintenance, and {effect} until {day_and_time(work.until)}")
     if report.drain.verdict != "safe":
         print(f"warning, if you drain it: {printable(report.drain.answer)}", file=sys.stderr)
+
+
+def show_verification(report: VerifyReport) -> None:
+    show_verdict(report.verdict, report.answer)
+    legs = (
+        f"{leg.name}, {leg.traffic_class}: {leg.verdict}, "
+        + (f"{leg.loss.lost:,} lost of {leg.loss.of:,}, under {percent(leg.loss.high)}" if leg.loss else "no probe")
+        for leg in report.legs[:NAMES_SHOWN]
+    )
+    show_section("The worst links", legs if len(report.legs) > 1 else ())
+    show_section("Not tested", report.untested)
+
+
+def show_delays(table: DelayTable) -> None:
+    show_section("Standing queues", (f"{queue.switch}: {queue.sentence}" for queue in table.queues))
+    for name, p99_ms in table.p99_ms.items():
+        timed = sorted(
+            (row for row in zip(p99_ms, table.p50_ms[name], table.racks, strict=True) if row[0]), reverse=True
+        )
+        say(
+            Text(
+                printable(f"The {name} class: {len(timed):,} of {counted(len(table.racks), 'rack')} are timed."), "bold"
+            )
+        )
+        for p99, p50, rack in timed[:NAMES_SHOWN]:
+            say(f"  {rack}: p50 {p50:.3g} ms, p99 {p99:.3g} ms")

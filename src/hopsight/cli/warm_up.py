@@ -35,6 +35,7 @@ from hopsight.prober.baseline import BaselinePlanner
 from hopsight.prober.boosts import crossings_of
 from hopsight.prober.by_cell import ReportsByCell
 from hopsight.prober.caps import NicCaps
+from hopsight.prober.delays import Delays
 from hopsight.prober.flight import Flights
 from hopsight.prober.followup import FollowUpPlanner
 from hopsight.prober.losses import LossDetector
@@ -83,6 +84,7 @@ def warm_up_prober() -> None:
     losses.look_over(sent)
     losses.warm_up()
     unanswered(sent.rows)
+    Delays(site, 0, flights.sent_at).time(sent, np.zeros(0, int), np.zeros(0))
     follow_up.note_lost(losses.on_same_route(Avoided(), Avoided(), follow_up.take_lost()))
     follow_up.note_lost(PLAN.segments)
     follow_up.segments(0.0, 1.0)

@@ -7,9 +7,10 @@ true: an intent allows probes but does not claim them, and a view carries its ag
 
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
+import numpy as np
 import structlog
 
 from hopsight.base.config import Config
@@ -26,6 +27,7 @@ from hopsight.base.records import (
     Seal,
     epoch_of,
 )
+from hopsight.base.repairs import DelayReport, Verification
 from hopsight.ledger import codec, controls, epochs, keys
 from hopsight.ledger.etcd.calls import (
     Choice,
@@ -49,6 +51,7 @@ from hopsight.ledger.etcd.channels import credentials
 from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.ledger.owners import write_as
 from hopsight.ledger.remembered import Memory, MemoryWrites, memory_name, read_memories
+from hopsight.ledger.repairs import delays, verifications
 from hopsight.ledger.rollback import Rollbacks, in_generation
 from hopsight.ledger.room import Room, in_brief, measure_room
 
@@ -139,6 +142,12 @@ class Ledger:
         if after := self.controls.change(change, self.revision_at(as_of)):
             return after
         raise Overtaken("somebody has changed the same thing meanwhile: see `hopsight probing show`, and ask again")
+
+    def exchange_verifications(self, sender: str, counts: Mapping[str, np.ndarray]) -> list[Verification]:
+        return verifications.exchange(self.etcd, sender, counts)
+
+    def publish_delays(self, prober: str, report: DelayReport) -> None:
+        delays.publish(self.etcd, prober, report)
 
     def read_applied(self) -> Applied | None:
         (stored,) = self.etcd.read(get(keys.APPLIED))

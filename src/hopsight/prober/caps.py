@@ -25,6 +25,8 @@ from hopsight.prober.tuning import (
     POLICER_BURST_S,
     REPEAT_AHEAD_S,
     SINGLE_SHARE,
+    VERIFY_NIC_SHARE,
+    VERIFY_SLICES,
 )
 
 FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
@@ -56,6 +58,7 @@ class NicCaps:
         self._room = np.zeros(len(load.rate), ROOM)
         self._sending = np.zeros(0, CHARGE)
         self._sent: deque[tuple[float, np.ndarray]] = deque()
+        self._lent: list[tuple[int, int]] = []
         self._withheld = np.zeros(len(site.rack_of), np.int32)
 
     def restrict(self, restriction: Restriction, load: NicLoad) -> None:
@@ -100,6 +103,23 @@ class NicCaps:
         room["rate"] = np.minimum(share * (load.limit - load.rate), room["in_second"]).clip(0)
         room["ahead_s"] = np.where(load.limit < load.cap, 1, 3) * FOLLOW_UP_S
         return room["rate"].copy()
+
+    def lend(self, nic: int, wanted: int, seconds: float, now: float) -> int:
+        """How many of those probes a verification may send the NIC in that time. They count until after `end_loan`."""
+        account, room = self._accounts[nic], self._room[self._site.rack_of[nic]]
+        probes = int(min(wanted, VERIFY_NIC_SHARE * room["rate"] * seconds, room["in_second"] - account["in_second"]))
+        if probes <= 0 or account["due_at"] > now + VERIFY_SLICES * SLICE_S:
+            return 0
+        account["in_second"] += probes
+        account["due_at"] = max(account["due_at"], now) + probes / room["rate"]
+        self._lent.append((nic, probes))
+        return probes
+
+    def end_loan(self, now: float) -> None:
+        """Once those probes have left."""
+        if self._lent:
+            self._sent.append((now + SLICE_S, np.array(self._lent, CHARGE)))
+            self._lent = []
 
     def shorten_runs(self, segments: np.ndarray) -> None:
         """A run that no NIC could take at once is sent as more and shorter ones."""

@@ -12,10 +12,12 @@ from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import Alert, AlertState
 
+SHUT = "link_shut", "out_of_service"  # kinds of notice
+
 
 def shut_places(picture: Picture, wiring: Wiring) -> set[Place]:
     """Routing was seen to go round these."""
-    return {wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in ("link_shut", "out_of_service")}
+    return {wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT}
 
 
 def absences(picture: Picture, wiring: Wiring, alerts: AlertState, works: Iterable[Work]) -> dict[Place, str]:

@@ -1,17 +1,21 @@
 """The calls for repairs, on the API's client."""
 
+import time
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 from urllib.parse import urlencode
 
-from hopsight.api.client import BULK_PATIENCE_S, SLOW_PATH_PATIENCE_S, Client, in_path
+from hopsight.api.client import BULK_PATIENCE_S, SLOW_PATH_PATIENCE_S, ApiUnavailable, Client, in_path
 from hopsight.api.repair.drain_schema import DrainReport, WorksReport, WorksRequest
-from hopsight.api.repair.schema import BetweenReport, Impact, LabelReport, LabelRequest, TimelineReport
+from hopsight.api.repair.schema import BetweenReport, DelayTable, Impact, LabelReport, LabelRequest, TimelineReport
+from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
 from hopsight.api.schema import AS_OF_HEADER
 from hopsight.base.inputs import BadInput
 from hopsight.base.repairs import Work
 from hopsight.topology import hostlist
 
+POLL_S, RESULT_OVERDUE_S = 0.5, 120.0
 MOST_QUERY_BYTES = 60_000  # derived: an api node takes 64 kB, with the headers
 
 
@@ -65,6 +69,25 @@ class RepairClient:
         self._client.ask(
             "DELETE", "/maintenance", BULK_PATIENCE_S, params=self._as_of("/maintenance") | {"parts": [*parts]}
         )
+
+    def verify(self, asked: VerifyRequest) -> VerifyReport:
+        """Returns as it begins."""
+        reply = self._client.ask("POST", "/verifications", 2 * BULK_PATIENCE_S, json=asked.model_dump())
+        return VerifyReport.model_validate(reply.json())
+
+    def await_result(self, report: VerifyReport) -> VerifyReport:
+        """It waits out an outage of the API, though not for ever."""
+        give_up_at = time.monotonic() + report.seconds + RESULT_OVERDUE_S
+        while report.verdict == "running":
+            if time.monotonic() > give_up_at:
+                raise ApiUnavailable(f"the verification {report.id} still has no result")
+            time.sleep(POLL_S)
+            with suppress(ApiUnavailable):
+                report = VerifyReport.model_validate(self._read(f"/verifications/{report.id}"))
+        return report
+
+    def delays(self) -> DelayTable:
+        return DelayTable.model_validate(self._read("/delay"))
 
     def _read(self, path: str, **query: Any) -> Any:
         """It is stale only if it is so at every node that answers."""

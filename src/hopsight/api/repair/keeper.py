@@ -9,23 +9,28 @@ import numpy as np
 import structlog
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair import absences, happenings
+from hopsight.api.repair import absences, happenings, verify_verdict
+from hopsight.api.repair.delays import Delays, of_queues
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.recorder import Recorder, Seen
+from hopsight.api.repair.verify_plan import id_at
 from hopsight.api.repair.wiring import Wiring
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.repairs import Work
+from hopsight.ledger import codec
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.repairs import delays, verifications
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH, Happening
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import read_works
 from hopsight.topology.fabric import Fabric
 
-NOTE_S, FOLLOW_S, EXPIRE_S = 1.0, 1.0, 600.0
+NOTE_S, FOLLOW_S, DELAYS_S, EXPIRE_S = 1.0, 1.0, 2.0, 600.0
+LAST_COUNTS_S = 3.5  # derived: a prober hears of a verification, waits for its last replies, and tells of them
 SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
 
 log = structlog.get_logger()
@@ -37,7 +42,7 @@ class RepairKeeper:
     def __init__(self, config: Config, ledger: Ledger, tracker: Tracker) -> None:
         self._config, self._etcd, self._tracker = config, ledger.etcd, tracker
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
-        self.recorder = Recorder(self._timeline)
+        self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
         self._wiring = Wiring(tracker.fabric)
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: list[Work] = []
@@ -47,6 +52,7 @@ class RepairKeeper:
 
     def start(self) -> None:
         chores = {self._follow: FOLLOW_S, self.note: NOTE_S, self.recorder.save: SAVE_S, self._expire: EXPIRE_S}
+        chores |= {self._conclude: FOLLOW_S, self._read_delays: DELAYS_S}
         for chore, every_s in chores.items():
             threading.Thread(target=self._repeat, args=(chore, every_s), name=chore.__name__, daemon=True).start()
 
@@ -100,6 +106,7 @@ class RepairKeeper:
 
     def besides_alerts(self, picture: Picture, since: float, now: float) -> Iterator[Happening]:
         yield from happenings.of_picture(picture, self.works, since, now)
+        yield from of_queues(self.delays.queues(picture, time.monotonic()), since, now)
 
     def seen_in(
         self, wiring: Wiring, which: np.ndarray, span: tuple[float, float], matters: Callable[[Happening], object]
@@ -123,10 +130,30 @@ class RepairKeeper:
         self.labels(self._tracker.fabric)
         self._has_followed = True
 
+    def _read_delays(self) -> None:
+        asked_at = time.monotonic()
+        self.delays.take(delays.read(self._etcd), asked_at)
+
+    def _conclude(self) -> None:
+        """Gives each verification whose time is over its result."""
+        for due in verifications.under_way(self._etcd)[0]:
+            if time.time() > due.at + due.seconds + LAST_COUNTS_S:
+                tables, wiring, now = (
+                    verifications.read(self._etcd, due.id)[1],
+                    self.wiring(self._tracker.fabric),
+                    self.note(),
+                )
+                seen = self.seen_in(wiring, np.zeros(0, int), (due.at, now), lambda each: each.kind in absences.SHUT)
+                report = verify_verdict.judge(
+                    due, tables, self.delays.classes, verify_verdict.doubts_about(due, wiring, seen, now)
+                )
+                verifications.conclude(self._etcd, due.id, codec.encode_model(report))
+
     def _expire(self) -> None:
         now, retention_s = time.time(), self._config.archive.retention_days * SECONDS_PER_DAY
         self._timeline.expire(now, retention_s)
         self.label_store.expire(now)
+        verifications.expire(self._etcd, id_at(now - retention_s))
 
     def _repeat(self, chore: Callable[[], object], every_s: float) -> None:
         wait_s = every_s * (every_s > FOLLOW_S)

@@ -1,4 +1,4 @@
-"""The routes for labels, `between`, an alert's impact and the timeline."""
+"""The routes for labels, `between`, an alert's impact, the timeline and delay."""
 
 import time
 from typing import Annotated
@@ -12,7 +12,7 @@ from hopsight.api.repair import between, happenings, timeline
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Seen
-from hopsight.api.repair.schema import BetweenReport, Impact, LabelReport, LabelRequest, TimelineReport
+from hopsight.api.repair.schema import BetweenReport, DelayTable, Impact, LabelReport, LabelRequest, TimelineReport
 from hopsight.api.repair.times import moment_of
 from hopsight.api.repair.wiring import BadQuestion, NotFound, Wiring
 from hopsight.api.routes import ApiNode, AsOf, Node, problems
@@ -154,6 +154,12 @@ def impact(node: Node, switch: str, limit: Annotated[int | None, Query(ge=0, le=
         servers=[known.wiring.hosts[host] for host in hosts[:limit].tolist()],
         labels=dict([*known.among(hosts).items()][:limit]),
     )
+
+
+@router.get("/delay", dependencies=QUESTIONS.for_route)
+def delay(node: Node) -> DelayTable:
+    """Round trips from the probers to each rack's hosts, in each class; and the ports with a standing queue."""
+    return node.repairs.delays.table(node.tracker.picture(), time.monotonic())
 
 
 def last_alert(node: ApiNode, switch: str) -> Alert:

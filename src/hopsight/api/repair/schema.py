@@ -1,10 +1,11 @@
-"""What the routes for labels, `between` and the timeline take and give."""
+"""What the routes for labels, `between`, the timeline and delay take and give."""
 
 from typing import Annotated, Literal
 
 from pydantic import BaseModel, Field
 
 from hopsight.api.schema import Signature, Stale
+from hopsight.base.repairs import StandingQueue
 from hopsight.ledger.repairs.stretch import Happening
 
 LabelCounts = Annotated[
@@ -105,3 +106,12 @@ class TimelineReport(BaseModel):
     events: list[Event] = Field(description="the latest first. If there are too many, alerts and maintenance are kept")
     more_events: int
     coverage: list[CoveragePoint]
+
+
+class DelayTable(BaseModel):
+    stale: Stale
+    racks: list[str] = Field(description="by their ToRs")
+    pods: list[str] = Field(description="of each rack")
+    p50_ms: dict[str, list[float | None]] = Field(description="for each class, of each rack; null if it is not known")
+    p99_ms: dict[str, list[float | None]]
+    queues: list[StandingQueue]

@@ -1,0 +1,134 @@
+"""Which probes verify a part: a leg for each of its links, each with its control. No I/O."""
+
+import math
+import secrets
+
+import numpy as np
+
+from hopsight.api.repair.happenings import faulty_places
+from hopsight.api.repair.verify_schema import LEAST_S, VerifyRequest
+from hopsight.api.repair.wiring import BadQuestion, Place, Wiring
+from hopsight.api.wording import listed
+from hopsight.base.config import Probing, Promise
+from hopsight.base.repairs import Leg, Verification
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.topology.names import dotted
+
+EXPECTED_LOSSES = (
+    16  # derived: on a leg that loses just `under`. One that loses a quarter of that passes 19 times in 20
+)
+SWITCH_SHARE = 0.25  # chosen: of the promised loss, for `under`; above the background of a loopback's seven hops
+LEG_RATE, MOST_RATE = 10_000, 200_000  # chosen: probes a second, on one link and in all; the last is 2.4 Gbit/s
+NIC_SHARE = 0.2  # derived: of `nic_cap`; the baseline may take half, and the probers lend half of the rest
+LONGEST_BY_DEFAULT_S, SIBLINGS = 120, 2
+NOT_BY_LOOPBACKS = {
+    "blackhole": "its open alert is for a black hole, which probes on other flows cannot rule out",
+    "congestion": "its open alert is for congestion, which comes and goes with the load",
+}
+
+
+def id_at(moment: float) -> str:
+    return f"{int(max(moment, 0) * 1000):011x}"
+
+
+def plan(
+    asked: VerifyRequest, wiring: Wiring, alerts: AlertState, promise: Promise, probing: Probing, now: float
+) -> Verification:
+    fabric, (part, places) = wiring.fabric, _places(asked.part, wiring)
+    links, nics = _links_and_nics(places, wiring)
+    own = {*places, *map(wiring.place_of_link, links), *(_place_of_nic(wiring, nic) for nic in nics)}
+    own |= {Place(end) for place in places for end in place if end}
+    faults = {place: alert.claim for alert in alerts.worst_first() for place in faulty_places(alert.claim, wiring)}
+    claims, elsewhere = [faults[place] for place in own & faults.keys()], faults.keys() - own
+    is_above = wiring.above(fabric.nic_switch[nics])
+    on_the_way = (
+        p for p in elsewhere if all(end in fabric.number and is_above[fabric.number[end]] for end in p if end)
+    )
+    legs = _legs(wiring, places, links, nics, sum(faults[place].share_lost for place in on_the_way))
+    alerted = (
+        part.loss.estimate / 2 for claim in claims for part in claim.all_parts if part.loss and part.loss.estimate
+    )
+    under = asked.under or float(f"{min([promise.loss * (1 if nics else SWITCH_SHARE), *alerted]):.2g}")
+    needed, classes = EXPECTED_LOSSES / under, len(probing.classes)
+    most = [min(MOST_RATE / len(legs), NIC_SHARE * probing.nic_cap if leg.kind == "nic" else LEG_RATE) for leg in legs]
+    seconds = asked.seconds or min(max(math.ceil(classes * needed / min(most)), LEAST_S), LONGEST_BY_DEFAULT_S)
+    bundles = [str(wiring.place_of_link(link)) for link in links if wiring.cables[link] > 1]
+    bonded = [
+        fabric.nic_host[nic] for nic in nics if np.count_nonzero(fabric.nic_address == fabric.nic_address[nic]) > 1
+    ]
+    doubts = [
+        f"no probe shows which cable of {listed([*dict.fromkeys(each)])} it took" for each in (bundles, bonded) if each
+    ]
+    return Verification(
+        id=id_at(now) + secrets.token_hex(2),
+        part=part,
+        by=asked.by,
+        note=asked.note,
+        at=now,
+        seconds=seconds,
+        under=under,
+        legs=tuple(
+            leg.model_copy(update={"rate": min(needed / seconds, cap / classes)})
+            for leg, cap in zip(legs, most, strict=True)
+        ),
+        avoided_switches=tuple(place.switch for place in elsewhere if not place.peer),
+        avoided_links=tuple((place.switch, place.peer) for place in faults if place.peer),
+        doubts=(
+            *doubts,
+            *{NOT_BY_LOOPBACKS[p.kind] for claim in claims for p in claim.all_parts if p.kind in NOT_BY_LOOPBACKS},
+        ),
+    )
+
+
+def _places(part: str, wiring: Wiring) -> tuple[str, list[Place]]:
+    if (host := wiring.host_number.get(part)) is not None:
+        return part, [
+            *dict.fromkeys(_place_of_nic(wiring, nic) for nic in np.flatnonzero(wiring.host_of_nic == host).tolist())
+        ]
+    if len(places := wiring.named([part])) > 1:
+        raise BadQuestion(f"{part} is {len(places)} parts: verify one at a time, or their switch")
+    return str(places[0]), places
+
+
+def _place_of_nic(wiring: Wiring, nic: int) -> Place:
+    return Place(wiring.fabric.names[wiring.fabric.nic_switch[nic]], wiring.fabric.nic_host[nic])
+
+
+def _links_and_nics(places: list[Place], wiring: Wiring) -> tuple[list[int], list[int]]:
+    switch, peer = wiring.fabric.number[places[0].switch], places[0].peer
+    if not peer:
+        return np.flatnonzero((wiring.lower == switch) | (wiring.upper == switch)).tolist(), [
+            *wiring.nics_under(switch)
+        ]
+    if (link := wiring.link(places[0].switch, peer)) is not None:
+        return [link], []
+    return [], [nic for place in places for nic in wiring.nics_at(place)]
+
+
+def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int], excused: float) -> list[Leg]:
+    """A link's control turns back at its upper end. A host's are other hosts of its rack."""
+    fabric, legs, is_switch = wiring.fabric, dict[Leg, int](), not places[0].peer
+
+    def add(kind: str, switch: str, **fields: object) -> int:
+        return legs.setdefault(Leg.model_validate({"kind": kind, "switch": switch, "rate": 0} | fields), len(legs))
+
+    for place in map(wiring.place_of_link, links):
+        add("link", place.peer or "", peer=place.switch, name=str(place), controls=[add("bounce", place.switch)])
+    for nic in nics:
+        place = _place_of_nic(wiring, nic)
+        others = [n for n in wiring.nics_under(fabric.number[place.switch]) if n not in nics][:SIBLINGS]
+        controls = [add("nic", place.switch, peer=dotted(fabric.nic_address[other])) for other in others]
+        if is_switch:
+            controls = [add("bounce", wiring.place_of_link(link).switch) for link in links]
+        add(
+            "nic",
+            place.switch,
+            peer=dotted(fabric.nic_address[nic]),
+            name=str(place),
+            controls=controls,
+            excused=excused,
+        )
+    if is_switch and not nics:
+        switch = places[0].switch
+        add("across", switch, name=f"east-west through {switch}", controls=[add("bounce", switch)])
+    return [*legs]

@@ -1,0 +1,69 @@
+"""Verifications: an api node asks for one, the probers add their counts, and the first result stands."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from hopsight.base.repairs import Verification
+from hopsight.ledger import codec, keys
+from hopsight.ledger.etcd.calls import (
+    Etcd,
+    delete,
+    delete_range,
+    delete_under,
+    end_of,
+    found,
+    get,
+    get_under,
+    put,
+    unchanged_since,
+    written,
+)
+
+
+def under_way(etcd: Etcd) -> tuple[list[Verification], int]:
+    """With the revision at which they were read."""
+    reply = etcd.txn((), [get_under(keys.VERIFYING)])
+    return [codec.decode_model(Verification, entry.value) for entry in found(reply)[0]], reply.header.revision
+
+
+def begin(etcd: Etcd, asked: Verification, revision: int) -> bool:
+    """False if any has begun after that revision, perhaps by this very call."""
+    alone = unchanged_since(keys.VERIFYING, revision)
+    alone.range_end = end_of(keys.VERIFYING)
+    writes = [put(keys.named(keys.VERIFYING, asked.id), codec.encode_model(asked)), etcd.deadline()]
+    return bool(etcd.txn([alone, written(keys.named(keys.VERIFIED, asked.id), 0)], writes).succeeded)
+
+
+def exchange(etcd: Etcd, sender: str, counts: Mapping[str, np.ndarray]) -> list[Verification]:
+    """A prober's totals so far, by ID, for those that are under way. Each of its starts has a `sender` of its own."""
+    for name, table in counts.items():
+        value = codec.pack(shape=table.shape, counts=table.astype("<i8").tobytes())
+        key = keys.named(keys.VERIFY_COUNTS, f"{name}/{sender}")
+        etcd.txn([written(keys.named(keys.VERIFYING, name), 1)], [put(key, value)])
+    return under_way(etcd)[0]
+
+
+def read(etcd: Etcd, name: str) -> tuple[Verification | None, list[np.ndarray], bytes]:
+    """The request and each sender's counts, while it is under way; or else its result."""
+    asked, counts, result = etcd.read(
+        get(keys.named(keys.VERIFYING, name)),
+        get_under(keys.named(keys.VERIFY_COUNTS, f"{name}/")),
+        get(keys.named(keys.VERIFIED, name)),
+    )
+    tables = [
+        np.frombuffer(each["counts"], "<i8").reshape(each["shape"])
+        for each in (codec.unpack(entry.value) for entry in counts)
+    ]
+    return codec.decode_model(Verification, asked[0].value) if asked else None, tables, keys.value_held(result)
+
+
+def conclude(etcd: Etcd, name: str, result: bytes) -> None:
+    request = keys.named(keys.VERIFYING, name)
+    done = [delete(request), delete_under(keys.named(keys.VERIFY_COUNTS, f"{name}/"))]
+    etcd.txn([written(request, 1)], [*done, put(keys.named(keys.VERIFIED, name), result)])
+
+
+def expire(etcd: Etcd, first_kept: str) -> None:
+    """IDs sort by their time."""
+    etcd.write(delete_range(keys.VERIFIED, keys.named(keys.VERIFIED, first_kept)))

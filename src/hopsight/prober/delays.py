@@ -1,0 +1,179 @@
+"""Times a sample of the baseline's replies: round trips by rack and class, and ports with a standing queue.
+
+The sample has a fixed size a second, so this costs a probe nothing. See journal/delay.md.
+"""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+
+from hopsight.base.jit import hot, inner, signed
+from hopsight.base.records import INDEX_BITS, MAX_BATCH
+from hopsight.base.repairs import DelayReport, StandingQueue
+from hopsight.cluster.messages import CHANGED, PROMPT
+from hopsight.plan.rounds import STEP_S, aim, key_of
+from hopsight.plan.site import Site
+from hopsight.prober.rows import SLICE_S, SLICES_KEPT, STEPS_KEPT, Round
+from hopsight.prober.tuning import (
+    FALSE_QUEUE_CHANCE,
+    LEAST_LATE,
+    LEAST_TIMED,
+    LEAST_WITNESSES,
+    QUEUE_S,
+    SLICE_STEPS,
+    STANDING_S,
+    TIMED_KEPT,
+    TIMING_S,
+)
+from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
+from hopsight.topology.routes import MAX_HOPS
+from hopsight.wire.tokens import slot_of
+
+LEAST_S, BINS_PER_DECADE, BINS = 1e-5, 12, 64
+BIN_ENDS_S = (LEAST_S * 10 ** (np.arange(BINS) / BINS_PER_DECADE)).astype(np.float32)
+FADE, WITNESSES = 0.7, 2048
+SLICE = np.dtype([("due_at", "f8"), ("began_at", "f8")])
+# For each port and class: when a quick loopback last left by it, and the late ones since then, of which the first.
+PORT = np.dtype([("quick_at", "f8"), ("first_late_at", "f8"), ("late", "i8")])
+# A late loopback. `ports` ends with NONE.
+WITNESS = np.dtype([("at", "f8"), ("lag_s", "f4"), ("traffic", "i4"), ("ports", "i4", MAX_HOPS + 1)])
+TOTALS = np.dtype([("quick", "i8"), ("late", "i8"), ("witnesses", "i8")])
+
+
+class Delays:
+    def __init__(self, site: Site, prober: int, ended_at: np.ndarray) -> None:
+        """`ended_at` is `Flights.sent_at`."""
+        self._site, self._node, self._ended_at = site, len(site.fabric) + prober, ended_at
+        racks = len(site.fabric) - site.fabric.first_tor
+        self._counts = np.zeros((racks + 1, site.classes, BINS), np.float32)  # the last is for the loopbacks
+        self._kept = np.zeros((racks, site.classes), np.float32)  # how many of those are from before the last report
+        self._slices, self._first_reply = np.zeros(SLICES_KEPT, SLICE), np.zeros(STEPS_KEPT)
+        self._ports, self._witnesses = (
+            np.zeros((len(site.graph.peer), site.classes), PORT),
+            np.zeros(WITNESSES, WITNESS),
+        )
+        self._totals, self._route = np.zeros(1, TOTALS), np.zeros(MAX_HOPS, np.int32)
+        self._sample: list[tuple[np.ndarray, np.ndarray]] = []
+        self._stride, self._heard, self._next_slice, self._timed_at = 64, 0, 0, 0.0
+        self._quick_s, self._racks = 0.0, range(0)  # no loopback that came home sooner can have waited in a queue
+
+    def sample(self, tickets: np.ndarray, arrivals: np.ndarray) -> None:
+        """Of replies as they are read. `arrivals` may be the longer."""
+        first, self._heard = -self._heard % self._stride, self._heard + len(tickets)
+        if first < len(tickets):
+            which = slice(first, len(tickets), self._stride)
+            self._sample.append((tickets[which].copy(), arrivals[which].copy()))
+
+    def follow(self, rounds: Iterable[Round], next_slice: int, due_at: float, now: float) -> None:
+        """Call it after each attempt to send a slice, with the time at which that began."""
+        if next_slice != self._next_slice:
+            self._next_slice, self._slices[(next_slice - 1) % SLICES_KEPT] = next_slice, (due_at - SLICE_S, now)
+        if now < self._timed_at + TIMING_S or not self._sample:
+            return
+        tickets, arrivals = map(np.concatenate, zip(*self._sample, strict=True))
+        wanted = self._site.probing.delay_samples * min(now - self._timed_at, 2 * TIMING_S)
+        self._stride, self._heard, self._sample, self._timed_at = math.ceil(self._heard / wanted) | 1, 0, [], now
+        slots = tickets >> INDEX_BITS
+        for sent in rounds:
+            if sent.is_baseline and len(own := np.flatnonzero(slots == slot_of(sent.first, sent.plan.round))):
+                self.time(sent, (tickets[own] & (MAX_BATCH - 1)) ^ self._site.tokens.mask(sent.first), arrivals[own])
+
+    def time(self, sent: Round, indexes: np.ndarray, arrivals: np.ndarray) -> None:
+        site, plan = self._site, sent.plan
+        _time(
+            site.graph, *site.routing.left(plan.avoided), plan.arms, plan.segments, np.cumsum(plan.counts), sent.rows,
+            indexes.astype(np.int64), arrivals, self._slices, self._ended_at, self._first_reply, site.rack_of,
+            self._counts, self._ports, self._witnesses, self._totals, self._route, self._node, self._quick_s,
+        )  # fmt: skip
+
+    def report(self, racks: range, since: float) -> DelayReport:
+        """Of the time since the last one. A rack with few replies also keeps a share of its earlier ones."""
+        counts, kept = self._counts[racks.start : racks.stop], self._kept[racks.start : racks.stop]
+        below = np.cumsum(counts, axis=-1)
+        timed = below[..., -1]
+        is_known = (timed >= LEAST_TIMED) & (timed > kept + 0.5)
+        p50_s, p99_s = (np.where(is_known, _quantile_s(below, share), np.nan) for share in (0.5, 0.99))
+        shares = np.minimum(FADE, TIMED_KEPT / timed.clip(1)) * (racks == self._racks)
+        counts *= shares[..., None]
+        kept[:], self._racks, queues = timed * shares, racks, self._queues(since)
+        if (looped := np.cumsum(self._counts[-1].sum(axis=0)))[-1] >= LEAST_TIMED:
+            self._quick_s, self._counts[-1] = float(_quantile_s(looped, 0.01)) + QUEUE_S / 2, 0
+        return DelayReport(self._site.fabric.fingerprint, racks.start, p50_s, p99_s, queues)
+
+    def _queues(self, since: float) -> list[StandingQueue]:
+        """The control for a port is that each other port of a late loopback has since passed a quick one."""
+        totals, late = self._totals[0], self._witnesses[self._witnesses["at"] > since]
+        by_chance = math.log(FALSE_QUEUE_CHANCE) / math.log(
+            (totals["late"] + 1) / (totals["late"] + totals["quick"] + 2)
+        )
+        totals["late"] = totals["quick"] = 0
+        ports, traffic = late["ports"], late["traffic"][:, None]
+        is_open = (ports != NONE) & (self._ports["quick_at"][ports, traffic] < late["at"][:, None])
+        suspect = np.where(is_open, ports, NONE).max(axis=1, initial=NONE)
+        state = self._ports[suspect, late["traffic"]]
+        is_alone = (suspect != NONE) & (~is_open | (ports == suspect[:, None])).all(axis=1)
+        is_alone &= (state["late"] >= max(LEAST_LATE, by_chance)) & (late["at"] > state["first_late_at"] + STANDING_S)
+        site, found, named = self._site, [], suspect * self._site.classes + late["traffic"]
+        each, times = np.unique(named[is_alone], return_counts=True)
+        for one in each[times >= LEAST_WITNESSES].tolist():
+            (port, queue), lag_s = divmod(one, site.classes), np.median(late["lag_s"][is_alone & (named == one)])
+            ends = {"switch": site.name_of(site.graph.owner[port]), "peer": site.name_of(site.graph.peer[port])}
+            found.append(
+                StandingQueue(
+                    **ends, traffic_class=[*site.probing.classes][queue], added_ms=round(1000 * float(lag_s), 1)
+                )
+            )
+        return found
+
+
+def _quantile_s(below: np.ndarray, share: float) -> np.ndarray:
+    return np.asarray(BIN_ENDS_S[np.argmax(below >= share * below[..., -1:], axis=-1)])
+
+
+@hot
+def _time(
+    graph, is_open, is_usable, arms, segments, ends, rows, indexes, arrivals, slices, ended_at, first_reply, rack_of,
+    counts, ports, witnesses, totals, route, prober, quick_s,
+):  # fmt: skip
+    """A round trip counts from when its probe was due, so only the slices that left on time give one. A loopback is
+    late by the first reply to its own step, which the prober's own lateness delays alike."""
+    for i in range(len(indexes)):
+        index, at = indexes[i], arrivals[i]
+        if index >= len(rows) or not PROMPT <= rows[index]["state"] < CHANGED:
+            continue
+        number, step, nic = np.searchsorted(ends, index, side="right"), signed(rows[index]["step"]), rows[index]["nic"]
+        row, own = segments[number], slices[step // SLICE_STEPS]
+        trip_s = at - own["due_at"] - step % SLICE_STEPS * STEP_S
+        if own["began_at"] <= own["due_at"] and ended_at[step // SLICE_STEPS] < own["due_at"] + SLICE_S + LEAST_S:
+            place = min(math.ceil(BINS_PER_DECADE * math.log10(max(trip_s / LEAST_S, 1.0))), BINS - 1)
+            counts[rack_of[nic] if nic >= 0 else len(counts) - 1, row["traffic"], place] += 1
+        if not own["due_at"] - SLICE_S < first_reply[step] < at:
+            first_reply[step] = at
+        is_quick, lag_s = trip_s < quick_s, at - first_reply[step]
+        if nic < 0 and quick_s and (is_quick or lag_s > QUEUE_S):
+            key = key_of(row, signed(row["runs"]) + (index - ends[number]) // signed(row["run"]))
+            hops = aim(graph, is_open, is_usable, arms, row, key, route)[1]
+            _note_route(graph, route[:hops], prober, row["traffic"], at, is_quick, lag_s, ports, witnesses, totals[0])
+
+
+@inner
+def _note_route(graph, route, prober, traffic, at, is_quick, lag_s, ports, witnesses, totals):
+    witness = witnesses[totals["witnesses"] % len(witnesses)]
+    if is_quick:
+        totals["quick"] += 1
+    else:
+        totals["late"], totals["witnesses"] = totals["late"] + 1, totals["witnesses"] + 1
+        witness["at"], witness["lag_s"], witness["traffic"] = at, lag_s, traffic
+        witness["ports"][:] = NONE
+    for hop in range(len(route)):
+        node, ahead = signed(route[hop]), signed(route[hop + 1]) if hop + 1 < len(route) else prober
+        port = port_towards(graph, node, LOWER if graph.level[ahead] > graph.level[node] else UPPER, ahead)
+        if port == NONE:
+            continue
+        state = ports[port, traffic]
+        if is_quick:
+            state["quick_at"], state["late"] = at, 0
+        else:
+            state["first_late_at"] = state["first_late_at"] if state["late"] else at
+            state["late"], witness["ports"][hop] = state["late"] + 1, port

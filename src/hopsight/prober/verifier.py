@@ -1,0 +1,171 @@
+"""Plans and counts the probes of `hopsight verify`. See journal/verify.md.
+
+They are large and unmarked, and have rounds of their own, of which no localizer hears. So they are evidence for no
+alert and for no switch's coverage. They keep `nic_cap`, the operators' rules and the allowance for follow-up.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from hopsight.base.repairs import COUNTS, LOST, SENT, UNANSWERED, Leg, Verification
+from hopsight.cluster.messages import CHANGED, PROMPT, QUEUED, UNSENT
+from hopsight.plan.rounds import BOOST, NICS, SEGMENT, SWITCHES, THRIFTY, Avoided, join, pick, segment
+from hopsight.plan.site import Site
+from hopsight.prober.caps import NicCaps
+from hopsight.prober.rows import SLICE_S, Round
+from hopsight.prober.tuning import (
+    HEAVY_LOSS,
+    HOST_TIMEOUT_S,
+    LEAST_VERIFY_RATE,
+    VERIFY_BACK_OFF,
+    VERIFY_SLICES,
+)
+from hopsight.topology.graph import NONE, UPPER, ports_of
+from hopsight.topology.names import dotted
+from hopsight.topology.reach import reach_of
+
+ROUND_S = VERIFY_SLICES * SLICE_S
+BOTH_WAYS = 8  # a key that is a multiple of this takes its `via` both down and up: see routes.walk
+LEAST_HEAVY = 3  # probes: fewer in one round are no heavy loss, however few were sent
+
+
+@dataclass(eq=False)
+class Job:
+    """Its arrays have a row for each leg in each class."""
+
+    streams: np.ndarray  # SEGMENT
+    rates: np.ndarray  # from all probers together; 0 if this topology lacks the leg
+    senders: np.ndarray  # how many probers can send it
+    counts: np.ndarray
+    avoided: Avoided
+    until: float
+
+
+@dataclass(eq=False)
+class Sent:
+    job: Job
+    round: Round
+    streams: np.ndarray  # for each probe
+    rates: np.ndarray  # the job's, as it was planned
+    is_glanced_at: bool = False
+
+
+class Verifier:
+    def __init__(self, site: Site, caps: NicCaps, seed: int) -> None:
+        self._site, self._caps, self._random = site, caps, np.random.default_rng(seed)
+        self._jobs: dict[str, Job] = {}
+        self._sent: list[Sent] = []
+        self._next_slice = 0
+
+    def follow(self, wanted: Sequence[Verification], now: float) -> None:
+        """Those that the ledger has. Each is sent for its own time from when it is first heard of, and no longer."""
+        self._jobs = {asked.id: self._jobs.get(asked.id) or self._job_of(asked, now) for asked in wanted}
+
+    def counts(self) -> dict[str, np.ndarray]:
+        """For each verification: by leg, class and COUNTS."""
+        return {
+            name: job.counts.reshape(-1, self._site.classes, len(COUNTS)).copy() for name, job in self._jobs.items()
+        }
+
+    def is_due(self, next_slice: int, now: float) -> bool:
+        """Whether to plan a round. The last has then left."""
+        if not (self._jobs or self._next_slice) or next_slice < self._next_slice:
+            return False
+        self._caps.end_loan(now)
+        is_due = any(now < job.until for job in self._jobs.values())
+        self._next_slice = (next_slice + VERIFY_SLICES) * is_due
+        return is_due
+
+    def segments(
+        self, avoided: Avoided, probers: int, pace: float, borrow: Callable[[float], float], now: float
+    ) -> tuple[np.ndarray, Avoided]:
+        """`borrow` gives what the allowance can spare of so many probes. Until `note_sent`, a segment's `ordered_by`
+        is its stream's number."""
+        jobs = self._jobs.values()
+        rows = join([job.streams for job in jobs])
+        wanted = (
+            np.concatenate([job.rates / job.senders.clip(1, probers) * (now < job.until) for job in jobs]) * ROUND_S
+        )
+        wanted *= borrow(pace * wanted.sum()) / max(wanted.sum(), 1)
+        rows["runs"], rows["ordered_by"] = wanted + self._random.random(len(rows)), np.arange(len(rows))
+        rows["key"] = BOTH_WAYS * self._random.integers(1 << 33, size=len(rows))
+        for at in np.flatnonzero(rows["kind"] == NICS).tolist():
+            rows["runs"][at] = self._caps.lend(
+                int(rows["first"][at]), int(rows["runs"][at]), ROUND_S / self._site.classes, now
+            )
+        lists = zip(avoided, *(job.avoided for job in jobs), strict=True)
+        return pick(rows, rows["runs"] > 0), Avoided(*(tuple(sorted(set().union(*numbers))) for numbers in lists))
+
+    def note_sent(self, sent: Round, streams: np.ndarray) -> None:
+        streams = np.repeat(streams, sent.plan.counts)
+        for job in self._jobs.values():
+            self._sent.append(Sent(job, sent, np.where(streams < len(job.streams), streams, NONE), job.rates.copy()))
+            streams = streams - len(job.streams)
+
+    def settle(self, was_sound: Callable[[Round], bool], now: float) -> None:
+        """Call it before any round is released. One in which the prober may itself have dropped some is not counted."""
+        for sent in [sent for sent in self._sent if now > sent.round.ended_at + ROUND_S]:
+            if not sent.is_glanced_at and was_sound(sent.round):
+                self._back_off(sent)
+            sent.is_glanced_at = True
+            if now > sent.round.ended_at + HOST_TIMEOUT_S:
+                sent.job.counts += _count(sent) * was_sound(sent.round)
+                self._sent.remove(sent)
+
+    def _back_off(self, sent: Sent) -> None:
+        """Heavy loss may be a policer's, which would take the baseline's probes too."""
+        slower = np.maximum(sent.rates / VERIFY_BACK_OFF, LEAST_VERIFY_RATE)
+        sent.job.rates = np.minimum(sent.job.rates, np.where(_is_heavy(_count(sent)), slower, math.inf))
+
+    def _job_of(self, asked: Verification, now: float) -> Job:
+        site, number = self._site, self._site.fabric.number
+        rows = [self._stream_of(leg) for leg in asked.legs]
+        streams = np.repeat(np.array([row or segment(NICS, 0, 0) for row in rows], SEGMENT), site.classes)
+        streams["purpose"], streams["marked"], streams["large"], streams["every"] = BOOST, False, True, THRIFTY
+        streams["traffic"], streams["stride"] = np.arange(len(streams)) % site.classes, BOTH_WAYS
+        rates = np.repeat([leg.rate * bool(row) for leg, row in zip(asked.legs, rows, strict=True)], site.classes)
+        is_loopback = streams["kind"] == SWITCHES
+        senders = np.where(is_loopback, reach_of(site.graph).sum(axis=0)[streams["first"] * is_loopback], 1)
+        ports = {self._port(lower, upper) for upper, lower in asked.avoided_links} - {NONE}
+        avoided = Avoided(tuple(ports), tuple(number[name] for name in asked.avoided_switches if name in number))
+        return Job(streams, rates, senders, np.zeros((len(streams), len(COUNTS)), int), avoided, now + asked.seconds)
+
+    def _stream_of(self, leg: Leg) -> tuple | None:
+        fabric = self._site.fabric
+        if (switch := fabric.number.get(leg.switch)) is None:
+            return None
+        if leg.kind == "nic":
+            nics = range(*np.searchsorted(fabric.nic_switch, np.array([switch, switch + 1], np.int32)).tolist())
+            return next((segment(NICS, nic, 0) for nic in nics if dotted(fabric.nic_address[nic]) == leg.peer), None)
+        if leg.kind == "across":
+            return segment(SWITCHES, switch, 0, visits=0) if switch < fabric.first_tor else None
+        via = self._port(leg.switch, leg.peer)
+        return None if leg.kind == "link" and via == NONE else segment(SWITCHES, switch, 0, visits=1, via=via)
+
+    def _port(self, lower: str, upper: str) -> int:
+        graph, number = self._site.graph, self._site.fabric.number
+        ports = ports_of(graph, number[lower], UPPER) if lower in number else ()
+        return next((port for port in ports if graph.peer[port] == number.get(upper)), NONE)
+
+
+def _count(sent: Sent) -> np.ndarray:
+    """A probe is LOST only if neither a busy host nor a policer explains it; or else it is UNANSWERED."""
+    rows, size = sent.round.rows, len(sent.rates)
+    state, is_own = rows["state"], (sent.streams >= 0) & (rows["state"] != UNSENT)
+    is_prompt, is_missing = (state == PROMPT) | (state == QUEUED), (state < PROMPT) | (state == CHANGED)
+    vouched = [np.roll(is_prompt, side) & (np.roll(sent.streams, side) == sent.streams) for side in (-1, 1)]
+    is_lost = is_missing & ((rows["nic"] < 0) | (vouched[0] & vouched[1]))
+    counts = np.zeros((size, len(COUNTS)), int)
+    for column, which in ((SENT, is_own), (LOST, is_lost), (UNANSWERED, is_missing & ~is_lost)):
+        counts[:, column] = np.bincount(sent.streams[which & is_own], minlength=size)
+    may_be_policed = _is_heavy(counts) & (sent.rates > LEAST_VERIFY_RATE)
+    counts[may_be_policed, UNANSWERED] += counts[may_be_policed, LOST]
+    counts[may_be_policed, LOST] = 0
+    return counts
+
+
+def _is_heavy(counts: np.ndarray) -> np.ndarray:
+    return np.asarray(counts[:, LOST] + counts[:, UNANSWERED] >= np.maximum(LEAST_HEAVY, HEAVY_LOSS * counts[:, SENT]))
