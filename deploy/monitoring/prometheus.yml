@@ -18,3 +18,12 @@ scrape_configs:
     authorization: {credentials_file: hopsight.token} # a viewer's, from `hopsight keys grant`
     static_configs:
       - targets: [api-0.example:8080, api-1.example:8080]
+  # Round trips: two series for each rack and class. Leave this job out if those of each pod are enough.
+  - job_name: hopsight-racks
+    metrics_path: /metrics/racks
+    scrape_interval: 30s
+    scheme: https
+    tls_config: {ca_file: hopsight-authority.pem}
+    authorization: {credentials_file: hopsight.token}
+    static_configs:
+      - targets: [api-0.example:8080, api-1.example:8080]

@@ -32,6 +32,7 @@ from hopsight.api.schema import (
     TopologyReport,
     WentBackReport,
 )
+from hopsight.api.sql_answers import QUERY_S, QueryAnswer
 from hopsight.base.config import Config, is_loopback_host
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import MAINTENANCE_S, AlertEvent, Maintenance
@@ -175,6 +176,10 @@ class Client:
         as_of = self.ask("GET", "/maintenance", BULK_PATIENCE_S).headers[AS_OF_HEADER]
         path = f"/maintenance/{in_path(switch)}"
         return self.ask(method, path, BULK_PATIENCE_S, params={"as_of": as_of}, **request)
+
+    def query(self, sql: str) -> QueryAnswer:
+        asked = {"sql": sql.encode(errors="replace").decode()}
+        return QueryAnswer.model_validate(self.ask("GET", "/query", MAX_PATIENCE_S, QUERY_S, params=asked).json())
 
     def probing(self) -> ProbingReport:
         return ProbingReport.model_validate(self.ask("GET", "/probing", BULK_PATIENCE_S).json())

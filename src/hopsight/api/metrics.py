@@ -1,6 +1,6 @@
 """Every role's metrics for Prometheus, gathered when an api node is scraped, so that they cost nothing otherwise.
 
-No series names a switch. What cannot be known just now is left out, never guessed.
+Those of the fabric are in repair/series.py. What cannot be known just now is left out, never guessed.
 """
 
 from collections import Counter
@@ -8,9 +8,9 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import chain, product
-from typing import get_args
+from typing import Any, get_args
 
-from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from hopsight.api.counters import COUNTERS, GAUGES
@@ -40,14 +40,9 @@ class Scrape:
     notifiers: Sequence[Notifier]
     archiver: Archiver
 
-    def render(self) -> bytes:
-        registry = CollectorRegistry()
-        registry.register(self)
-        ProcessCollector(registry=registry)
-        return generate_latest(registry)
-
     def collect(self) -> Iterable[Metric]:
-        return chain(self._findings(), self._nodes(), self._stores(), self._ledger(), self._deliveries())
+        own = ProcessCollector(registry=None).collect()
+        return chain(self._findings(), self._nodes(), self._stores(), self._ledger(), self._deliveries(), own)
 
     def _findings(self) -> Iterator[Metric]:
         is_blind = self.status.blind and (self.status.stale or not self.status.paused)
@@ -61,18 +56,18 @@ class Scrape:
         yield _gauge("unwatched_cells", "Cells with no fresh analysis, or a blind one.", self.picture.unwatched_cells)
         reasons = {(reason.coverage, reason.name): count for reason, count in self.picture.reason_counts().items()}
         reasons["unobserved", LEFT_OUT] = self.picture.left_out_count
-        yield _gauges("switches", "Switches by coverage and its reason.", ("coverage", "reason"), reasons)
+        yield gauges("switches", "Switches by coverage and its reason.", ("coverage", "reason"), reasons)
         if self.status.stale:
             return
         found = Counter((alert.state, alert.claim.severity) for alert in self.alerts.worst_first())
         alerts = {key: found[key] for key in product(("firing", "acknowledged"), get_args(Severity))}
-        yield _gauges("open_alerts", "Open switch alerts.", ("state", "severity"), alerts)
+        yield gauges("open_alerts", "Open switch alerts.", ("state", "severity"), alerts)
         yield _counters("alert_events", "Events in the alert feed.", (), {(): self.alerts.cursor})
         suspects = Counter((suspect.waiting_for,) for suspect in self.picture.suspects)
-        yield _gauges("suspects", "Switches near lost probes, by why they have no alert.", ("waiting_for",), suspects)
+        yield gauges("suspects", "Switches near lost probes, by why they have no alert.", ("waiting_for",), suspects)
         kinds = Counter(notice.kind for notice in self.picture.notices)
         notices = {(kind,): kinds[kind] for kind in get_args(Notice.model_fields["kind"].annotation)}
-        yield _gauges("notices", "Trouble that is not a switch alert.", ("kind",), notices)
+        yield gauges("notices", "Trouble that is not a switch alert.", ("kind",), notices)
 
     def _nodes(self) -> Iterator[Metric]:
         if self.status.stale:
@@ -86,16 +81,16 @@ class Scrape:
             **{("localizer", name): reported.get(f"localizer/{name}") for name in localizers},
         }
         up = {node: counters is not None for node, counters in nodes.items()}
-        yield _gauges("node_up", "Whether the owner of some cell hears from it.", ("role", "node"), up)
+        yield gauges("node_up", "Whether the owner of some cell hears from it.", ("role", "node"), up)
         counting = {node: counters for node, counters in nodes.items() if counters}
         started = {node: counters.get("started_at", 0) / 1000 for node, counters in counting.items()}
-        yield _gauges("node_start_time_seconds", "When it started, by its own clock.", ("role", "node"), started)
+        yield gauges("node_start_time_seconds", "When it started, by its own clock.", ("role", "node"), started)
         for role, meanings in COUNTERS.items():
             of_role = {name: counters for (its_role, name), counters in counting.items() if its_role == role}
             # Known counters start at 0, or Prometheus would miss their first increase.
             for counter in sorted(set(meanings).union(*of_role.values()) - {"started_at"}):
                 values = {(name,): counters.get(counter, 0) for name, counters in of_role.items()}
-                family = _gauges if counter in GAUGES else _counters
+                family = gauges if counter in GAUGES else _counters
                 yield family(f"{role}_{counter}", (meanings | GAUGES).get(counter, counter), ("node",), values)
 
     def _stores(self) -> Iterator[Metric]:
@@ -107,11 +102,11 @@ class Scrape:
             answers = pool.map(lambda store: ask(store.guard.reach, context), stores.values())
             reports = dict(zip(stores, answers, strict=True))
         up = {(name,): bool(report and report.is_up) for name, report in reports.items()}
-        yield _gauges(
+        yield gauges(
             "store_up", "Whether its guard answers and says that etcd is serving under a leader.", ("node",), up
         )
         free = {(name,): report.free_mb << 20 for name, report in reports.items() if report}
-        yield _gauges("store_free_bytes", "Free space on its disk.", ("node",), free)
+        yield gauges("store_free_bytes", "Free space on its disk.", ("node",), free)
 
     def _ledger(self) -> Iterator[Metric]:
         yield _gauge("archive_up", "Whether this api node's archiver is working.", self.archiver.trouble is None)
@@ -133,7 +128,7 @@ class Scrape:
             ("backlog", "that it has yet to be sent", {key: backlog.unsent for key, backlog in hooks.items()}),
             ("rejected", "that it rejected", {key: backlog.rejected for key, backlog in hooks.items()}),
         ):
-            yield _gauges(f"webhook_{name}_events", f"Alert events {meaning}.", ("receiver",), counts)
+            yield gauges(f"webhook_{name}_events", f"Alert events {meaning}.", ("receiver",), counts)
 
     def _deliveries(self) -> Iterator[Metric]:
         labels, notifiers = (
@@ -141,18 +136,22 @@ class Scrape:
             {(notifier.kind, notifier.name): notifier for notifier in self.notifiers},
         )
         up = {key: is_up for key, notifier in notifiers.items() if (is_up := notifier.is_up) is not None}
-        yield _gauges("receiver_up", "Whether this api node's last attempt to reach it went well.", labels, up)
+        yield gauges("receiver_up", "Whether this api node's last attempt to reach it went well.", labels, up)
         attempts = {
             (*key, result): count for key, notifier in notifiers.items() for result, count in notifier.counters.items()
         }
         yield _counters("notifications", "This api node's attempts to notify.", (*labels, "result"), attempts)
 
 
+def render(*collectors: Any) -> bytes:
+    return b"".join(map(generate_latest, collectors))
+
+
 def _gauge(name: str, meaning: str, value: float) -> Metric:
-    return _gauges(name, meaning, (), {(): value})
+    return gauges(name, meaning, (), {(): value})
 
 
-def _gauges(name: str, meaning: str, labels: Sequence[str], samples: Mapping) -> Metric:
+def gauges(name: str, meaning: str, labels: Sequence[str], samples: Mapping) -> Metric:
     return _filled(GaugeMetricFamily(f"hopsight_{name}", meaning, labels=labels), samples)
 
 

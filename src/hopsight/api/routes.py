@@ -36,6 +36,7 @@ from hopsight.api.readers.turns import (
 )
 from hopsight.api.readers.unsent import UnsentLimit
 from hopsight.api.repair.keeper import RepairKeeper
+from hopsight.api.repair.series import FabricSeries
 from hopsight.api.schema import (
     Acknowledgement,
     AlertPage,
@@ -197,7 +198,8 @@ def prometheus_metrics(node: Node) -> Response:
     scrape = metrics.Scrape(
         node.config, node.ledger, node.status(), tracker.picture(), tracker.alerts, node.notifiers, node.archiver
     )
-    return Response(scrape.render(), media_type=metrics.MEDIA_TYPE)
+    fabric = FabricSeries(scrape.picture, scrape.alerts, node.repairs)
+    return Response(metrics.render(scrape, fabric), media_type=metrics.MEDIA_TYPE)
 
 
 async def _confirmed_picture(node: ApiNode, request: Request) -> tuple[Picture, AlertState]:

@@ -23,8 +23,18 @@ from hopsight.ledger.archive.files import Hole
 from hopsight.ledger.archive.parquet import SCHEMA
 from hopsight.ledger.archive.scan import Scan
 from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.topologies import NOT_STORED
 
 ROWS_PER_BATCH = 8192
+CONFINED = {
+    "memory_limit": "'1GB'",
+    "threads": "2",
+    "temp_directory": "''",
+    "autoload_known_extensions": "false",
+    "python_enable_replacements": "false",
+    "enable_external_access": "false",
+    "lock_configuration": "true",
+}
 _NAMES_ALERTS = re.compile(r"\b(alerts|alert_events|evidence)\b", re.IGNORECASE)
 _NAMES_OUTCOMES = re.compile(r"\b(batches|outcomes|unanswered|_seals|_listed|_unlisted|_probes)\b", re.IGNORECASE)
 
@@ -33,9 +43,10 @@ class Query:
     """Once its rows have been read, `holes` has each stretch of outcomes that they had to leave out, and
     `without_targets` counts those whose topology is missing."""
 
-    def __init__(self, config: Config, sql: str, alert_feed: Iterable[AlertEvent]) -> None:
-        """The feed is read only if the query names it, so outcomes can be read while the cluster is down."""
-        self._config, self._sql = config, sql
+    def __init__(self, config: Config, sql: str, alert_feed: Iterable[AlertEvent], is_confined: bool = False) -> None:
+        """The feed is read only if the query names it, so outcomes can be read while the cluster is down.
+        One that `is_confined` can read the views, and nothing else of this machine."""
+        self._config, self._sql, self._is_confined = config, sql, is_confined
         self._events = list(alert_feed) if _NAMES_ALERTS.search(sql) else []
         self._scan: Scan | None = None
         self._targets = Targets(config)
@@ -45,6 +56,8 @@ class Query:
             with ExitStack() as stack:
                 self._scan = Scan(self._config, stack) if _NAMES_OUTCOMES.search(self._sql) else None
                 database = stack.enter_context(_open(self._targets, self._events, self._scan))
+                if self._is_confined:
+                    _confine(database, self._sql)
                 result = database.sql(self._sql)  # None for a statement that has no rows to give
                 for batch in () if result is None else result.to_arrow_reader(ROWS_PER_BATCH):
                     yield from map(_in_seconds, batch.rename_columns(_told_apart(batch.schema.names)).to_pylist())
@@ -62,6 +75,13 @@ class Query:
     @property
     def damaged_folders(self) -> list[str]:
         return sorted(self._scan.damaged_folders) if self._scan else []
+
+    @property
+    def incomplete(self) -> list[str]:
+        """All that the rows lack, in sentences."""
+        folders = [f"the archive's folder {folder} cannot be read from its disk" for folder in self.damaged_folders]
+        lacking = f"{self.without_targets:,} of the outcomes that were read have no prober, host, tor or marked"
+        return [*map(str, self.holes), *folders, *[f"{lacking}: they were {NOT_STORED}"] * bool(self.without_targets)]
 
     @property
     def caveat(self) -> str | None:
@@ -84,6 +104,14 @@ def _told_apart(names: list[str]) -> list[str]:
         numbered = (f"{name}_{number}" for number in itertools.count(1))
         distinct.append(next(new for new in numbered if new not in names + distinct) if name in distinct else name)
     return distinct
+
+
+def _confine(database: duckdb.DuckDBPyConnection, sql: str) -> None:
+    """The settings come first, since even to parse some statements reads files."""
+    for name, value in CONFINED.items():
+        database.execute(f"SET {name} = {value}")
+    if [statement.type for statement in database.extract_statements(sql)] != [duckdb.StatementType.SELECT]:
+        raise ValueError("through the API, give one SELECT or DESCRIBE")
 
 
 def _open(targets: Targets, events: list[AlertEvent], scan: Scan | None) -> duckdb.DuckDBPyConnection:

@@ -10,7 +10,7 @@ from rich.text import Text
 from hopsight.api.client import ApiUnavailable, Client, Refused
 from hopsight.api.repair.client import RepairClient
 from hopsight.api.repair.drain_schema import DrainReport, WorksReport
-from hopsight.api.repair.schema import BetweenReport, DelayTable, Event, Impact, NicReport, TimelineReport
+from hopsight.api.repair.schema import BetweenReport, DelayTable, Event, Impact, NicReport, PortState, TimelineReport
 from hopsight.api.repair.verify_schema import VerifyReport
 from hopsight.api.wording import counted, duration, listed, percent
 from hopsight.cli.display import day_and_time, say
@@ -90,7 +90,18 @@ def show_impact(impact: Impact) -> None:
 def show_surroundings(client: Client, switch: str) -> None:
     """Of its open alert, which has been shown already. An api node of an earlier release has none of this."""
     with suppress(Refused, ApiUnavailable):
-        show_impact(RepairClient(client).impact(switch, NAMES_SHOWN))
+        show_impact((repairs := RepairClient(client)).impact(switch, NAMES_SHOWN))
+        counters = repairs.port_counters(switch)
+        show_section(
+            "By your Prometheus", [*filter(None, [counters.trouble]), *counters.readings, *map(_port, counters.ports)]
+        )
+
+
+def _port(port: PortState) -> str:
+    discards, errors = ("?" if rate is None else f"{rate:,.1f}" for rate in (port.discards, port.fcs_errors))
+    return (
+        f"{port.switch} {port.interface}: link {port.link or '?'}; {discards} discards and {errors} FCS errors a second"
+    )
 
 
 def show_drain(report: DrainReport) -> None:

@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -102,6 +103,27 @@ def counters(folder: Folder = LOCAL_LAB) -> None:
     """Print what the lab has carried, and what it has lost through its own fault, as JSON."""
     with _lab(folder) as lab:
         print(json.dumps(dataclasses.asdict(lab.counters()), indent=2))
+
+
+@app.command()
+def export(
+    port: Annotated[int, typer.Option(min=1, max=65535, help="On loopback.")] = 9804, folder: Folder = LOCAL_LAB
+) -> None:
+    """Serve the switches' link state, discards and FCS errors to Prometheus as gnmic would, while the lab runs."""
+    from prometheus_client import CollectorRegistry, start_http_server
+
+    from hopsight.base.config import LOOPBACK, load_config
+    from hopsight.topology.load import load_fabric
+    from hopsight_lab.network.exporter import Exporter
+
+    with _lab(folder) as lab, blaming("--port"):
+        fabric, registry = load_fabric(load_config(folder / LOCAL_CONFIG.name).topology), CollectorRegistry()
+        registry.register(Exporter(fabric, lambda: lab.active().values()))
+        start_http_server(port, LOOPBACK, registry)
+        print(f"serving http://{LOOPBACK}:{port}/metrics", flush=True)
+        while True:
+            lab.active()
+            time.sleep(1)
 
 
 @app.command()

@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
@@ -198,7 +198,12 @@ def query(
     sql: Annotated[str, typer.Argument(help="In DuckDB's dialect. `DESCRIBE alerts` lists a view's columns.")],
     apis: Apis = None,
     config_file: Annotated[
-        Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="Says where the archive is.")
+        Path,
+        typer.Option(
+            "--config",
+            envvar="HOPSIGHT_CONFIG",
+            help="Says where the archive is. With only --api, an api node runs the query.",
+        ),
     ] = LOCAL_CONFIG,
     as_json: AsJson = False,
 ) -> None:
@@ -207,9 +212,16 @@ def query(
     If records that it needs are lost from the archive, it answers from the rest, says which are lost, and exits 3.
     """
     from hopsight.api.client import Lost
-    from hopsight.api.sql import Query
     from hopsight.cli import tables
-    from hopsight.ledger.topologies import NOT_STORED
+
+    show = tables.show_json_rows if as_json else tables.show_table
+    if apis and config_file == LOCAL_CONFIG:
+        with connect(apis, config_file) as client:
+            answer = client.query(sql)
+        show(answer.rows)
+        _end_query(answer.warning, answer.incomplete)
+
+    from hopsight.api.sql import Query
 
     lost_alerts: list[Lost] = []
 
@@ -228,17 +240,14 @@ def query(
 
     asked = Query(load_config(config_file), sql, alert_feed())
     with closing(asked.rows()) as rows:
-        (tables.show_json_rows if as_json else tables.show_table)(rows)
-    if asked.caveat:
-        print(f"warning: {asked.caveat}", file=sys.stderr)
-    for hole in (*lost_alerts, *asked.holes):
-        print(f"incomplete: {hole}", file=sys.stderr)
-    for folder in asked.damaged_folders:
-        print(f"incomplete: the archive's folder {folder} cannot be read from its disk", file=sys.stderr)
-    if asked.without_targets:
-        lacking = f"{asked.without_targets:,} of the outcomes that were read have no prober, host, tor or marked"
-        print(f"incomplete: {lacking}: they were {NOT_STORED}", file=sys.stderr)
-    raise typer.Exit(3 if lost_alerts or asked.holes or asked.damaged_folders or asked.without_targets else 0)
+        show(rows)
+    _end_query(asked.caveat, [*map(str, lost_alerts), *asked.incomplete])
+
+
+def _end_query(warning: str | None, incomplete: list[str]) -> NoReturn:
+    for line in (*[f"warning: {warning}"] * bool(warning), *(f"incomplete: {what}" for what in incomplete)):
+        print(line, file=sys.stderr)
+    raise typer.Exit(3 if incomplete else 0)
 
 
 @app.command(rich_help_panel=PANEL)

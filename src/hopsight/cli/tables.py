@@ -1,18 +1,16 @@
 """A query's rows, for a terminal or for a program."""
 
-import json
-import math
 from collections.abc import Iterable
 from datetime import datetime
-from decimal import Decimal
 from itertools import islice
 
 from rich.console import Console
 from rich.table import Column, Table
 from rich.text import Text
 
+from hopsight.api.sql_answers import LARGEST_EXACT, as_json
+
 ROWS_SHOWN = 200
-LARGEST_EXACT = 2**53  # to a reader that takes every number for a double
 Row = dict[str, object]
 
 
@@ -35,21 +33,8 @@ def show_table(rows: Iterable[Row]) -> None:
 
 
 def show_json_rows(rows: Iterable[Row]) -> None:
-    """Probe IDs are strings, as in the API, since many JSON readers would round them."""
     for row in rows:
-        print(json.dumps(_exact(row, False), default=_plain))
-
-
-def _exact(value: object, is_probe_id: bool) -> object:
-    if isinstance(value, float) and not math.isfinite(value):  # JSON has no such numbers
-        return None
-    if isinstance(value, Decimal) and value == int(value):
-        value = int(value)
-    if isinstance(value, dict):
-        return {name: _exact(item, str(name).endswith("probe_id")) for name, item in value.items()}
-    if isinstance(value, list):
-        return [_exact(item, is_probe_id) for item in value]
-    return str(value) if isinstance(value, int) and (is_probe_id or value > LARGEST_EXACT) else value
+        print(as_json(row))
 
 
 def _cell(value: object) -> str:
@@ -58,9 +43,3 @@ def _cell(value: object) -> str:
     if isinstance(value, float):
         return f"{value:.0f}" if 1000 <= abs(value) <= LARGEST_EXACT else f"{value:.4g}"
     return "" if value is None else str(value)
-
-
-def _plain(value: object) -> object:
-    if isinstance(value, Decimal):
-        return float(value)
-    return value.isoformat() if isinstance(value, datetime) else str(value)

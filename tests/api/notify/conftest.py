@@ -133,11 +133,20 @@ class Tools:
         settings["global"] = {"scrape_interval": "1s", "evaluation_interval": "1s"}
         del settings["alerting"]  # its names are only examples
         settings["rule_files"] = [str(SHIPPED / name) for name in settings["rule_files"]]
-        settings["scrape_configs"][0] |= {
-            "static_configs": [{"targets": targets}],
-            "tls_config": {"ca_file": str(authority)},
-            "authorization": {"credentials": token},
-        }
+        for job in settings["scrape_configs"]:
+            job["static_configs"], job["tls_config"] = [{"targets": targets}], {"ca_file": str(authority)}
+            job["authorization"], job["scrape_interval"] = {"credentials": token}, "1s"
+        return self._serve("prometheus", yaml.safe_dump(settings), "--storage.tsdb.path")
+
+    def plain_prometheus(self, apis: list[str], exporter: str) -> Server:
+        """For api nodes without TLS or tokens, and the lab's switches."""
+        shipped = yaml.safe_load((SHIPPED / "prometheus.yml").read_text())["scrape_configs"]
+        jobs = [(job["job_name"], job.get("metrics_path", "/metrics"), apis) for job in shipped]
+        jobs = [
+            {"job_name": name, "metrics_path": path, "static_configs": [{"targets": targets}]}
+            for name, path, targets in (*jobs, ("gnmic", "/metrics", [exporter]))
+        ]
+        settings = {"global": {"scrape_interval": "2s"}, "scrape_configs": jobs}
         return self._serve("prometheus", yaml.safe_dump(settings), "--storage.tsdb.path")
 
     def _serve(self, name: str, settings: str, storage_flag: str, *flags: str) -> Server:

@@ -74,7 +74,7 @@ def test_a_fault_pages_within_10_s_and_shows_in_prometheus_and_in_sql(tools, unt
         trust, headers = ssl.create_default_context(cafile=authority), {"authorization": f"Bearer {token}"}
         text = httpx.get(f"{cluster.config.api_urls[0]}/metrics", verify=trust, headers=headers).text
         subprocess.run([tools.program("promtool"), "check", "metrics"], input=text, text=True, check=True)
-        assert "tor-" not in text
+        assert set(re.findall(r"tor-[0-9-]+", text)) <= {"tor-0-1"}, "only an alerted switch has series of its own"
         served = {sample.name for family in text_string_to_metric_families(text) for sample in family.samples}
         assert {name for rule in rules_of(tools) for name in re.findall(r"hopsight_\w+", rule["expr"])} <= served
 

@@ -1,4 +1,4 @@
-"""Labels, the timeline, drains and their way to Alertmanager, on two real api nodes that all these tests share."""
+"""Repairs on two real api nodes, with a real Alertmanager and Prometheus, which all these tests share."""
 
 import json
 import shlex
@@ -11,18 +11,24 @@ from dataclasses import replace
 from types import SimpleNamespace
 
 import httpx
+import numpy as np
 import pytest
-from typer.testing import CliRunner
+from prometheus_client import CollectorRegistry, start_http_server
+from typer.testing import CliRunner, Result
 
 from hopsight.api.client import ApiUnavailable, Client, Conflict
 from hopsight.api.repair.client import RepairClient
 from hopsight.api.repair.drain_schema import WorksRequest
+from hopsight.api.repair.verify_schema import VerifyRequest
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import Notice
-from hopsight.base.repairs import Work
+from hopsight.base.repairs import DelayReport, StandingQueue, Work
 from hopsight.cli.main import app
+from hopsight.ledger import keys
+from hopsight.ledger.etcd.calls import get_under
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import change_works, read_works
+from hopsight_lab.network.exporter import Exporter
 
 pytestmark = pytest.mark.cluster
 LONG_S = 90
@@ -32,8 +38,14 @@ LONG_S = 90
 def receivers(running_desk, module_tools) -> Iterator[SimpleNamespace]:
     peer = module_tools.alertmanager(pager := module_tools.receiver())
     module_tools.configure(running_desk.config_file, alertmanagers={"a": {"url": peer.url}})
+    events, registry, file = [], CollectorRegistry(), running_desk.config_file
+    registry.register(Exporter(running_desk.fabric, lambda: events))
+    exporter = start_http_server(0, "127.0.0.1", registry)[0]
+    prometheus = module_tools.plain_prometheus(running_desk.addresses, f"127.0.0.1:{exporter.server_port}")
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"repair": {"prometheus": {"url": prometheus.url}}}))
     running_desk.supervisor.kill("api-0", "api-1")
-    yield SimpleNamespace(peer=peer, pager=pager)
+    yield SimpleNamespace(peer=peer, pager=pager, prometheus=prometheus, events=events, shipped=module_tools.shipped)
+    exporter.shutdown()
 
 
 @pytest.fixture
@@ -94,6 +106,9 @@ def test_an_inventory_as_a_spreadsheet_saves_it_replaces_the_labels_of_its_keys(
         "labels set job tor-0-0",
         "timeline --where nowhere",
         "impact tor-0-7",
+        "drain-check tor-0-0:tor-0-1",
+        "verify 'leaf-*'",
+        "verify tor-0-0 --seconds 1",
     ],
 )
 def test_a_bad_question_gets_one_line(run, command):
@@ -207,3 +222,71 @@ def test_a_links_page_waits_for_the_end_of_its_maintenance_and_says_when_it_is_m
     desk.view = replace(desk.view, notices=[Notice(kind="link_shut", switch="leaf-0-1", peer="tor-0-4", text="shut")])
     desk.until(lambda: "mitigated" in receivers.peer.alerts()["tor-0-4"]["annotations"], LONG_S)
     desk.until(lambda: "the link leaf-0-1:tor-0-4 is shut" in run("alerts")[1], LONG_S)
+
+
+def test_a_verification_adds_up_the_probers_counts_and_outlasts_the_node_that_began_it(desk, run, nodes):
+    asked = VerifyRequest(part="leaf-1-1:tor-1-1", by="ada")
+    begun = nodes[0].verify(asked)
+    assert nodes[1].verify(asked).id == begun.id
+    for sender, sent in (("prober-0/a", 10_000), ("prober-0/a", 30_000), ("prober-0/b", 20_000)):
+        desk.ledger.exchange_verifications(sender, {begun.id: np.array([[[sent, 0, 0]], [[sent, sent // 500, 0]]])})
+    desk.supervisor.kill("api-0")
+    result = nodes[1].await_result(begun)
+    assert (result.verdict, result.lost, result.of) == ("failed", 100, 50_000)
+    assert desk.ledger.exchange_verifications("prober-0/b", {begun.id: np.zeros((2, 1, 3))}) == []
+    assert not desk.ledger.etcd.read(get_under(keys.VERIFY_COUNTS))[0]
+
+
+def test_their_prometheus_tells_a_bad_cable_a_full_queue_and_a_switch_that_is_off(desk, run, receivers):
+    receivers.events += [
+        {"kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-3", "rate": 0.01, "direction": "down"},
+        {"kind": "congestion", "switch": "spine-1-1", "rate": 0.01, "direction": "up"},
+        {"kind": "switch_off", "switch": "tor-1-4"},
+    ]
+    desk.append("leaf-0-0", peer="tor-0-3")
+    desk.append("spine-1-1")
+    for switch in ("tor-1-4", "tor-1-5"):
+        desk.append(switch, kind="down")
+    for switch, words in (
+        ("leaf-0-0", "frames with a bad FCS arrive at tor-0-3 port"),
+        ("leaf-0-0", "no full queue"),
+        ("spine-1-1", "a full queue is likely: spine-1-1 port"),
+        ("tor-1-4", "so it is switched off"),
+        ("tor-1-5", "tor-1-5 was not switched off"),
+    ):
+        desk.until(lambda switch=switch, words=words: words in run(f"switch {switch}")[1], LONG_S)
+
+
+def test_every_query_of_the_dashboard_has_an_answer_from_a_real_prometheus(desk, receivers):
+    desk.append("tor-1-2", peer="leaf-1-0", servers_affected=2)
+    dashboard = json.loads((receivers.shipped / "grafana.json").read_text())
+    queries = {
+        panel["title"]: target["expr"].replace("$pod", ".*")
+        for panel in dashboard["panels"]
+        for target in panel["targets"]
+    }
+    times_s, queue = (
+        np.full((16, 1), 0.002),
+        StandingQueue(switch="leaf-0-0", peer="tor-0-0", traffic_class="default", added_ms=2),
+    )
+
+    def is_answered() -> bool:
+        desk.ledger.publish_delays("prober-0", DelayReport(desk.fabric.fingerprint, 0, times_s, 2 * times_s, [queue]))
+        return all(map(receivers.prometheus.values, queries.values())) and "leaf-0-0" in receivers.peer.alerts(
+            "HopsightNotice"
+        )
+
+    desk.until(is_answered, LONG_S)
+
+
+def test_a_query_needs_only_the_api_and_can_read_nothing_but_the_views(desk, tmp_path):
+    def query(sql: str) -> Result:
+        return CliRunner().invoke(app, ["query", sql, "--json", "--api", desk.addresses[1]])
+
+    desk.append("spine-0-1", loss=0.25)
+    assert json.loads(
+        query("SELECT loss, (SELECT count(*) FROM outcomes) AS n FROM alerts WHERE switch = 'spine-0-1'").stdout
+    ) == {"loss": 0.25, "n": 0}
+    (file := tmp_path / "private").write_text("not for viewers")
+    for sql in (f"SELECT * FROM read_text('{file}')", f"COPY (SELECT 1) TO '{file}'", "SET threads = 9; SELECT 1"):
+        assert isinstance(query(sql).exception, BadInput) and file.read_text() == "not for viewers"

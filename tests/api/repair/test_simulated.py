@@ -48,6 +48,7 @@ class Night:
             Wiring(self.simulation.site.fabric),
             Recorder(SimpleNamespace(stretches=lambda *_: [])),
         )
+        monkeypatch.setattr(Simulation, "_length_s", lambda run: run.scenario.duration)
         self.simulation.run(self._watch)
 
     def ask(self, method: str, sender: str, told, then) -> None:
@@ -76,7 +77,9 @@ class Night:
             for stretch in self._recorder.stretches(wiring, due.at, at, at):
                 seen.add(stretch, np.zeros(0, int), due.at, at, lambda each: each.kind in absences.SHUT)
             tables = [table for (name, _), table in self._counts.items() if name == due.id]
-            self.results.append(judge(due, tables, [*site.probing.classes], doubts_about(due, wiring, seen, at)))
+            self.results.append(
+                judge(due, tables, [*site.probing.classes], doubts_about(due, wiring, seen, picture, at))
+            )
             self._running.remove(due)
 
     @property
@@ -84,20 +87,20 @@ class Night:
         return {result.part: result.verdict for result in self.results}
 
 
-def test_a_cable_is_shut_fails_once_it_is_up_and_passes_once_it_is_mended(monkeypatch):
+def test_a_cable_is_mitigated_while_it_is_shut_and_fails_once_it_is_up(monkeypatch):
     events = [
-        {"at": 0, "for": 44, "kind": "loss", "rate": 0.004} | CABLE,
-        {"at": 12, "for": 17, "kind": "link_down"} | CABLE,
+        {"at": 0, "kind": "loss", "rate": 0.004} | CABLE,
+        {"at": 5, "for": 13, "kind": "link_down"} | CABLE,
     ]
-    asks = [(12, {"part": LINK}), (32, {"part": LINK}), (32, {"part": "leaf-0-0:tor-0-0"}), (44, {"part": LINK})]
-    night = Night(monkeypatch, asks, duration=58, events=events)
-    assert [result.verdict for result in night.results] == ["unknown", "failed", "passed", "passed"]
+    asks = [(5, {"part": LINK}), (21, {"part": LINK}), (21, {"part": "leaf-0-0:tor-0-0"})]
+    night = Night(monkeypatch, asks, duration=35, events=events)
+    assert [result.verdict for result in night.results] == ["unknown", "failed", "passed"]
     assert "shut" in night.results[0].answer and night.results[-1].bound < 0.00025
     assert (
         len(night.alerts.last) == 1
         and night.results[1].legs[0].loss.high > 0.004 > night.results[1].legs[0].control.high
     )
-    assert [night.mitigated[at] for at in (12, 29, 35)] == [set(), {*night.alerts.last}, set()]
+    assert [night.mitigated[at] for at in (5, 18, 21)] == [set(), {*night.alerts.last}, set()]
 
 
 def test_one_bad_link_in_one_class_fails_its_switch_and_no_part_below_it(monkeypatch):

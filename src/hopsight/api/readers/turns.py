@@ -50,6 +50,8 @@ PICTURES = Queue(2)  # of coverage, which is first held against the ledger
 PAST_ALERTS = Queue(2)  # of one switch, which are read from the ledger once
 LOOKUPS = Queue(4)
 QUESTIONS = Queue(1, gives_way=True)  # about a drain, an alert's servers or delay: each is a pass over the fabric
+OUTSIDE = Queue(2)  # which wait for the operator's Prometheus
+QUERIES = Queue(2)  # in SQL, each a process
 SPANS = Queue(1, gives_way=True)  # of the timeline
 PAGES = Queue(2, gives_way=True)  # of outcomes, or of every switch: making one takes up to some 100 MB
 NEWEST_PAGES = Queue(2, gives_way=True)  # of outcomes that have a deadline, so they wait for no reader of the history

@@ -1,14 +1,15 @@
-"""Adds the routes of this folder to the API."""
+"""Adds the routes of this folder, and that for SQL, to the API."""
 
 from fastapi import FastAPI, Request, Response
 from fastapi.responses import JSONResponse
 
+from hopsight.api import sql_routes
 from hopsight.api.repair import drain_routes, routes, verify_routes
 from hopsight.api.repair.wiring import BadQuestion, NotFound
 
 
 def with_repair(app: FastAPI) -> FastAPI:
-    for module in (routes, drain_routes, verify_routes):
+    for module in (routes, drain_routes, verify_routes, sql_routes):
         app.include_router(module.router)
     for refusal in (NotFound, BadQuestion):
         app.add_exception_handler(refusal, _refuse)

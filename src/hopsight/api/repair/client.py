@@ -8,7 +8,15 @@ from urllib.parse import urlencode
 
 from hopsight.api.client import BULK_PATIENCE_S, SLOW_PATH_PATIENCE_S, ApiUnavailable, Client, in_path
 from hopsight.api.repair.drain_schema import DrainReport, WorksReport, WorksRequest
-from hopsight.api.repair.schema import BetweenReport, DelayTable, Impact, LabelReport, LabelRequest, TimelineReport
+from hopsight.api.repair.schema import (
+    BetweenReport,
+    CounterReport,
+    DelayTable,
+    Impact,
+    LabelReport,
+    LabelRequest,
+    TimelineReport,
+)
 from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
 from hopsight.api.schema import AS_OF_HEADER
 from hopsight.base.inputs import BadInput
@@ -51,6 +59,9 @@ class RepairClient:
 
     def impact(self, switch: str, limit: int | None = None) -> Impact:
         return Impact.model_validate(self._read("/impact", switch=switch, limit=limit))
+
+    def port_counters(self, switch: str) -> CounterReport:
+        return CounterReport.model_validate(self._read("/port-counters", switch=switch))
 
     def drain_check(self, parts: Sequence[str]) -> DrainReport:
         return DrainReport.model_validate(self._read("/drain-check", parts=[*parts]))

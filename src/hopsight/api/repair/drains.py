@@ -10,7 +10,7 @@ import numpy as np
 
 from hopsight.api.coverage import Picture
 from hopsight.api.repair.drain_schema import Absence, DrainReport, RackPaths
-from hopsight.api.repair.happenings import HEALTHY_ON_LINKS
+from hopsight.api.repair.happenings import HEALTHY_ON_LINKS, OUT_OF_SIGHT
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.wording import counted, listed, percent
@@ -23,7 +23,6 @@ UNTESTED = [
     "a link that was shut so lately that it has no notice yet",
     "members of a bundle that are down",
 ]
-_UNOBSERVED = [reason for reason in Reason if reason.coverage == "unobserved" and reason != Reason.maintenance]
 
 
 class Remains:
@@ -85,7 +84,9 @@ class DrainCheck:
         self._absent = {place: why for place, why in absent.items() if place not in asked}
         is_seen = np.isin(picture.reasons, [*HEALTHY_ON_LINKS, Reason.alert_open])
         is_seen[[fabric.number[n.switch] for n in picture.notices if n.kind == "decap_limited"]] = False
-        self._is_unseen = ~is_seen & (np.arange(len(fabric)) < fabric.first_tor) | np.isin(picture.reasons, _UNOBSERVED)
+        self._is_unseen = ~is_seen & (np.arange(len(fabric)) < fabric.first_tor) | np.isin(
+            picture.reasons, OUT_OF_SIGHT
+        )
         unseen = [Place(fabric.names[switch]) for switch in np.flatnonzero(self._is_unseen).tolist()]
         self._whole = Remains(wiring, [])
         self._before = Remains(wiring, (place for place, why in self._absent.items() if why in ("shut", "down")))

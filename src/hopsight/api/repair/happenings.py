@@ -16,6 +16,7 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.names import dotted, interface_of_nic
 
 HEALTHY_ON_LINKS = Reason.watched, Reason.hosts_not_probed
+OUT_OF_SIGHT = [reason for reason in Reason if reason.coverage == "unobserved" and reason != Reason.maintenance]
 
 
 def coverage_of(picture: Picture, slots: np.uint64) -> np.ndarray:

@@ -12,6 +12,7 @@ from hopsight.api.coverage import Picture
 from hopsight.api.repair import absences, happenings, verify_verdict
 from hopsight.api.repair.delays import Delays, of_queues
 from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.verify_plan import id_at
 from hopsight.api.repair.wiring import Wiring
@@ -43,6 +44,7 @@ class RepairKeeper:
         self._config, self._etcd, self._tracker = config, ledger.etcd, tracker
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
+        self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
         self._wiring = Wiring(tracker.fabric)
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: list[Work] = []
@@ -138,15 +140,11 @@ class RepairKeeper:
         """Gives each verification whose time is over its result."""
         for due in verifications.under_way(self._etcd)[0]:
             if time.time() > due.at + due.seconds + LAST_COUNTS_S:
-                tables, wiring, now = (
-                    verifications.read(self._etcd, due.id)[1],
-                    self.wiring(self._tracker.fabric),
-                    self.note(),
-                )
+                tables, picture = verifications.read(self._etcd, due.id)[1], self._tracker.picture()
+                wiring, now = self.wiring(picture.fabric), self.note()
                 seen = self.seen_in(wiring, np.zeros(0, int), (due.at, now), lambda each: each.kind in absences.SHUT)
-                report = verify_verdict.judge(
-                    due, tables, self.delays.classes, verify_verdict.doubts_about(due, wiring, seen, now)
-                )
+                doubts = verify_verdict.doubts_about(due, wiring, seen, picture, now)
+                report = verify_verdict.judge(due, tables, self.delays.classes, doubts)
                 verifications.conclude(self._etcd, due.id, codec.encode_model(report))
 
     def _expire(self) -> None:

@@ -1,24 +1,35 @@
-"""The routes for labels, `between`, an alert's impact, the timeline and delay."""
+"""The routes for labels, `between`, an alert's impact and counters, the timeline and delay."""
 
 import time
 from typing import Annotated
 
 import numpy as np
 from fastapi import APIRouter, HTTPException, Path, Query, Response
+from fastapi.responses import PlainTextResponse
 
+from hopsight.api import metrics
 from hopsight.api.auth import Caller
-from hopsight.api.readers.turns import LISTS, QUESTIONS, SPANS
+from hopsight.api.readers.turns import LISTS, OUTSIDE, PAGES, QUESTIONS, SPANS
 from hopsight.api.repair import between, happenings, timeline
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.paths import Paths
+from hopsight.api.repair.port_counters import ends_of
 from hopsight.api.repair.recorder import Seen
-from hopsight.api.repair.schema import BetweenReport, DelayTable, Impact, LabelReport, LabelRequest, TimelineReport
+from hopsight.api.repair.schema import (
+    BetweenReport,
+    CounterReport,
+    DelayTable,
+    Impact,
+    LabelReport,
+    LabelRequest,
+    TimelineReport,
+)
+from hopsight.api.repair.series import RackSeries
 from hopsight.api.repair.times import moment_of
-from hopsight.api.repair.wiring import BadQuestion, NotFound, Wiring
+from hopsight.api.repair.wiring import BadQuestion, NotFound
 from hopsight.api.routes import ApiNode, AsOf, Node, problems
 from hopsight.api.schema import AS_OF_HEADER
 from hopsight.api.wording import listed
-from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import LABEL_PATTERN, Label
 from hopsight.ledger.alerts.state import Alert
 from hopsight.ledger.client import Overtaken
@@ -162,20 +173,24 @@ def delay(node: Node) -> DelayTable:
     return node.repairs.delays.table(node.tracker.picture(), time.monotonic())
 
 
+@router.get("/metrics/racks", response_class=PlainTextResponse, dependencies=PAGES.for_route)
+def rack_metrics(node: Node) -> Response:
+    """Each rack's round trips, for Prometheus. They are apart from `/metrics`, since a large fleet has many."""
+    return Response(metrics.render(RackSeries(node.tracker.picture(), node.repairs)), media_type=metrics.MEDIA_TYPE)
+
+
+@router.get("/port-counters", responses=problems(404, 503), dependencies=OUTSIDE.for_route)
+def port_counters(node: Node, switch: str) -> CounterReport:
+    """The link state, discards and FCS errors that your Prometheus now has for the ports of the switch's last alert."""
+    source = node.repairs.prometheus
+    return (
+        source.report(last_alert(node, switch).claim, node.repairs.wiring(node.fabric)) if source else CounterReport()
+    )
+
+
 def last_alert(node: ApiNode, switch: str) -> Alert:
     alerts = node.tracker.confirmed_picture()[1]
     alerts = alerts if switch in alerts.last else node.tracker.with_past(alerts, switch)
     if switch not in alerts.last:
         raise HTTPException(404, f"this api node knows of no alert on {switch}")
     return alerts.last[switch]
-
-
-def ends_of(claim: AlertEvent, wiring: Wiring) -> list[list[tuple[str, str]]]:
-    """For each link that the alert names, every switch's port that is on it."""
-    ends = []
-    for part, peer in ((part, part.peer) for part in claim.all_parts if part.peer):
-        near = [part.interface] if part.interface else wiring.interfaces(claim.switch, peer)
-        ends.append(
-            [(claim.switch, port) for port in near] + [(peer, port) for port in wiring.interfaces(peer, claim.switch)]
-        )
-    return ends

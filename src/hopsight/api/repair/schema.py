@@ -115,3 +115,23 @@ class DelayTable(BaseModel):
     p50_ms: dict[str, list[float | None]] = Field(description="for each class, of each rack; null if it is not known")
     p99_ms: dict[str, list[float | None]]
     queues: list[StandingQueue]
+
+
+class PortState(BaseModel):
+    switch: str
+    interface: str
+    link: Literal["up", "down", "shut"] | None
+    discards: float | None = Field(description="a second, of packets that were to leave by it")
+    fcs_errors: float | None = Field(description="a second")
+
+    @property
+    def is_known(self) -> bool:
+        return (self.link, self.discards, self.fcs_errors) != (None, None, None)
+
+
+class CounterReport(BaseModel):
+    """It is empty if the configuration names no Prometheus."""
+
+    readings: list[str] = Field([], description="what the counters say, which packets cannot")
+    ports: list[PortState] = Field([], description="at both ends of the alert's links, the worst first")
+    trouble: str | None = Field(None, description="why there are none")

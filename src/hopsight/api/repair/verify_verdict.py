@@ -4,6 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from hopsight.api.coverage import Picture
+from hopsight.api.repair.happenings import OUT_OF_SIGHT
 from hopsight.api.repair.recorder import REWIRED, Seen
 from hopsight.api.repair.verify_schema import LegReport, VerifyReport
 from hopsight.api.repair.wiring import Wiring
@@ -14,12 +16,13 @@ from hopsight.ledger.repairs.stretch import seconds_within
 
 LEAST_LOST, MOST_LEGS = 8, 20  # chosen: a switch has a hundred legs, and chance must fail none of them
 UNTESTED = ["loss that comes and goes, outside this time", "loss of single flows", "packets of more than 1,500 bytes"]
-_OUT_OF_SIGHT = REWIRED | np.uint64(
-    sum(1 << reason for reason in Reason if reason.coverage == "unobserved" and reason != Reason.maintenance)
-)
+# As a rack changes probers it is `not_probed` for a moment, in which the localizers forget nothing of its links.
+_BLINDING = REWIRED | np.uint64(sum(1 << reason for reason in OUT_OF_SIGHT if reason != Reason.not_probed))
 
 
-def doubts_about(asked: Verification, wiring: Wiring, seen: Seen, until: float) -> tuple[list[str], list[str]]:
+def doubts_about(
+    asked: Verification, wiring: Wiring, seen: Seen, picture: Picture, until: float
+) -> tuple[list[str], list[str]]:
     """Why it cannot fail, and why it cannot pass. A link that is shut either drops a pinned probe or sends it round,
     and only the localizers, by the mirror copies, can tell."""
     names, ends = (
@@ -28,8 +31,11 @@ def doubts_about(asked: Verification, wiring: Wiring, seen: Seen, until: float) 
     )
     places = (wiring.place(*each.places[0][:2]) for each in seen.happenings.values())
     shut = sorted({str(place) for place in places if str(place) in names or (not place.peer and place.switch in ends)})
-    numbers = wiring.fabric.number
-    dark = sorted(end for end in ends if end not in numbers or seen.switches["reasons"][numbers[end]] & _OUT_OF_SIGHT)
+    numbers, is_dark = (
+        wiring.fabric.number,
+        (seen.switches["reasons"] & _BLINDING != 0) | np.isin(picture.reasons, OUT_OF_SIGHT),
+    )
+    dark = sorted(end for end in ends if end not in numbers or is_dark[numbers[end]])
     unproved = []
     if ends and seconds_within(seen.recorded, asked.at, until) < asked.seconds:
         unproved.append("hopsight was blind for a part of the time, so nothing shows that its links were up")

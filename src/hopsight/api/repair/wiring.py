@@ -143,6 +143,15 @@ class Wiring:
         return [self.place(switch, peer) for switch, interface, peer in ports if {interface, peer} & wanted]
 
     @cached_property
+    def groups(self) -> tuple[list[tuple[str, str]], np.ndarray]:
+        """Each pod and tier that has switches, and for each switch the number of its own."""
+        numbers: dict[tuple[str, str], int] = {}
+        own = [
+            numbers.setdefault(group, len(numbers)) for group in zip(self.fabric.pods, self.fabric.tiers, strict=True)
+        ]
+        return [*numbers], np.array(own)
+
+    @cached_property
     def identities(self) -> np.ndarray:
         """A number for each switch, which is the same in any topology that gives it the same uplinks and hosts."""
         fabric, upper, starts, digests = self.fabric, self.upper.tolist(), self.uplinks.tolist(), []
