@@ -10,10 +10,16 @@ import httpx
 import pytest
 from playwright.sync_api import expect
 
+from hopsight.api.repair.client import RepairClient
+from hopsight.api.repair.schema import LabelRequest
+from hopsight.api.repair.wiring import Wiring
 from hopsight.base.records import AlertEvent
 from hopsight.cli.kernels import compile_all
 from hopsight.cli.sandbox import FAULT, SMALL_FABRIC
+from hopsight.topology.load import load_fabric
 from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.scenario.conditions import LinkDown
+from hopsight_lab.scenario.schema import SwitchFault
 
 pytestmark = pytest.mark.cluster
 PROMISE_S = 10  # for an alert, and for an outcome
@@ -90,3 +96,35 @@ def test_tshark_reads_every_probe_of_the_evidence_with_good_checksums(cluster, t
     assert sent == {probe.probe_id for probe in claim.evidence}
     last_seen = [interface.split()[0] for interface, comment, *_ in rows if "LAST SEEN" in comment]
     assert last_seen == [probe.last_seen for probe in claim.evidence]
+
+
+def test_a_bad_cable_is_drained_shut_fails_its_verification_and_passes_once_it_is_mended(page, cluster):
+    cable, long = {"at": 0, "switch": "leaf-1-0", "peer": "tor-1-0"}, {"timeout": 120_000}
+    wiring, repairs = Wiring(load_fabric(cluster.config.topology)), RepairClient(cluster.new_client(patient=True))
+    repairs.set_label("job=llama", LabelRequest(hosts=["host-[0-1]-0-[0-7]"], by="ada"))
+    fault = cluster.lab.inject(SwitchFault(kind="loss", rate=0.005, **cable))
+    page.goto(f"{cluster.config.api_urls[0]}/#/?scope=link&pod=pod-1")
+    page.get_by_role("link", name=re.compile("its link with (tor|leaf)-1-0")).click(**long)
+    for ends in (("leaf-1-0", "tor-1-0"), ("tor-1-0", "leaf-1-0")):
+        expect(page.locator("h1")).to_contain_text(wiring.interfaces(*ends)[0], **long)
+    expect(page.get_by_role("link", name="job=llama")).to_have_text("job=llama8", **long)
+
+    expect(page.locator("[data-verdict=safe]")).to_contain_text("tor-1-0 keeps 4 of its 8 paths", **long)
+    page.get_by_label("Your name").fill("ada")
+    shut = cluster.lab.inject(LinkDown(kind="link_down", **cable))
+    expect(page.locator(".tags")).to_contain_text("Mitigated", **long)
+    cluster.lab.end(shut)
+    expect(page.locator(".tags")).not_to_contain_text("Mitigated", **long)
+
+    def verify() -> str:
+        """On a machine that is short of CPU it may not be able to say, and is then asked again."""
+        page.get_by_role("button", name="Verify").click()
+        expect(page.locator("[data-verdict=running]")).to_be_visible(**long)
+        result = page.locator("[data-verdict]:not([data-verdict=running])").nth(1)
+        return result.get_attribute("data-verdict", **long)
+
+    assert next(verdict for _ in range(5) if (verdict := verify()) != "unknown") == "failed"
+    cluster.lab.end(fault)
+    assert next(verdict for _ in range(5) if (verdict := verify()) != "unknown") == "passed"
+    page.get_by_role("link", name="Delay").click()
+    expect(page.locator(".heat div a:not(.none)")).to_have_count(8, **long)

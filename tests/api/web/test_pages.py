@@ -155,3 +155,33 @@ def test_the_page_asks_for_a_token_and_for_an_operators_to_acknowledge(page, des
         give(operator)
         page.get_by_role("button", name="Acknowledge").click()
         expect(page.get_by_text("Acknowledged by the operator")).to_be_visible()
+
+
+def test_new_alerts_come_before_taken_ones_and_a_filter_has_a_url(page, desk, client):
+    desk.append("tor-0-6", loss=0.5)
+    desk.append("tor-1-6", loss=0.0002, severity="warning")
+    client.ack("tor-0-6", "ada")
+    page.goto(f"http://{desk.addresses[0]}")
+    expect(page.locator(".alerts .sentence")).to_contain_text(["tor-1-6", "tor-0-6"], timeout=60_000)
+    page.get_by_role("form", name="Filters").get_by_label("Pod").select_option("pod-0")
+    page.reload()
+    assert page.url.endswith("/#/?pod=pod-0")
+    expect(page.locator(".alerts .sentence")).to_have_text([re.compile("tor-0-6")], timeout=60_000)
+
+
+def test_the_map_leads_from_the_site_to_a_port_and_its_maintenance(page, desk):
+    desk.append("leaf-1-1", peer="tor-1-7")
+    page.goto(f"http://{desk.addresses[0]}/#/fabric")
+    page.get_by_role("link", name="pod-1").click()
+    expect(page.locator(".map li")).to_have_count(4 + 2 + 8, timeout=60_000)
+    expect(page.locator(".map path.critical")).to_have_count(1, timeout=60_000)
+    page.locator(".map ul").get_by_role("link", name="tor-1-7").click()
+    page.get_by_role("row", name="leaf-1-0").get_by_role("link", name="Drain or verify").click()
+    expect(page.locator("[data-verdict=unsafe]")).to_contain_text("tor-1-7 would keep 0 sound paths", timeout=60_000)
+    page.get_by_role("link", name="leaf-1-1:tor-1-7").click()
+    page.get_by_role("button", name="Begin maintenance").wait_for()
+    page.get_by_label("Your name").fill("<i>ada")
+    page.get_by_role("button", name="Begin maintenance").click()
+    expect(page.get_by_text("In maintenance, by <i>ada")).to_be_visible(timeout=60_000)
+    page.get_by_role("button", name="End maintenance").click()
+    expect(page.get_by_text("Nothing.")).to_be_visible(timeout=60_000)

@@ -11,9 +11,21 @@ from fastapi.responses import FileResponse
 from fastapi.staticfiles import StaticFiles
 
 from hopsight.api.coverage import WHY_LEFT_OUT
-from hopsight.api.readers.turns import FROM_MEMORY, LOOKUPS, PAST_ALERTS
+from hopsight.api.readers.turns import FROM_MEMORY, LOOKUPS, PAST_ALERTS, QUESTIONS
+from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.routes import Node, number_of, problems, status
-from hopsight.api.web.schema import AlertView, HostView, Injection, Layout, Match, Overview, SwitchView
+from hopsight.api.web import maps
+from hopsight.api.web.schema import (
+    AlertView,
+    HostView,
+    Injection,
+    Layout,
+    MapView,
+    Match,
+    Overview,
+    PortLine,
+    SwitchView,
+)
 from hopsight.api.web.topology_index import TopologyIndex
 from hopsight.api.web.views import MEANINGS, Views
 from hopsight.api.wording import STALE
@@ -103,7 +115,9 @@ async def layout(node: Node, views: Moment) -> Layout:
 async def overview(node: Node, views: Moment) -> Overview:
     """All that the first page shows. Every open page asks for it a few times a second."""
     health = await status(node)
-    return views.overview([*health.waiting_for, *health.troubles])
+    found = views.overview([*health.waiting_for, *health.troubles])
+    found.queues = node.repairs.delays.queues(views.picture, time.monotonic())
+    return found
 
 
 @from_memory.get("/search")
@@ -115,6 +129,24 @@ async def search(views: Moment, q: Annotated[str, Query(max_length=200)]) -> lis
 async def switch_view(request: Request, node: Node, name: str) -> SwitchView:
     views = await _views_of_switch(request, node, name)
     return views.switch(number_of(name, views.topology_index.fabric))
+
+
+@router.get("/map", responses=problems(404), dependencies=QUESTIONS.for_route)
+def map_view(node: Node, pod: str = "") -> MapView:
+    wiring, states = _links(node)
+    return maps.map_of(wiring, pod, states)
+
+
+@router.get("/ports", responses=problems(404), dependencies=QUESTIONS.for_route)
+def ports(node: Node, name: str) -> list[PortLine]:
+    wiring, states = _links(node)
+    return maps.ports_of(wiring, number_of(name, wiring.fabric), states)
+
+
+def _links(node: Node) -> tuple[Wiring, dict[Place, str]]:
+    picture, repairs = node.tracker.picture(), node.repairs
+    wiring, queues = repairs.wiring(picture.fabric), repairs.delays.queues(picture, time.monotonic())
+    return wiring, maps.link_states(wiring, picture, node.tracker.alerts, repairs.works, queues)
 
 
 @from_memory.get("/host", responses=problems(404))

@@ -1,12 +1,13 @@
 """What the console's routes take and give."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 from pydantic import BaseModel, Field
 
 from hopsight.api.schema import Lacking, Mitigated, Paused, Stale, State, SwitchCoverage, Untested
 from hopsight.base.inputs import Strict
 from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
+from hopsight.base.repairs import StandingQueue
 
 
 class Row(BaseModel):
@@ -67,6 +68,7 @@ class Overview(BaseModel):
     reasons: str = Field(description="a letter for each switch")
     alerts: list[AlertLine] = Field(description="the open ones, worst first")
     notices: list[Notice]
+    queues: list[StandingQueue] = []
     suspects: list[Suspect]
     untested: Untested
 
@@ -174,3 +176,33 @@ class Match(BaseModel):
 
 class Injection(Strict):
     fields: dict[str, str | float | list[float]] = Field(description="of a scenario's event, but for `at`")
+
+
+LinkState = Annotated[str, Field(description="critical, warning, shut, notice, queue or maintenance; or else empty")]
+
+
+class MapNode(BaseModel):
+    switches: list[str] = Field(description="several, if they are drawn as one")
+    tier: str
+    level: int
+
+
+class MapLink(BaseModel):
+    upper: int = Field(description="a position in `nodes`")
+    lower: int
+    state: LinkState
+    part: str = Field(description="one of the links that it stands for")
+
+
+class MapView(BaseModel):
+    nodes: list[MapNode]
+    links: list[MapLink]
+
+
+class PortLine(BaseModel):
+    interface: str
+    peer: str
+    peer_kind: Literal["switch", "host", "prober"]
+    peer_interfaces: list[str]
+    part: str
+    state: LinkState

@@ -20,7 +20,7 @@ function arrange(layout, width, pitch) {
     if (left && left + indent + columns * pitch > width) [left, top] = [0, bottom + (roomy ? gutter : 3)];
     let y = top;
     if (pod.name) {
-      labels.push({ text: pod.name, x: left, y: y + HEADING / 2, strong: roomy, room: indent + columns * pitch });
+      labels.push({ isPod: true, text: pod.name, x: left, y: y + HEADING / 2, strong: roomy, room: indent + columns * pitch });
       y += HEADING + 7 * roomy;
     }
     for (const { tier, switches } of pod.rows) {
@@ -35,7 +35,7 @@ function arrange(layout, width, pitch) {
   return { cells, labels, pitch, width, height: bottom };
 }
 
-/** Each state has a shape of its own: a small dot, a half-filled box, an empty box, a crossed block. */
+/** Each state has a shape of its own: a small dot, a half-filled box, an empty box, a triangle, a crossed block. */
 function paintCell(pen, colours, coverage, [left, top], pitch) {
   const gap = Math.max(1, Math.round(pitch / 7));
   const [x, y, size] = [left, top, pitch - gap];
@@ -44,6 +44,9 @@ function paintCell(pen, colours, coverage, [left, top], pitch) {
     const dot = Math.round(size * 0.4);
     const inset = Math.floor((size - dot) / 2);
     pen.fillRect(x + inset, y + inset, dot, dot);
+  } else if (coverage === "warned") {
+    pen.fillStyle = colours.partial;
+    pen.fill(new Path2D(`M${x} ${y + size}h${size}L${x + size / 2} ${y}z`));
   } else if (coverage === "faulty") {
     const [near, far] = [size * 0.25, size * 0.75];
     pen.fillRect(x, y, size, size);
@@ -69,12 +72,12 @@ export function fabricGrid() {
     canvas.style.height = `${plan.height}px`;
     pen.scale(devicePixelRatio, devicePixelRatio);
     const style = getComputedStyle(element);
-    const names = ["healthy", "partial", "unobserved", "faulty", "card", "quiet", "text"];
+    const names = ["healthy", "partial", "unobserved", "faulty", "card", "quiet", "link"];
     colours = Object.fromEntries(names.map((name) => [name, style.getPropertyValue(`--${name}`)]));
     pen.textBaseline = "middle";
-    for (const { text, x, y, strong, room } of plan.labels) {
+    for (const { isPod, text, x, y, strong, room } of plan.labels) {
       pen.font = `${strong ? 600 : 400} ${plan.pitch >= 15 ? 12 : 10}px ${style.fontFamily}`;
-      pen.fillStyle = strong ? colours.text : colours.quiet;
+      pen.fillStyle = isPod ? colours.link : colours.quiet;
       pen.fillText(text, x, y, room);
     }
     painted = [];
@@ -87,7 +90,7 @@ export function fabricGrid() {
     arrangedFor = conditions;
     const { meanings, overview } = world;
     plan.cells.forEach((cell, number) => {
-      const { coverage } = meanings[overview.reasons[number]];
+      const coverage = world.warned.has(world.layout.names[number]) ? "warned" : meanings[overview.reasons[number]].coverage;
       if (painted[number] === coverage) return;
       if (painted[number]) pen.clearRect(...cell, plan.pitch, plan.pitch);
       paintCell(pen, colours, coverage, cell, plan.pitch);
@@ -100,9 +103,12 @@ export function fabricGrid() {
     return world.layout.names[plan.cells.findIndex(([x, y]) => within(x, offsetX) && within(y, offsetY))];
   }
 
+  const podAt = ({ offsetX, offsetY }) =>
+    plan.labels.find(({ isPod, x, y, room }) => isPod && x <= offsetX && offsetX < x + room && Math.abs(offsetY - y) <= HEADING / 2)?.text;
+
   canvas.addEventListener("pointermove", (event) => {
     const name = nameAt(event);
-    [tip.hidden, canvas.style.cursor] = [!name, name ? "pointer" : ""];
+    [tip.hidden, canvas.style.cursor] = [!name, name || podAt(event) ? "pointer" : ""];
     if (!name) return;
     const { coverage, why } = world.meaningOf(name);
     fill(tip, mark(coverage), h("strong", name), ` is ${coverage}: ${why}`);
@@ -112,6 +118,7 @@ export function fabricGrid() {
   canvas.addEventListener("pointerleave", () => (tip.hidden = true));
   canvas.addEventListener("click", (event) => {
     if (nameAt(event)) location.hash = href("switch", nameAt(event));
+    else if (podAt(event)) location.hash = href("pod", podAt(event));
   });
   return { element, draw };
 }

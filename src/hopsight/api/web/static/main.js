@@ -9,10 +9,13 @@ import { fill, h } from "./dom.js";
 import { href } from "./parts.js";
 import { alertView } from "./views/alert.js";
 import { betweenView } from "./views/between.js";
-import { fabricView, overviewView } from "./views/overview.js";
+import { delayView } from "./views/delay.js";
+import { fabricView, overviewView, podView } from "./views/overview.js";
 import { labView } from "./views/lab.js";
 import { hostView, probeView, searchView, switchView } from "./views/lookup.js";
 import { probingView } from "./views/probing.js";
+import { queryView } from "./views/query.js";
+import { repairView } from "./views/repair.js";
 import { timelineView } from "./views/timeline.js";
 import { capital, span } from "./words.js";
 import { World } from "./world.js";
@@ -21,7 +24,7 @@ const WORLD_EVERY_MS = 400, VIEW_EVERY_MS = 1000, WATCHDOG_EVERY_MS = 250;
 const VIEWS = new Map(Object.entries({
   "": overviewView, fabric: fabricView, probing: probingView, lab: labView, search: searchView,
   alert: alertView, switch: switchView, host: hostView, probe: probeView,
-  between: betweenView, timeline: timelineView,
+  between: betweenView, timeline: timelineView, repair: repairView, delay: delayView, pod: podView, query: queryView,
 }));
 
 const world = new World();
@@ -41,20 +44,20 @@ function named(hash) {
 async function open() {
   const mine = (page = { view: named(location.hash) });
   const { source, isFinal } = mine.view;
-  for (const link of document.querySelectorAll("nav a")) {
+  for (const link of document.querySelectorAll("header nav a")) {
     link.ariaCurrent = link.hash === (location.hash.split("?")[0] || "#/") ? "page" : null;
   }
   scrollTo(0, 0);
   draw();
   while (source && page === mine && !(mine.data && isFinal?.(mine.data))) {
     try {
-      [mine.data, mine.problem] = [await read(source, { patienceMs: isFinal ? 30_000 : 2000 }), null];
+      [mine.data, mine.problem] = [await read(source, { patienceMs: isFinal ? 70_000 : 2000 }), null];
     } catch (error) {
       mine.problem = explain(error);
       if (mine.view.hasForm && error instanceof Refusal && [400, 404, 422].includes(error.status)) return draw();
     }
     draw();
-    await sleep(VIEW_EVERY_MS);
+    await sleep(mine.view.everyMs ?? VIEW_EVERY_MS);
   }
 }
 

@@ -22,14 +22,17 @@ export function links(names, toLink, most = 60) {
   return h("p.links", names.slice(0, most).map(toLink), rest > 0 && h("span.quiet", `and ${rest.toLocaleString("en")} more`));
 }
 
-export const stateTag = (line) => h(`span.tag.${line.state}`, capital(line.state));
+export const stateOf = (line) => (line.mitigated ? "mitigated" : line.state);
+
+export const stateTag = (line) => h(`span.tag.${stateOf(line)}`, capital(stateOf(line)));
 
 export const severityTag = ({ severity }) => h(`span.tag.${severity}`, capital(severity));
 
 export const alertLink = (line) => h("a.sentence", { href: href("alert", line.switch, line.seq) }, sentence(line));
 
 /** Why an alert needs acknowledging again, and what it said at its worst. */
-export const alertNotes = ({ grew, worst }) => [
+export const alertNotes = ({ mitigated, grew, worst }) => [
+  mitigated && h("p", h("strong", "Mitigated: "), `${mitigated}.`),
   grew && h("p", h("strong", "Paged again: "), `${grew}.`),
   worst && h("p", h("strong", "At its worst: "), worst)];
 
@@ -38,9 +41,14 @@ export const alertRows = (lines) =>
 
 const subject = ({ kind, switch: name }) => name && (kind === "prober_loss" ? h("span.name", name) : link("switch", name));
 
-export const noticeRows = (notices) =>
-  h("ul.rows", notices.map((notice) =>
-    h("li", subject(notice), h("div", h("p", notice.text), notice.since && quiet(`Since ${moment(notice.since)}`)))));
+/** A server with a NIC under each of eight switches has eight notices, which are one row. */
+export function noticeRows(notices, most = 20) {
+  const groups = [...Map.groupBy(notices, (notice) => Object.values(notice.ports).length ? [notice.kind, ...Object.values(notice.ports)].join() : notice).values()];
+  const row = ([notice, ...alike]) => h("li", subject(notice), h("div", h("p", notice.text),
+    alike.length > 0 && quiet("Likewise at ", alike.map((each) => [subject(each), " "])), notice.since && quiet(`Since ${moment(notice.since)}`)));
+  return h("ul.rows", groups.slice(0, most).map(row),
+    groups.length > most && h("li", h("a", { href: "#/timeline?since=10s" }, `And ${(groups.length - most).toLocaleString("en")} more`)));
+}
 
 export const untestedRows = (untested) => untested.length > 0 && [
   h("h3", "Healthy says nothing of"), h("ul.rows", untested.map((text) => h("li", capital(text))))];
@@ -52,7 +60,14 @@ const VERDICT_MARKS = {
   clear: "healthy", safe: "healthy", passed: "healthy",
 };
 
-export const answer = (verdict, text) => h("p.answer", mark(VERDICT_MARKS[verdict] ?? "unobserved"), text);
+export const verdictMark = (verdict) => VERDICT_MARKS[verdict] ?? "unobserved";
+
+export const answer = (verdict, text) => h("p.answer", mark(verdictMark(verdict)), text);
+
+export const partLink = (part, words = part) => h("a.name", { href: `#/repair?${new URLSearchParams({ parts: part })}` }, words);
+
+export const queueRows = (queues) => h("ul.rows", queues.map((queue) => h("li", link("switch", queue.switch),
+  h("div", `a standing queue towards ${queue.peer} holds the ${queue.traffic_class} class for ${queue.added_ms} ms`))));
 
 export const listCard = (title, texts) => texts.length > 0 && card(title, h("ul.rows", texts.map((text) => h("li", capital(text)))));
 

@@ -11,6 +11,7 @@ export class World {
   #askedAt = -Infinity; // an answer is only known to be newer than its question
   #askedAtWallClock = 0;
   #numbers = new Map();
+  warned = new Set(); // the switches whose alert is only a warning
 
   async refresh() {
     const asked = [performance.now(), Date.now()];
@@ -22,6 +23,7 @@ export class World {
     if (layout.version !== overview.layout) return;
     if (layout !== this.layout) this.#numbers = new Map(layout.names.map((name, number) => [name, number]));
     [this.layout, this.overview, this.#askedAt, this.#askedAtWallClock] = [layout, overview, ...asked];
+    this.warned = new Set(overview.alerts.filter((line) => line.severity === "warning").map((line) => line.switch));
   }
 
   /** The monotonic clock may stand still while a laptop sleeps, so the wall clock gets a say too. */
@@ -47,6 +49,10 @@ export class World {
 
   meaningOf(name) {
     return this.meanings[this.overview.reasons[this.#numbers.get(name)]] ?? OUT_OF_DATE;
+  }
+
+  markOf(name) {
+    return this.warned.has(name) ? "warned" : this.meaningOf(name).coverage;
   }
 
   /** The switches that share each reason: [{coverage, why, names}]. */

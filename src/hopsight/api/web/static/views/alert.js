@@ -4,7 +4,7 @@ import { acknowledger, nameField } from "../acknowledge.js";
 import { explain, request, withQuery } from "../api.js";
 import { lossChart } from "../chart.js";
 import { fill, h } from "../dom.js";
-import { impactCard } from "../impact.js";
+import { surroundings } from "../impact.js";
 import { boundaryWords, evidenceLadder } from "../ladder.js";
 import { alertNotes, alertRows, card, facts, link, links, quiet, severityTag, stateTag } from "../parts.js";
 import { capital, count, moment, percent, sentence } from "../words.js";
@@ -93,24 +93,25 @@ function captureButton(name, seq) {
 
 export function alertView(name, seq) {
   const [title, about, left, ruledOut, probes, history] = ["div.title", "div", "div.stack", "div", "div", "div"].map((tag) => h(tag));
-  const [hand, by, behind, impact] = [acknowledger(name), nameField(), h("div"), impactCard(name)];
+  const [hand, by, around] = [acknowledger(name), nameField(), surroundings(name)];
 
-  function draw(_, alert) {
+  function draw(world, alert) {
     fill(title, h("p.tags", stateTag(alert.line), severityTag(alert.line)), h("h1", sentence(alert.line)), alertNotes(alert.line));
     fill(about, alert.parts.length ? partRows(alert) : summary(alert));
     hand.draw(alert.line);
-    by.hidden = alert.line.state !== "firing";
+    by.hidden = alert.others.some((other) => other.seq > alert.line.seq);
+    around.draw(world, !by.hidden);
     fill(left, causesCard(alert), !alert.either?.seen && lossCard(alert), laddersCard(alert));
     fill(ruledOut, alert.ruled_out.length > 0 && card("Ruled out", h("ul.rows", alert.ruled_out.map((text) => {
       const [what, ...why] = text.split(": ");
       return h("li", h("div", h("strong", capital(what)), quiet(capital(why.join(": ")))));
     }))));
-    fill(behind, impact());
     fill(probes, probeRows(alert));
     fill(history, historyCard(alert));
   }
   const element = h("div", title, h("div.stack",
     h("section.card", about, h("div.hand", by, hand.element)),
-    h("div.columns.uneven", left, h("div.stack", behind, ruledOut, card("Probes", probes, captureButton(name, seq)), history))));
+    h("div.columns.uneven", h("div.stack", around.repair, left),
+      h("div.stack", around.behind, around.counters, ruledOut, card("Probes", probes, captureButton(name, seq)), history))));
   return { title: name, source: withQuery("console/alert", { switch: name, seq }), element, draw };
 }

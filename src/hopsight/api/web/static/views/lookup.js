@@ -1,10 +1,11 @@
 // Search, and the pages that it leads to: a switch, a host and a probe.
 
-import { withQuery } from "../api.js";
+import { follow, withQuery } from "../api.js";
 import { fill, h } from "../dom.js";
 import { hrefWith } from "../forms.js";
 import { hopName, legs, rung } from "../ladder.js";
-import { alertRows, answer, card, facts, href, link, links, listCard, mark, noticeRows, quiet, untestedRows } from "../parts.js";
+import { LINK_STATES } from "../map.js";
+import { alertRows, answer, card, facts, href, link, links, listCard, mark, noticeRows, quiet, table, untestedRows } from "../parts.js";
 import { byNumber, capital, percent } from "../words.js";
 
 const OUTCOMES = {
@@ -28,7 +29,7 @@ function plainView(title, source, content, isFinal) {
 
 const heading = (kind, name) => h("div.title", quiet(kind), h("h1", name));
 
-const markedSwitch = (world) => (name) => h("span", mark(world.meaningOf(name).coverage), link("switch", name));
+const markedSwitch = (world) => (name) => h("span", mark(world.markOf(name)), link("switch", name));
 
 export const searchView = (text) => plainView("Search", withQuery("console/search", { q: text }), (_, matches) => {
   const exact = matches.filter((match) => match.exact);
@@ -42,24 +43,32 @@ export const searchView = (text) => plainView("Search", withQuery("console/searc
   ];
 }, () => true);
 
-export const switchView = (name) => plainView(name, withQuery("console/switch", { name }), (world, found) => {
+const portRow = (world, { interface: name, peer, peer_kind: kind, peer_interfaces: far, part, state }) => [
+  name, { switch: markedSwitch(world), host: () => link("host", peer), prober: () => h("span.name", peer) }[kind](peer), far.join(", "),
+  state && h(`span.tag.${state}`, LINK_STATES[state]), kind !== "prober" && h("a.quiet", { href: hrefWith("repair", { parts: part }) }, "Drain or verify"),
+];
+
+function switchContent(name, world, found, ports) {
   const { coverage, why } = world.meaningOf(name);
   const floor = world.sighted && found.floor < 1 ? `Under ${percent(found.floor)}` : "No bound, at present";
   return [
-    heading("Switch", name),
+    heading([h("a", { href: "#/fabric" }, "Site"), " › ", found.pod && [h("a", { href: href("pod", found.pod) }, found.pod), " › "], "Switch"], name),
     h("section.card",
-      h("p.answer", mark(coverage), h("span", h("strong", `${capital(coverage)}: `), `${why}.`)),
+      h("p.answer", mark(world.markOf(name)), h("span", h("strong", `${capital(coverage)}: `), `${why}.`)),
       facts({ Tier: found.tier, Pod: found.pod, Address: found.address, "Measured one-way loss": floor }),
       found.suspect && h("p", h("strong", "Probes are being lost near it. No alert yet: "), found.suspect.text),
       noticeRows(found.notices),
-      coverage === "healthy" && untestedRows(found.untested)),
+      coverage === "healthy" && untestedRows(found.untested),
+      h("p.links", h("a", { href: hrefWith("repair", { parts: name }) }, "Drain or verify it"), h("a", { href: hrefWith("timeline", { where: name }) }, "Its past"))),
     card("Recent alerts", alertRows(found.alerts), found.lacking ? quiet(`${capital(found.lacking)}.`) : !found.alerts.length && quiet("None.")),
-    card("Wiring",
-      found.above.length > 0 && [h("h3", "Above"), links(found.above, markedSwitch(world))],
-      found.below.length > 0 && [h("h3", "Below"), links(found.below, markedSwitch(world))],
-      found.hosts.length > 0 && [h("h3", "Servers"), links(found.hosts.toSorted(byNumber), (host) => link("host", host))]),
+    card("Ports", table(["Port", "Leads to", "Its port", "State", ""], (ports.data ?? []).map((port) => portRow(world, port)))),
   ];
-});
+}
+
+export function switchView(name) {
+  const ports = follow(withQuery("console/ports", { name }), 2000);
+  return plainView(name, withQuery("console/switch", { name }), (world, found) => switchContent(name, world, found, ports()));
+}
 
 function portState(world, { notice, floor }) {
   if (notice && !world.stale) return h("strong", PORT_NOTICES[notice]);
@@ -71,12 +80,11 @@ export const hostView = (name) => plainView(name, withQuery("console/host", { na
   return [
     heading("Server", name),
     card("Is it the network?", answer(verdict, words), alertRows(host.alerts), noticeRows(host.notices),
-      h("p", h("a", { href: hrefWith("between", { hosts: name, since: "1h" }) }, "Ask about the past, or about more servers"))),
+      h("p.links", h("a", { href: hrefWith("between", { hosts: name, since: "1h" }) }, "Its past, or more servers"), h("a", { href: hrefWith("repair", { parts: name }) }, "Verify it"))),
     host.gaps.length > 0 && card("Not fully seen on its paths",
       h("ul.rows", host.gaps.map((gap) => h("li", markedSwitch(world)(gap.switch), capital(gap.why))))),
-    card("Its ports",
-      h("ul.rows", host.nics.map((nic) =>
-        h("li", h("span.name", nic.address), "on", markedSwitch(world)(nic.switch), h("span", nic.interface), portState(world, nic))))),
+    card("Its ports", table(["Address", "Switch", "Port", "State"], host.nics.map((nic) =>
+      [h("span.name", nic.address), markedSwitch(world)(nic.switch), nic.interface, portState(world, nic)]))),
     listCard("Not tested", host.untested),
   ];
 });

@@ -1,9 +1,13 @@
 // The first page: open alerts, the fabric, what cannot be seen, and host trouble. And the fabric by itself.
 
-import { acknowledger, nameField } from "../acknowledge.js";
+import { nameField } from "../acknowledge.js";
+import { alertFilters, alertTable, chosenAlerts } from "../alert_table.js";
+import { follow, withQuery } from "../api.js";
 import { fill, h } from "../dom.js";
+import { hrefWith } from "../forms.js";
 import { fabricGrid } from "../grid.js";
-import { alertLink, alertNotes, card, isAboutHosts, link, links, mark, noticeRows, quiet, severityTag, untestedRows } from "../parts.js";
+import { MOST_DRAWN, drawMap } from "../map.js";
+import { alertRows, card, isAboutHosts, link, links, mark, noticeRows, queueRows, quiet, untestedRows } from "../parts.js";
 import { count } from "../words.js";
 
 const STATES = ["faulty", "unobserved", "partial", "healthy"];
@@ -24,31 +28,6 @@ function headline(world, groups) {
       world.sighted ? `${healthy.toLocaleString("en")} of ${count(world.layout.names.length + world.layout.left_out.length, "switch", "switches")} watched and healthy` : "Nothing is known to be healthy",
       world.sighted && unsure > 0 && `; ${unsure.toLocaleString("en")} not fully seen`, "."),
   ];
-}
-
-/** Rows are kept from one draw to the next, since someone may be typing a note in one. */
-function alertList() {
-  const [element, rows] = [h("ul.alerts"), new Map()];
-
-  function draw(lines) {
-    const keys = lines.map((line) => `${line.switch}/${line.seq}`);
-    for (const [key, row] of rows) if (!keys.includes(key) && rows.delete(key)) row.element.remove();
-    lines.forEach((line, at) => {
-      if (!rows.has(keys[at])) {
-        const [words, hand] = [h("div"), acknowledger(line.switch)];
-        rows.set(keys[at], { words, hand, element: h("li", mark("faulty"), h("div", words, hand.element)) });
-      }
-      const row = rows.get(keys[at]);
-      row.element.className = line.state;
-      fill(row.words, h("p", severityTag(line), " ", alertLink(line)), alertNotes(line));
-      row.hand.draw(line);
-      // A row that is moved loses the keyboard, so the others are moved round it.
-      const isInUse = row.element.contains(document.activeElement);
-      while (isInUse && element.children[at] !== row.element) element.append(element.children[at]);
-      if (element.children[at] !== row.element) element.insertBefore(row.element, element.children[at]);
-    });
-  }
-  return { element, draw };
 }
 
 function fabricCard() {
@@ -85,33 +64,51 @@ function hostTrouble(world) {
 }
 
 export function overviewView() {
-  const [top, gaps, hosts, footer, name] = [h("div.title"), h("div"), h("div.stack"), h("div"), nameField()];
-  const [alerts, fabric] = [alertList(), fabricCard()];
-  const open = h("section.card", h("div.heading", h("h2", "Open alerts, worst first"), name), alerts.element, footer);
+  const [top, gaps, hosts, footer, filters, name] = [h("div.title"), h("div"), h("div.stack"), h("div"), h("div"), nameField()];
+  const [alerts, fabric] = [alertTable(), fabricCard()];
+  const open = h("section.card", h("div.heading", h("h2", "Open alerts"), name), filters, alerts.element, footer);
 
   function draw(world) {
-    const [groups, lines] = [world.groups(), world.overview.alerts];
+    const [groups, all] = [world.groups(), world.overview.alerts];
+    const lines = chosenAlerts(all);
     fill(top, headline(world, groups));
+    if (!filters.hasChildNodes()) filters.append(alertFilters(world.layout));
+    filters.hidden = !all.length;
     alerts.draw(lines);
     name.hidden = !lines.some((line) => line.state === "firing");
     fill(footer,
-      !lines.length && quiet(world.sighted ? "None." : "None that this page knows of."),
-      alerts.element.scrollHeight > alerts.element.clientHeight && quiet(`Scroll this list for all ${lines.length}.`));
+      !all.length && quiet(world.sighted ? "None." : "None that this page knows of."),
+      lines.length < all.length && quiet(`The filters hide ${count(all.length - lines.length, "alert")}. `, h("a", { href: "#/" }, "Show all")));
     fill(gaps, blindSpots(world, groups, 12));
-    fill(hosts, suspectsCard(world), hostTrouble(world));
+    fill(hosts, suspectsCard(world), world.overview.queues.length > 0 && card("Standing queues", queueRows(world.overview.queues)), hostTrouble(world));
     fabric.draw(world, groups);
   }
-  const element = h("div", top, h("div.columns", h("div.stack", open, hosts, gaps), h("div.stack", fabric.element)));
+  const element = h("div", top, h("div.stack", open, h("div.columns", h("div.stack", hosts, gaps), h("div.stack", fabric.element))));
   return { title: "Overview", element, draw };
 }
 
 export function fabricView() {
-  const [fabric, lists] = [fabricCard(), h("div.columns")];
+  const [fabric, wiring, lists, whole] = [fabricCard(), h("div"), h("div.columns"), follow("console/map", 1000)];
 
   function draw(world) {
-    const groups = world.groups();
+    const [groups, { names, pods }] = [world.groups(), world.layout];
+    const map = names.length <= MOST_DRAWN && whole().data;
     fabric.draw(world, groups);
+    fill(wiring, card("Switches and links", links(pods.filter((pod) => pod.name), (pod) => link("pod", pod.name), Infinity), map && drawMap(world, map)));
     fill(lists, blindSpots(world, groups, 500), hostTrouble(world));
   }
-  return { title: "Fabric", element: h("div.stack", fabric.element, lists), draw };
+  return { title: "Fabric", element: h("div.stack", fabric.element, wiring, lists), draw };
+}
+
+export function podView(pod) {
+  const element = h("div.stack");
+
+  function draw(world, map) {
+    const lines = world.overview.alerts.filter((line) => line.pod === pod);
+    fill(element,
+      h("div.title", quiet(h("a", { href: "#/fabric" }, "Site"), " › Pod"), h("h1", pod)),
+      lines.length > 0 && card("Open alerts", alertRows(lines)),
+      h("section.card", h("div.heading", h("h2", "Switches and links"), h("a", { href: hrefWith("timeline", { where: pod }) }, "Its past")), drawMap(world, map)));
+  }
+  return { title: pod, source: withQuery("console/map", { pod }), element, draw };
 }

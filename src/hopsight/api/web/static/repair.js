@@ -1,0 +1,70 @@
+// The steps of a repair: may these parts be drained, their maintenance, and are they mended.
+
+import { explain, follow, read, request, withQuery } from "./api.js";
+import { fill, h } from "./dom.js";
+import { hrefWith } from "./forms.js";
+import { mark, quiet, table, verdictMark } from "./parts.js";
+import { capital, moment, percent } from "./words.js";
+
+const MOST_LEGS = 6;
+
+const verdictLine = (verdict, ...words) => h("p.verdict", { "data-verdict": verdict }, mark(verdictMark(verdict)), h("span", words));
+
+const ofParts = (path, parts) => withQuery(path, parts.map((part) => ["parts", part]));
+
+export const partOf = (work) => (work.peer ? `${work.switch}:${work.peer}` : work.switch);
+
+export const followWorks = () => follow("maintenance?links=true", 1000);
+
+export const endWorks = (parts) => request(ofParts("maintenance", parts), { method: "DELETE" });
+
+const legTable = ({ legs }) => legs.length > 1 && table(["The worst links", "Class", "Lost", "Bound"], legs.slice(0, MOST_LEGS).map(({ loss, ...leg }) =>
+  [h("span.name", leg.name), leg.traffic_class, loss ? `${loss.lost} of ${loss.of.toLocaleString("en")}` : "No probe", loss && percent(loss.high)]));
+
+/** The page must also hold a `nameField`. `details` gives more on a drain's report; without it there is a link. */
+export function repairSteps(parts, details) {
+  const [check, works] = [follow(ofParts("drain-check", parts), 2000), followWorks()];
+  const [drain, result, problem] = [h("div.stack"), h("div.stack"), h("p.problem", { role: "status" })];
+  const hours = h("input", { type: "number", min: 0.1, max: 168, step: "any", value: 4 });
+  let verification;
+
+  const action = (label, send) => h("button", {
+    async onclick({ currentTarget: button }) {
+      const by = document.querySelector("#by");
+      if (!by.reportValidity()) return;
+      button.disabled = true;
+      fill(problem);
+      await send(by.value).catch((error) => fill(problem, `Not done. ${capital(explain(error))}`));
+      button.disabled = false;
+    },
+  }, label);
+  const start = (force) => (by) => request("maintenance", { method: "POST", body: { parts, by, force, for_s: hours.value * 3600 } });
+  const [reserve, force, end] = [action("Begin maintenance", start(false)), action("Begin it all the same", start(true)), action("End maintenance", () => endWorks(parts))];
+  const lasting = h("label.by", "Hours", hours);
+  const verify = action("Verify", async (by) => {
+    verification = null;
+    const { id } = await read("verifications", { method: "POST", body: { part: parts[0], by } });
+    verification = follow(`verifications/${id}`, 1000);
+  });
+
+  function draw(world) {
+    const [{ data: found, problem: why }, { data: tested }] = [check(), verification?.() ?? {}];
+    const own = (works().data ?? []).filter((work) => found?.parts.includes(partOf(work)));
+    const [isWorkedOn, verdict] = [own.length === found?.parts.length, world.stale || !found ? "unknown" : found.verdict];
+    fill(drain,
+      verdictLine(verdict, world.stale ? "hopsight cannot say: this page is stale." : (found?.answer ?? (why ? `${capital(why)}.` : "Asking…")),
+        !details && [" ", h("a", { href: hrefWith("repair", { parts: parts.join(" ") }) }, "Details")]),
+      isWorkedOn && quiet(`In maintenance, by ${own[0].by}, until ${moment(own[0].until)}.`),
+      found && !world.stale && details?.(found));
+    lasting.hidden = isWorkedOn || !found;
+    [reserve.hidden, force.hidden, end.hidden] = [lasting.hidden || verdict !== "safe", lasting.hidden || verdict === "safe", !own.length];
+    fill(result, tested
+      ? [verdictLine(tested.verdict, tested.verdict === "running" && `Probing for ${tested.seconds} s. `, tested.answer), legTable(tested),
+        quiet(`From ${moment(tested.at)}. Not tested: ${tested.untested.join("; ")}.`)]
+      : quiet("Once it is up again, probe it hard before it takes traffic."));
+  }
+  const element = h("section.card.steps", h("h2", "Repair ", h("span.name", parts.join(" "))),
+    h("h3", "May I drain it?"), drain, h("div.capture", reserve, force, lasting, end),
+    parts.length === 1 && [h("h3", "Is it mended?"), result, h("div.capture", verify)], problem);
+  return { element, draw };
+}
