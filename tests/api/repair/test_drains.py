@@ -100,6 +100,11 @@ def test_a_tor_may_be_drained_only_if_its_servers_have_other_ports(scene, scene_
     assert check(rails, "rail1", beside="rail[2-5]").verdict == "unsafe"
 
 
+def test_a_bonds_other_leg_is_not_taken_to_be_up(scene_of):
+    scene = scene_of("mlag-one-ip.yaml")
+    assert check(scene, scene.fabric.names[scene.fabric.first_tor]).verdict == "unknown"
+
+
 @pytest.mark.parametrize(
     ("switch", "reason"), [("leaf-0-1", Reason.loss_not_located), ("tor-0-1", Reason.mirror_silent)]
 )

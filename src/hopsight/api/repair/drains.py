@@ -87,7 +87,8 @@ class DrainCheck:
         self._is_unseen = ~is_seen & (np.arange(len(fabric)) < fabric.first_tor) | np.isin(
             picture.reasons, OUT_OF_SIGHT
         )
-        unseen = [Place(fabric.names[switch]) for switch in np.flatnonzero(self._is_unseen).tolist()]
+        self._is_unmeasured = (np.arange(len(fabric)) >= fabric.first_tor) & (picture.floors()[1] >= 1)  # its ports
+        unseen = [*map(Place, self._names(np.flatnonzero(self._is_unseen | self._is_unmeasured)))]
         self._whole = Remains(wiring, [])
         self._before = Remains(wiring, (place for place, why in self._absent.items() if why in ("shut", "down")))
         self._left = Remains(wiring, [*asked, *(place for place, why in absent.items() if why != "faulty")])
@@ -101,14 +102,16 @@ class DrainCheck:
         self._racks = racks[np.argsort(self._sound.paths[racks] / self._whole.paths[racks], kind="stable")]
         is_stranded = (is_touched & (self._left.paths == 0))[fabric.nic_switch]
         self._hosts = np.union1d(np.flatnonzero(after.ports < self._before.ports), wiring.host_of_nic[is_stranded])
+        self._nics = np.flatnonzero(np.isin(wiring.host_of_nic, self._hosts))
 
     def report(self) -> DrainReport:
         hosts, names = self._hosts, self._fabric.names
         cut_off, is_above = hosts[self._left.ports[hosts] == 0], self._wiring.above(self._racks)
-        is_above[self._fabric.nic_switch[np.isin(self._wiring.host_of_nic, hosts)]] = True
+        is_unseen, tors = is_above & self._is_unseen, self._fabric.nic_switch[self._nics]
+        is_above[tors], is_unseen[tors] = True, (self._is_unseen | self._is_unmeasured)[tors]
         near = {names[switch] for switch in np.flatnonzero(is_above).tolist()} | {None, *self._host_names(hosts)}
         out = {*self._absent, *self._asked}
-        unseen = [name for name in self._names(np.flatnonzero(is_above & self._is_unseen)) if Place(name) not in out]
+        unseen = [name for name in self._names(np.flatnonzero(is_unseen)) if Place(name) not in out]
         verdict, answer = self._verdict(cut_off, unseen)
         return DrainReport(
             stale=self._picture.stale,
@@ -173,6 +176,8 @@ class DrainCheck:
             place.switch for place in self._asked if not place.peer and place.switch in self._fabric.with_unprobed_hosts
         ]:
             return f"{listed(own)} has hosts on its own ports, which are not probed"
+        if len(bonded := self._nics[self._fabric.bond_mate[self._nics] != self._nics]):
+            return f"no probe shows that the other leg of each bond is up, as of {self._fabric.nic_host[bonded[0]]}"
         is_dark = (self._is_unseen & self._loses_uplink)[racks]
         if is_dark.any():
             return f"{listed(self._names(racks[is_dark]))} is unobserved, so its other uplinks are not known to work"

@@ -53,9 +53,7 @@ def plan(
     most = [min(MOST_RATE / len(legs), NIC_SHARE * probing.nic_cap if leg.kind == "nic" else LEG_RATE) for leg in legs]
     seconds = asked.seconds or min(max(math.ceil(classes * needed / min(most)), LEAST_S), LONGEST_BY_DEFAULT_S)
     bundles = [str(wiring.place_of_link(link)) for link in links if wiring.cables[link] > 1]
-    bonded = [
-        fabric.nic_host[nic] for nic in nics if np.count_nonzero(fabric.nic_address == fabric.nic_address[nic]) > 1
-    ]
+    bonded = [fabric.nic_host[nic] for nic in nics if fabric.bond_mate[nic] != nic]
     doubts = [
         f"no probe shows which cable of {listed([*dict.fromkeys(each)])} it took" for each in (bundles, bonded) if each
     ]
