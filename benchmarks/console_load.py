@@ -19,7 +19,7 @@ import tempfile
 import threading
 import time
 import timeit
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
@@ -32,7 +32,7 @@ import psutil
 from playwright.sync_api import Browser, ViewportSize, sync_playwright
 
 from hopsight.api.counters import COUNTERS
-from hopsight.base.records import Coverage, Owner, Reason, Tally
+from hopsight.base.records import Coverage, Notice, Owner, Reason, Tally
 from hopsight.localizer.decider import PUBLISH_S
 from hopsight.localizer.publisher import CELLS_WITH_COUNTERS
 from hopsight.topology.cells import divide
@@ -115,7 +115,7 @@ def publish(ledger, views: list[Coverage], stopped: threading.Event) -> None:
             ledger.publish_coverage(replace(view, after_revision=seen), Owner(cell, len(views), 1, "analyzer-0"))
 
 
-def stage(desk, alerted: list[str], chance: random.Random, stack: ExitStack) -> None:
+def stage(desk, alerted: list[str], chance: random.Random, stack: ExitStack, notices: Sequence[Notice] = ()) -> None:
     desk.reset()
     whole, fabric, views, desk.view = desk.healthy_view(), desk.fabric, [], None
     for reason, switches in ((Reason.mirror_silent, 40), (Reason.mirror_lossy, 40), (Reason.too_few_probes, 500)):
@@ -134,7 +134,8 @@ def stage(desk, alerted: list[str], chance: random.Random, stack: ExitStack) -> 
         rechecks = {name: Tally() for name in alerted if cells.of_switch[fabric.number[name]] == cell}
         named = {"topology": fabric.fingerprint, "cell_size": CELL_SIZE, "port_floors": whole.port_floors[own]}
         heard = {node: counters if cell < CELLS_WITH_COUNTERS else {} for node, counters in nodes.items()}
-        views.append(Coverage(whole.reasons[own], whole.floors[own], [], heard, rechecks, **named))
+        told = [notice for notice in notices if cells.of_switch[fabric.number[notice.switch]] == cell]
+        views.append(Coverage(whole.reasons[own], whole.floors[own], told, heard, rechecks, **named))
     publisher = threading.Thread(target=publish, args=(desk.ledger, views, stopped := threading.Event()))
     publisher.start()
     stack.callback(publisher.join)

@@ -362,7 +362,7 @@ def as_resolved(alert: Posted, peer_now: float) -> Posted:
     return kept | {"startsAt": timestamp(min(_unix_s(alert["startsAt"]), peer_now)), "endsAt": timestamp(peer_now)}
 
 
-def _annotations(alert: Alert, mitigated: str | None) -> dict[str, str]:
+def _annotations(alert: Alert, mitigated: str | None = None) -> dict[str, str]:
     claim, acknowledgement = alert.claim, alert.acknowledgement
     values = {
         "summary": describe_fault(claim),

@@ -28,7 +28,7 @@ class TimelineStore:
         """`identities` tell a reader which of its switches are those of another topology."""
         switches_key = keys.numbered(keys.TIMELINE_SWITCHES, minute.topology)
         for own in (minute.widened(width) for width in WIDTHS):
-            key = keys.numbered(_key(own.width, own.start) + b"/", own.topology)
+            key = key_of(own)
             while True:
                 stored, has_switches = self._etcd.read(get(key), get(switches_key, keys_only=True))
                 if stored:
@@ -84,6 +84,10 @@ def _tiles(since: float, until: float, now: float, widths: list[int]) -> Iterato
     if head < tail:
         yield width, head, tail
     yield from _tiles(max(tail, since), until, now, finer)
+
+
+def key_of(stretch: Stretch) -> bytes:
+    return keys.numbered(_key(stretch.width, stretch.start) + b"/", stretch.topology)
 
 
 def _key(width: int, start: int) -> bytes:
