@@ -1,8 +1,8 @@
 # N966: Behind policers, a mended fault's alert can stay open for over 60 s
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** none yet
+- **Test:** `tests/localizer/test_all_clear.py::test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room`
 - **Found by:** a sweep of new seeds
 - **Known issue:** Where mirrors are policed and many faults come at once, a mended fault's alert can stay open for over 60 s.
 
@@ -11,4 +11,10 @@
 **Cause.** An all-clear needs 30 s of clean probes, and these trials got too few. In the second, no probe was counted for about half of the time, and the alert resolved within 2 s of its deadline.
 In the first, a few hundred a second came, and twice a stray loss among them undid the odds.
 
-**Why it is left.** Nothing had shown that the faults were over. To resolve on less would risk a false all-clear, which is worse.
+`production:9300013` showed why. All the followed faults share 30% of a policed mirror's room, and one whose switch is suspected again shares what is left with forty suspects: it got 400 probes a second of the 2,600 that it asked for.
+And strays from every way through the switch were set against the probes of one way.
+
+**Fix.** The odds that an all-clear needs are unchanged. From its 35th clean second, a fault that still lacks them is served first, with up to 70% of the room, and only strays at its own place count against it.
+On that day both late alerts now resolve in time, 33 and 42 s after their faults. Only the second shows this fix: the first had other draws.
+
+**What is left.** It has not been shown to be enough at full size, where two to five alerts of 300 stayed open too long.

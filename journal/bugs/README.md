@@ -3,15 +3,13 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (58)
+## Open, or partly fixed (47)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
-| [CELL2](CELL2.md) | With several cells, a sound ToR was paged | wrong answer | none yet |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
-| [CELL4](CELL4.md) | At full size, an alert named the wrong classes | wrong answer | none yet |
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `topology/test_two_topologies.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |
@@ -49,24 +47,15 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
-| [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s | late or missed | none yet |
-| [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice | late or missed | `lab/sim/test_total_loss.py` |
-| [N990](N990.md) | Beside a dead spine, a dead link's alert gives a quarter of its rate | wrong answer | `lab/sim/test_side_by_side.py` |
-| [N973](N973.md) | A spine's quiet loss waits on a sound border, beside a lossy one | late or missed | `lab/sim/test_simulation.py` |
-| [N974](N974.md) | Under a tight probe budget, one of several loud faults is alerted late | late or missed | `lab/sim/test_probe_budget.py` |
-| [N975](N975.md) | A ToR's small black hole for replies is not alerted in time | late or missed | `lab/sim/test_simulation.py` |
-| [N976](N976.md) | Behind both kinds of policer, a sound fabric's upper switches do not read healthy | other | `lab/sim/test_policed_fabrics.py` |
-| [N977](N977.md) | With gaps in its copies, a ToR's 0.1% gets only a warning | late or missed | `lab/sim/test_stutters.py` |
-| [N978](N978.md) | Three tests no longer reach the state that they were written for | other | `lab/sim/test_alert_life.py`, `lab/sim/test_claims.py` |
-| [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | none yet |
+| [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py` |
+| [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged | late or missed | `lab/sim/test_fabric_files.py` |
-| [WIRE3](WIRE3.md) | Near a prober's own switches, an alert may name a link for a whole switch, or the reverse | wrong answer | none yet |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (574)
+## Fixed (587)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -141,6 +130,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [C27](C27.md) | Switches that are never probed were missing from `/switches`, the metrics and the console's count | wrong answer | `api/web/test_left_out.py` |
 | [C28](C28.md) | The console's guide said that peers' loss is over five minutes | other | see its file |
 | [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `api/notify/test_monitoring.py` |
+| [CELL2](CELL2.md) | With several cells, a sound ToR was paged | wrong answer | `localizer/test_shown_details.py` |
+| [CELL4](CELL4.md) | At full size, an alert named the wrong classes | wrong answer | `localizer/test_shown_details.py` |
 | [I1](I1.md) | A dead ToR in a fabric of two levels is never alerted | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I2](I2.md) | Replies that the only live prober drops page for sound top switches | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I3](I3.md) | Loss on a link that is all of one side of a switch is never alerted | late or missed | `lab/sim/test_ordinary_fabrics.py` |
@@ -550,11 +541,19 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N969](N969.md) | Racks behind a dead top switch are said to have hosts that do not answer | wrong answer | `lab/sim/test_dead_border.py` |
 | [N971](N971.md) | A sound leaf is paged for the losses of a cut-off pod that lack its copy | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N972](N972.md) | A deep queue is paged as an outage two seconds after it drains | wrong answer | `lab/sim/test_full_queues.py` |
+| [N973](N973.md) | A spine's quiet loss waits on a sound border, beside a lossy one | late or missed | `lab/sim/test_simulation.py` |
+| [N974](N974.md) | Under a tight probe budget, one of several loud faults is alerted late | late or missed | `lab/sim/test_probe_budget.py` |
+| [N975](N975.md) | A ToR's small black hole for replies is not alerted in time | late or missed | `lab/sim/test_simulation.py` |
+| [N976](N976.md) | Behind both kinds of policer, a sound fabric's upper switches do not read healthy | other | `lab/sim/test_policed_fabrics.py` |
+| [N977](N977.md) | With gaps in its copies, a ToR's 0.1% gets only a warning | late or missed | `lab/sim/test_stutters.py` |
+| [N978](N978.md) | Three tests no longer reach the state that they were written for | other | `lab/sim/test_alert_life.py`, `lab/sim/test_claims.py` |
 | [N980](N980.md) | A switch with a bad link pages twice when it dies | wrong answer | `lab/sim/test_several_links.py` |
-| [N985](N985.md) | A prober that was frozen sends a few probes into a pause | other | `prober/test_large_probes.py`, `wire/test_xdp.py` |
+| [N981](N981.md) | Two bad links of a spine page again with nothing changed | wrong answer | `lab/sim/test_several_links.py` |
 | [N982](N982.md) | A webhook stalls on alerts that have moved to the archive | late or missed | `api/test_moved_alerts.py` |
 | [N983](N983.md) | `mirror-config` replaces an ACL that a terminal's log or a paste has hidden | wrong answer | `cli/test_switches.py` |
 | [N984](N984.md) | An alert that grows after an acknowledgement and a restart lists no probes | wrong answer | `lab/sim/test_several_links.py` |
+| [N985](N985.md) | A prober that was frozen sends a few probes into a pause | other | `prober/test_large_probes.py`, `wire/test_xdp.py` |
+| [N990](N990.md) | Beside a dead spine, a dead link's alert gives a quarter of its rate | wrong answer | `lab/sim/test_side_by_side.py`, `localizer/test_shown_details.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
@@ -633,6 +632,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [W26](W26.md) | Three of the checker's excuses reached further than their causes | other | `lab/checks/test_checks.py` |
 | [W27](W27.md) | The checker forbade `down` for a black hole that takes everything | other | `lab/checks/test_checks.py` |
 | [W29](W29.md) | The checker demanded an all-clear for a part that no probe can cross | other | `lab/checks/test_checks.py` |
+| [WIRE3](WIRE3.md) | Near a prober's own switches, an alert may name a link for a whole switch, or the reverse | wrong answer | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
+| [WIRE4](WIRE4.md) | A dead member of a bundle is paged as a slight black hole, or a full queue | wrong answer | `lab/sim/test_fabric_files.py` |
 | [X1](X1.md) | The localizer takes a minute for one second's work | crash or hang | `localizer/test_bounded_work.py` |
 | [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [X3](X3.md) | Stalled hosts and a lossy mirror page a sound ToR | wrong answer | `localizer/test_stalled_rack_lossy_mirror.py`, `lab/sim/test_sound_switches.py` |

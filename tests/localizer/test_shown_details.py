@@ -101,11 +101,14 @@ def test_replies_that_a_dead_spine_took_are_not_put_on_their_tor_once_it_is_mend
     """Some lack their leaf's copy, and so are last seen at the ToR."""
     spine, known = "spine-1-0", bench.evidence.known
     sound_ways = [route for route in bench.loopbacks(TOR) if spine not in route]
+    bench.probe(bench.loopbacks("tor-*"), 0.5, rate=8000)
     bench.drop(spine, 1, behind="leaf-*", eats_copy=True)
     dead, _ = Events(bench.evidence).read_signature(bench.number[spine], Part(kind="down"))
     known.set(bench.number[spine], dead)
-    bench.missing[LEAF] = 0.2
-    bench.probe(bench.to_hosts(TOR), 1, rate=400, run=1)
+    bench.missing[LEAF] = 0.9
+    for _ in bench.rounds(1):
+        bench.send(bench.to_hosts(TOR), 25, run=1)
+        bench.send(sound_ways, 20)
     bench.missing.clear()
     bench.drops.clear()
     bench.probe(sound_ways, 2, rate=4000)

@@ -108,8 +108,9 @@ def test_a_bundle_is_named_whole_at_both_ends_and_its_evidence_lies_on_it(fields
 
 
 def test_two_links_that_are_all_of_a_chips_on_one_side_stay_two_links_through_restarts() -> None:
-    faults = [link(f"leaf-{pod}-0", at, 0.01, switch="spine-0-0", stage="egress") for pod, at in ((2, 0), (3, 2))]
+    """The lab deals those two leaves to one of the spine's chips."""
+    faults = [link(f"leaf-{pod}-0", at, 0.01, switch="spine-0-0", stage="egress") for pod, at in ((2, 0), (1, 2))]
     restarts = [{"at": at, "for": 1, "kind": "kill", "process": "analyzer-0"} for at in (2, 8)]
     events = told(15, *faults, *restarts, pods=4, hosts_per_tor=4, spine_chips=2)
     said = {(event.page, *sorted(map(str, peers(event)))) for event in events}
-    assert said == {(1, "leaf-2-0"), (2, "leaf-2-0", "leaf-3-0")}
+    assert said == {(1, "leaf-2-0"), (2, "leaf-1-0", "leaf-2-0")}
