@@ -57,7 +57,7 @@ def configure(folder: Path, stack: ExitStack) -> Config:
 
 
 def fill(ledger: Ledger, switches: list[str], events: int, after: int) -> None:
-    draw, seqs, writes = random.Random(1), dict.fromkeys(switches, 0), []
+    draw, seqs, writes, last = random.Random(1), dict.fromkeys(switches, 0), [], {}
     for position in range(after + 1, after + events + 1):
         state = STATES[(position - after - 1) % len(STATES)]
         if state == "firing":
@@ -67,12 +67,13 @@ def fill(ledger: Ledger, switches: list[str], events: int, after: int) -> None:
         seqs[switch] += 1
         fields = {"switch": switch, "seq": seqs[switch], "state": state, "kind": "loss", "at": position}
         claim = {"loss": Loss.measured(12, 9000), "evidence": listed * (state in STATES[:2])}
-        writes.append(
-            put(keys.numbered(keys.ALERT, position), codec.encode_alert(AlertEvent.model_validate(fields | claim)))
-        )
+        last[switch] = codec.encode_alert(AlertEvent.model_validate(fields | claim))
+        writes.append(put(keys.numbered(keys.ALERT, position), last[switch]))
         if len(writes) == MAX_TXN_OPS or position == after + events:
             ledger.etcd.write(*writes)
             writes.clear()
+    for switch, event in last.items():
+        ledger.etcd.write(put(keys.named(keys.LATEST_ALERT, switch), event))
     count = rpc.PutRequest(key=keys.ALERT_COUNTER)  # the counter is the number of its puts, so each takes a call
 
     def put_count(times: int) -> None:

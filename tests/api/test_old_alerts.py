@@ -12,6 +12,7 @@ import pytest
 from hopsight.base.config import load_config
 from hopsight.base.records import AlertEvent, Evidence
 from hopsight.ledger import codec, keys
+from hopsight.ledger.alerts.backwards import open_before
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.alerts.summaries import AlertSummaries
 from hopsight.ledger.etcd.calls import delete_under, put, written
@@ -72,10 +73,31 @@ def test_callers_that_wait_for_an_old_ledgers_first_reading_share_it(running_des
     assert len(decoded) < EVENTS + 100
 
 
-def test_the_first_start_on_a_ledger_without_summaries_does_not_read_every_event(running_desk, history, decoded):
+@pytest.fixture
+def with_last_events(running_desk, feed) -> Iterator[None]:
+    """Every release has kept each switch's last event beside the feed."""
+    last, etcd = {event.switch: codec.encode_alert(event) for event in feed}, running_desk.ledger.etcd
+    etcd.write(*(put(keys.named(keys.LATEST_ALERT, switch), event) for switch, event in last.items()))
+    yield
+    etcd.write(delete_under(keys.LATEST_ALERT))
+
+
+@pytest.mark.usefixtures("with_last_events")
+def test_the_first_start_on_a_ledger_without_summaries_does_not_read_every_event(running_desk, history, feed, decoded):
     running_desk.ledger.etcd.write(delete_under(keys.ALERTS_OPEN), delete_under(keys.ALERTS_INDEX))
-    history.alert_state()
+    state, whole = history.alert_state(), AlertState().followed_by(feed)
     assert len(decoded) < EVENTS / 2
+    assert state.open == whole.open and state.cursor == EVENTS
+    for switch, alert in state.last.items():
+        assert (alert, state.fired[switch]) == (whole.last[switch], whole.fired[switch])
+
+
+def test_the_search_for_open_alerts_ends_at_the_oldest_ones_firing():
+    states = [("a", "firing"), ("a", "resolved"), ("b", "firing"), ("c", "firing"), ("b", "updated"), ("c", "resolved")]
+    events = [AlertEvent(switch=switch, seq=1, state=state, kind="loss", at=0) for switch, state in states]
+    earlier = reversed([*enumerate(map(codec.encode_alert, events[:-1]), 1)])
+    assert open_before(events[-1:], [events[1], *events[-2:]], earlier) == {"b": [3, 5], "c": [4]}
+    assert next(earlier)[0] == 2
 
 
 def test_a_later_start_reads_only_the_open_alerts_and_the_newest_events(running_desk, history, decoded):

@@ -15,6 +15,7 @@ from hopsight.cluster.messages import OVERDUE, PROMPT, UNSENT, BondShares, Heard
 from hopsight.plan.rounds import REPEAT, Plan
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
+from hopsight.topology.renumbering import Renumbering, carry
 from hopsight.topology.routes import nic_at
 from hopsight.wire.octets import mix
 
@@ -42,6 +43,10 @@ class Bonds:
         fabric, graph = site.fabric, site.graph
         ways, sprayed = np.zeros(len(graph.peer) + len(fabric), WAY), np.full(len(fabric), SPRAYED_RUNS)
         self._pairs = Pairs(graph, fabric.partner, ways, sprayed, np.zeros((len(fabric), 3), np.int32))
+
+    def take_over(self, old: "Bonds", change: Renumbering) -> None:
+        carry(change.places[: len(old._pairs.ways)], old._pairs.ways, self._pairs.ways)
+        carry(change.switches, old._pairs.sprayed, self._pairs.sprayed)
 
     def place(self, plan: Plan, traces: np.ndarray, heard: Heard, is_first_look: bool) -> Heard:
         """Corrects the traces. In what it returns, the runs that cannot be placed were never sent."""

@@ -16,6 +16,7 @@ from hopsight.plan.ring import Ring, find_row
 from hopsight.plan.rounds import Plan, aim, key_of, payload_of, port_of
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
+from hopsight.topology.renumbering import Renumbering
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.probe import digest_as_sent, flow_check
 from hopsight.wire.tokens import slot_of
@@ -50,12 +51,18 @@ def beat_at(now: float) -> int:
 
 
 class Join:
-    def __init__(self, site: Site, counters: Counter[str]) -> None:
+    def __init__(self, site: Site, counters: Counter[str], beside: "Join | None" = None) -> None:
+        """It shares its memory with the one that it works `beside`, for another version of the topology."""
         self._site, self._counters = site, counters
-        self._ring = Ring(TRACE, TRACES_HELD, len(site.fabric.prober_address))
+        self._ring: Ring = beside._ring.sibling() if beside else Ring(TRACE, TRACES_HELD, len(site.fabric.prober_names))
         self._tor_of = site.fabric.nic_switch.copy()  # as the latest copies have it
         self.beat = 0  # its owner keeps this at `beat_at(now)`
         self.copies = np.zeros(len(site.fabric), np.uint32)  # new ones for each switch, since someone last cleared it
+
+    def take_over(self, old: "Join", change: Renumbering) -> None:
+        for nic, tor in old.moved():
+            if NONE not in (change.nics[nic], change.nodes[tor]):
+                self._tor_of[change.nics[nic]] = change.nodes[tor]
 
     def expect(self, first: int, plan: Plan) -> np.ndarray | None:
         """The traces of the round's marked probes, which copies will fill in; None if there is no room."""

@@ -15,6 +15,7 @@ from hopsight.analyzer.join import BEATS, is_planned, last_point
 from hopsight.base.jit import hot, signed, step
 from hopsight.plan.rounds import Plan, unmarked_points
 from hopsight.topology.fabric import Fabric, mirrors_egress
+from hopsight.topology.renumbering import Renumbering, carry
 
 # The kinds of copy: the first four are sums of these two. Those of large routed probes are counted again by themselves.
 # REPLIES are no copies: one is due for each probe that was seen at its ToR's last mirror point.
@@ -49,6 +50,10 @@ class Mirrors:
         self._batch = np.zeros((len(fabric) + 1, KINDS, 2), np.int32)
         self._lately = np.zeros(self._batch.shape, np.float32)
         self._baseline, self._usual = np.zeros(2, np.int64), np.inf
+
+    def take_over(self, old: "Mirrors", change: Renumbering) -> None:
+        carry(change.switches, old._lately, self._lately)[LEAVES] = old._lately[LEAVES]
+        self._baseline[:], self._usual = old._baseline, old._usual
 
     def count(self, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, is_baseline: bool, beat: int = -1) -> None:
         """Adds a round to the batch. `beat` is the time now, if copies may still be on their way."""

@@ -25,6 +25,7 @@ COUNTERS = {
         "replies_discarded": "Packets at the reply port that matched no probe in flight.",
         "replies_overflowed": "Drops at the reply socket because it was full.",
         "probes_lost": "Probes known to be lost, whose flows are to be sent again marked.",
+        "topology_changes": "Changes of topology that it took in while it ran.",
         "boosts": "Times that a lost probe's rack or route was given extra probes.",
         **_EVERY_NODE,
     },
@@ -49,6 +50,8 @@ COUNTERS = {
     "localizer": {
         "losses": "Reports of lost probes, with their paths, that it weighed as evidence.",
         "inference_errors": "Errors after which it dropped its evidence and started afresh.",
+        "deciders_replaced": "Times that one of its cells began to be judged by a newer topology.",
+        "letters_of_unknown_topology": "Messages that it skipped because it had not yet fetched their topology.",
         "alerts_written": "Alert events that it made durable.",
         "alerts_forgotten": "Switches whose last alert event the ledger no longer has, as after a restore.",
         "alerts_forestalled": "Alert events that the ledger refused: another came first, or maintenance had begun.",

@@ -19,6 +19,7 @@ from hopsight.ledger import applied, topologies
 from hopsight.ledger.client import Overtaken
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.replace import MOST_REMOVED
+from hopsight.topology.steps import is_small_step
 
 router = APIRouter()
 ONE_AT_A_TIME = Queue(1)
@@ -93,7 +94,8 @@ def _apply(node: ApiNode, encoded: bytes, signed: Signed, allow_removals: bool, 
     if not allow_removals:
         _refuse_large_removals(running, new)
     since, replaced = node.ledger.revision_at(as_of), [running.fingerprint, filed]
-    if last := applied.apply(node.ledger.etcd, new.fingerprint, encoded, signed, replaced, since):
+    after = running.fingerprint * is_small_step(running, new, node.config.probing.cell_size)
+    if last := applied.apply(node.ledger.etcd, new.fingerprint, encoded, signed, replaced, since, after):
         return _report(node, last)
     raise Overtaken("somebody has applied another topology meanwhile: see `hopsight topology show`, and ask again")
 

@@ -15,10 +15,11 @@ import structlog
 from hopsight.api.coverage import STALE_AFTER_S, Picture, Pictures, Reading
 from hopsight.api.curves import Curves
 from hopsight.api.fabrics import Fabrics
+from hopsight.api.mixed_views import MixedViews
 from hopsight.api.restricted import Restricted
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
-from hopsight.base.records import LostWrites
+from hopsight.base.records import LostWrites, Publication
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.archive.archiver import SWEEP_S
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
@@ -52,6 +53,7 @@ class Tracker:
         self, config: Config, fabric: Fabric, ledger: Ledger, history: History, fabrics: Fabrics | None = None
     ) -> None:
         self._fabrics, self._viewed_at = fabrics, -math.inf  # when the last fresh view was made, of any topology
+        self._mixed = MixedViews(fabrics.in_use, ledger.read_applied) if fabrics else None
         self.alerts = AlertState()
         self.curves = Curves()
         self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
@@ -65,6 +67,7 @@ class Tracker:
         self._refused_at = -math.inf  # when a request began that found the ledger gone
         self._interrupted_at = -math.inf  # when the last long gap between reads ended
         self._stopped = threading.Event()
+        self._changing = threading.Lock()  # so that a reading is never seen with the topology before or after its own
 
     def start(self) -> None:
         threading.Thread(target=self._run, name="tracker", daemon=True).start()
@@ -75,11 +78,14 @@ class Tracker:
         self._stopped.set()
 
     def picture(self) -> Picture:
-        reading = replace(self._reading, coverage=None) if self._read_at < self._refused_at else self._reading
+        fabric, reading = self._shown()
+        reading = replace(reading, coverage=None) if self._read_at < self._refused_at else reading
         now, probers = time.monotonic(), self._config.probers
-        return self._pictures.of(
-            self.fabric, reading, self.alerts.open, now, probers, self._advice, (), self._restricted
-        )
+        return self._pictures.of(fabric, reading, self.alerts.open, now, probers, self._advice, (), self._restricted)
+
+    def _shown(self) -> tuple[Fabric, Reading]:
+        with self._changing:
+            return self.fabric, self._reading
 
     def fabric_of(self, fingerprint: int) -> Fabric | None:
         """The topology that a plan's numbers refer to, unless that was never stored. Raises LedgerUnavailable."""
@@ -95,14 +101,14 @@ class Tracker:
         asked_at = time.monotonic()
         try:
             works, alerts = self._ledger.maintenance(), self.confirmed_alerts()
-            reading = self._reading
+            fabric, reading = self._shown()
         except LedgerUnavailable:
-            works, alerts, reading = [], self.alerts, Reading()
+            works, alerts, fabric, reading = [], self.alerts, self.fabric, Reading()
             self._refused_at = max(self._refused_at, asked_at)
         worked_on, probers = [work.switch for work in works], self._config.probers
         now, pictures = time.monotonic(), self._confirmed_pictures
         known = now, probers, self._advice, worked_on, self._restricted
-        return pictures.of(self.fabric, reading, alerts.open, *known), alerts
+        return pictures.of(fabric, reading, alerts.open, *known), alerts
 
     @property
     def filed(self) -> int:
@@ -195,6 +201,14 @@ class Tracker:
             wanted = applied.in_place_of(filed) if applied else filed
         return None if wanted in (0, self.fabric.fingerprint) else self._fabrics.in_use(wanted)
 
+    def _read(self, found: Publication, now: float) -> tuple[Fabric, Reading]:
+        found, fabric = self._mixed.in_one(found, self.fabric) if self._mixed else (found, self.fabric)
+        reading = self._reading.followed_by(found, now, fabric)
+        if fabric is self.fabric and (other := self._next_fabric(reading, now)):
+            log.info("changing to the new topology")
+            return other, self._reading.followed_by(found, now, other)
+        return fabric, reading
+
     def _look(self) -> None:
         """Alerts come first, so that no view is shown without the alerts that were open before it."""
         due_at = self._read_at + COVERAGE_POLL_S
@@ -212,12 +226,10 @@ class Tracker:
                 self._reading, self._generation = Reading(), lineage.current.id
             elif last_alert > self.alerts.cursor:
                 self._catch_up()
-            reading = self._reading.followed_by(found, now, self.fabric)
-            if fabric := self._next_fabric(reading, now):
-                log.info("changing to the new topology")
-                reading, self.fabric = self._reading.followed_by(found, now, fabric), fabric
-            self._restricted = Restricted.following(self._restricted, self.fabric, controls, now)
-            self._reading, self._read_at = reading, now
+            fabric, reading = self._read(found, now)
+            restricted = Restricted.following(self._restricted, fabric, controls, now)
+            with self._changing:
+                self.fabric, self._restricted, self._reading, self._read_at = fabric, restricted, reading, now
             is_blind = bool(self.picture().blindness)  # even if only to one cell
             self._sees_until = min(self._sees_until, now) if is_blind else self._reading.made_after + STALE_AFTER_S
             if view := self._reading.coverage:

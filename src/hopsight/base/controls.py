@@ -84,6 +84,12 @@ class Applied(Signed, frozen=True):
     number: int = Field(description="counts them, from 1")
     fingerprint: int
     supersedes: tuple[int, ...] = Field((), description="a machine whose file has one of these fingerprints runs this")
+    base: int = Field(0, description="the fingerprint from which it descends by changes that need no restart, or 0")
+    steps: tuple[int, ...] = Field((), description="the last few that were applied between the two")
+
+    def base_of(self, fingerprint: int) -> int:
+        """Nodes work together, and change while they run, if their topologies have the same."""
+        return self.base if self.base and fingerprint in (self.fingerprint, *self.steps) else fingerprint
 
     def in_place_of(self, filed: int) -> int:
         """Any other file was changed since, and counts as it does where nothing was ever applied."""

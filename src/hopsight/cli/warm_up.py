@@ -83,6 +83,7 @@ def warm_up_prober() -> None:
     writer.take_back([sent], [], flights.ring.rows)
     losses.look_over(sent)
     losses.warm_up()
+    flights.warm_up()
     unanswered(sent.rows)
     Delays(site, 0, flights.sent_at).time(sent, np.zeros(0, int), np.zeros(0))
     follow_up.note_lost(losses.on_same_route(Avoided(), Avoided(), follow_up.take_lost()))

@@ -23,6 +23,32 @@ class ByCell(NamedTuple):
     age_s: float = 0.0
 
 
+class Versioned(NamedTuple):
+    """A message with the tag of the topology whose numbers it uses. One without is of the base: see versions.py."""
+
+    tag: int
+    message: tuple
+    age_s: float = 0.0
+
+
+class VersionsHeld(NamedTuple):
+    """Between the probers and all nodes, as fingerprints: see rollout.py. It stands until the next."""
+
+    role: str
+    current: int
+    wanted: int
+    held: list[int]
+
+
+def tagged(message: tuple, tag: int) -> tuple:
+    return Versioned(tag, message) if tag else message
+
+
+def untagged(message: tuple) -> tuple[tuple, int]:
+    """With its tag."""
+    return (aged(message.message, message.age_s), message.tag) if isinstance(message, Versioned) else (message, 0)
+
+
 class Holding(NamedTuple):
     """A localizer to every node, if there are several cells. It stands until the next, while its sender is live."""
 
@@ -68,21 +94,21 @@ class Holders:
                 holders[cell].append(name)
         return holders
 
-    def send(self, parts: Mapping[int, tuple] | Iterable[tuple[int, tuple]]) -> None:
+    def send(self, parts: Mapping[int, tuple] | Iterable[tuple[int, tuple]], tag: int = 0) -> None:
         """Sends each cell's message to all who hold that cell, in one envelope for each localizer."""
         envelopes = defaultdict(list)
         for cell, message in parts.items() if isinstance(parts, Mapping) else parts:
             for name in self.of(cell):
                 envelopes[name].append((cell, message))
         for name, envelope in envelopes.items():
-            self.send_to(LOCALIZER, name, envelope)
+            self.send_to(LOCALIZER, name, envelope, tag)
 
-    def send_to(self, role: str, name: str, parts: list[tuple[int, tuple]]) -> None:
+    def send_to(self, role: str, name: str, parts: list[tuple[int, tuple]], tag: int = 0) -> None:
         for message in [message for _, message in parts] if self.cells == 1 else [ByCell(parts)]:
-            self._peers.send(role, name, message)
+            self._peers.send(role, name, tagged(message, tag))
 
     def open(self, sender: str, message: tuple) -> list[tuple[int, tuple]]:
-        """The parts of a message that has come, each with its cell. Every message must pass through here."""
+        """The parts of a message that has come, each with its cell. Every one must pass through here, untagged."""
         if isinstance(message, Holding):
             if message != self.said.get(sender) and all(0 <= cell < self.cells for cell in message.cells):
                 self.said[sender], self._live = message, None

@@ -16,14 +16,19 @@ import structlog
 import zmq
 
 from hopsight.base.config import Config
+from hopsight.cluster.fetcher import Fetcher
+from hopsight.cluster.following import Following
 from hopsight.cluster.liveness import LedgerContact
 from hopsight.cluster.messages import PROBER
+from hopsight.cluster.rollout import Rollout
 from hopsight.cluster.running_topology import RunningTopology
 from hopsight.cluster.split import Split
 from hopsight.cluster.transport import Transport
+from hopsight.cluster.versions import Versions
 from hopsight.ledger import epochs
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.plan.site import Site
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.reload import start_over
 
 log = structlog.get_logger()
@@ -84,12 +89,20 @@ class ThreadLedgerClient:
 
 
 class Node:
+    _must_return = False  # from the topology of some probers to its own, which as many now run
+
     def __init__(self, config: Config, role: str, name: str) -> None:
         self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
         self._config, self._role, self.topology = config, role, RunningTopology(config, self._ledger)
-        self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
-        self.transport, self.running = Transport(config, role, name, self.site.fingerprint, self.topology.dated), True
-        self.transport.fabric, self._has_met_prober = self.site.fabric.fingerprint, False
+        self._secret = config.secret()
+        self.site = site = self._site_of(self.topology.fabric)  # as it was at the start
+        self.versions = Versions(site, self.topology.base)
+        at_base = self.topology.base ^ site.settings
+        self.transport, self.running = Transport(config, role, name, at_base, self.topology.dated), True
+        fetcher = Fetcher(self.topology.read, lambda fabric: self.versions.build(self._site_of(fabric)))
+        self._rollout = Rollout(self.versions, self.transport, role, fetcher)
+        self.transport.fabric = site.fabric.fingerprint
+        self._following = Following(self.transport.probers_elsewhere, len(config.probers), self.topology.dated)
         self._ledger_clients: list[ThreadLedgerClient] = []
         self._awaited: list[str] = []  # the nodes that a change of topology waits for
         self._registrar, self._members_at = self.ledger_client(), 0.0
@@ -101,6 +114,14 @@ class Node:
         self._poller.register(self._wake, zmq.POLLIN)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "running", False))
         keep_freed_memory()
+
+    def _site_of(self, fabric: Fabric) -> Site:
+        return Site.of(fabric, self._config.promise, self._config.probing, self._secret, self._config.alerting)
+
+    def topologies_in_use(self) -> list[Fabric]:
+        """Those that other nodes may have to fetch because of this one. Any thread may ask."""
+        versions = self.versions.current, self.versions.held.get(self._rollout.wanted)
+        return [version.site.fabric for version in versions if version]
 
     def stands_aside(self) -> bool:
         """Whether the cluster is at work without this node, which would only do it harm."""
@@ -152,6 +173,8 @@ class Node:
 
     def _may_leave(self, finished: Callable[[], bool] | None) -> bool:
         """There is no way back to the old topology, so it is not enough that its probers seem gone for a moment."""
+        if self._must_return:
+            return True
         has_finished = finished() if finished else not self.transport.live(PROBER)
         return has_finished and (self.is_change_due() if self._role == PROBER else not self.transport.awaits(PROBER))
 
@@ -165,17 +188,19 @@ class Node:
             self._wait(deadline, True)
         self.topology.hand_over()
 
-    def _look_at_topology(self) -> None:
-        """A node that has just started follows any probers. A running one does not if their file is older."""
+    def _look_at_topology(self, received: list[tuple[str, tuple]]) -> None:
         self._lookout.deliver()
         self.topology.poll(self._lookout, time.monotonic())
         if self.topology.began_wrongly:
             start_over(self._config)
+        self._rollout.tick(received, self.topology.next_step, time.monotonic())
+        self.transport.fabric = self.versions.current.fingerprint
         if self._role != PROBER:
-            is_alone = not self.transport.live(PROBER)
-            self._has_met_prober |= not is_alone
-            dated_after = self.topology.dated if self._has_met_prober else -math.inf
-            self.topology.follow(self.transport.probers_elsewhere(dated_after) if is_alone else 0)
+            probers, topology = len(self.transport.live(PROBER)), self.topology
+            topology.follow(self._following.to_follow(probers, time.monotonic()))
+            is_away = topology.is_following and not topology.next_step
+            self._must_return = is_away and self._following.should_return(probers, topology.filed)
+            self.versions.is_settled &= not is_away  # the probers may have come back with an old file
 
     def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:
         until = min(until, time.monotonic() + LONGEST_SLEEP_S)
@@ -186,7 +211,7 @@ class Node:
             received = self.transport.collect()
         for ledger_client in self._ledger_clients:
             ledger_client.deliver()
-        self._look_at_topology()
+        self._look_at_topology(received)
         # Until all know of a newcomer, they differ on who takes which racks and copies. It may not have registered yet.
         now, transport = time.monotonic(), self.transport
         is_meeting = now - transport.stranger_at < MEMBERS_S and transport.has_strangers

@@ -2,6 +2,7 @@
 
 It wants its own file's, unless one that was applied supersedes that. Where that would leave the fleet blind, an
 analyzer or a localizer follows the probers instead, with their topology from the ledger: see journal/held-topology.md.
+It is `outdated` only if it must start over for that. Smaller changes it takes in while it runs: see rollout.py.
 """
 
 import math
@@ -12,6 +13,8 @@ from functools import partial
 
 from hopsight.base.config import Config
 from hopsight.base.controls import Applied
+from hopsight.base.inputs import BadInput
+from hopsight.cluster import topology_cache
 from hopsight.cluster.messages import LedgerClient
 from hopsight.cluster.topology_cache import CachedTopology
 from hopsight.ledger import topologies
@@ -31,6 +34,7 @@ class RunningTopology(CachedTopology):
         self.began_wrongly = False  # without the ledger, on a file that turned out to be superseded
         self._is_confirmed = False
         super().__init__(config)
+        self.base = self._base_of(self.fabric.fingerprint)
         self._started_at = time.monotonic()
 
     def _load(self) -> tuple[Fabric, float]:
@@ -40,13 +44,28 @@ class RunningTopology(CachedTopology):
             self._applied = self._ledger.read_applied()
             if (wanted := followed or self._wanted(self._file)) != self._file:
                 held = topologies.from_ledger(self._ledger.etcd, wanted)
-        self._is_following = bool(held and followed)
+        self.is_following = bool(held and followed)
         if held and (last := self._applied) and last.fingerprint == held.fingerprint:
             dated = last.at
         return held or own, dated
 
     def _wanted(self, file: int) -> int:
         return last.in_place_of(file) if (last := self._applied) else file
+
+    def _base_of(self, fingerprint: int) -> int:
+        return last.base_of(fingerprint) if (last := self._applied) else fingerprint
+
+    @property
+    def next_step(self) -> int:
+        """The topology that it wants, if it can change to that while it runs; or 0."""
+        return filed if self._base_of(filed := self.filed) == self.base else 0
+
+    def read(self, fingerprint: int) -> Fabric | None:
+        """After a restore, the ledger may lack the topology of the machines' own files. Raises LedgerUnavailable."""
+        if not (found := topologies.from_ledger(self._ledger.etcd, fingerprint)) and fingerprint == self._file_now:
+            with suppress(BadInput):  # it has changed again
+                found = topology_cache.load(self._config)
+        return found if found and found.fingerprint == fingerprint else None
 
     @property
     def _file_now(self) -> int:
@@ -61,16 +80,16 @@ class RunningTopology(CachedTopology):
 
     @property
     def outdated(self) -> bool:
-        if self._is_following and time.monotonic() < self._started_at + MEETING_S:
+        if self.is_following and time.monotonic() < self._started_at + MEETING_S:
             return False
-        return bool(self._followed) or self.filed != self.fabric.fingerprint
+        return bool(self._followed) or not self.next_step
 
     def confirm(self) -> None:
         """Before any other call to the ledger, so that a superseded file writes nothing. Raises LedgerUnavailable."""
         if not self._is_confirmed:
             self._applied = last = self._ledger.read_applied()
             is_superseded = bool(last and self.fabric.fingerprint == self._file and self._file in last.supersedes)
-            self.began_wrongly = is_superseded and not self._is_following
+            self.began_wrongly = is_superseded and not self.is_following
             if self.began_wrongly:
                 raise LedgerUnavailable("this node started on a topology that has been replaced")
             self._is_confirmed = True

@@ -151,14 +151,17 @@ class Transport:
         ours = ranks.pop(self._topology)
         return any(theirs.is_at_work and (theirs > ours or not self.live(PROBER)) for theirs in ranks.values())
 
-    def probers_elsewhere(self, dated_after: float) -> int:
-        """The other topology that most of all probers run, if it is dated after then; or 0. Fewer may be strays."""
+    def probers_elsewhere(self, dated_after: float, least: int | None = None) -> int:
+        """The other topology that most probers run, if it is dated after then; or 0. They must be at `least` so many:
+        by default half of all, since fewer may be strays."""
         probers = [label for label in self._peers if label.startswith(f"{PROBER}/")]
         heard = (
             each for label in probers if (each := self._heard.get(label)) and self._collected_at - each.at < LIVE_S
         )
-        counts = Counter(each.fabric for each in heard if each.dated > dated_after and each.fabric != self.fabric)
-        return next((fabric for fabric, count in counts.items() if 2 * count > len(probers)), 0)
+        apart = (each for each in heard if each.fabric != self.fabric and each.topology != self._topology)
+        counts = Counter(each.fabric for each in apart if each.dated > dated_after)
+        count, fabric = max(((count, fabric) for fabric, count in counts.items()), default=(0, 0))
+        return fabric * (count >= (len(probers) / 2 if least is None else least))
 
     def lacking(self, filed: int) -> list[str]:
         """The nodes for which a prober waits before it changes to that file: the probers that it works with, and at

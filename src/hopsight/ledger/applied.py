@@ -7,12 +7,14 @@ from hopsight.ledger import codec, keys, topologies
 from hopsight.ledger.etcd.calls import Etcd, get, holds, put, unchanged_since
 
 MOST_SUPERSEDED = 1000  # chosen: the file of the api node that applies is always among the newest
+STEPS_KEPT = 16  # chosen: the probers may be half a minute behind, with a change every 2 s
 
 
 def apply(
-    etcd: Etcd, fingerprint: int, encoded: bytes, signed: Signed, replaced: Iterable[int], since: int
+    etcd: Etcd, fingerprint: int, encoded: bytes, signed: Signed, replaced: Iterable[int], since: int, after: int = 0
 ) -> Applied | None:
-    """None if another was applied after the revision `since`. A repeat returns the first. Raises LedgerUnavailable."""
+    """None if another was applied after the revision `since`. A repeat returns the first. Raises LedgerUnavailable.
+    `after` is the fingerprint of the topology that is being watched, if this one is a small step from it."""
     while True:
         topologies.store(etcd, fingerprint, encoded)
         (stored,) = etcd.read(get(keys.APPLIED))
@@ -26,7 +28,10 @@ def apply(
         if stored and stored[0].mod_revision > since:
             return None
         number = last.number + 1 if last else 1
-        applied = Applied(number=number, fingerprint=fingerprint, supersedes=supersedes, **dict(signed))
+        base, steps = _descent(last, after)
+        applied = Applied(
+            number=number, fingerprint=fingerprint, supersedes=supersedes, base=base, steps=steps, **dict(signed)
+        )
         # It is listed again, or an archiver that has just taken it for old could still drop it.
         key = keys.numbered(keys.TOPOLOGY, fingerprint)
         if listed := etcd.read(get(key))[0]:
@@ -34,3 +39,11 @@ def apply(
             writes = [put(key, listed[0].value), put(keys.APPLIED, codec.encode_model(applied)), etcd.deadline()]
             if etcd.txn(unchanged, writes).succeeded:
                 return applied
+
+
+def _descent(last: Applied | None, after: int) -> tuple[int, tuple[int, ...]]:
+    """The one that is being watched stays among the steps, however many are applied before the probers change."""
+    if not (last and after and (base := last.base_of(after)) == last.base_of(last.fingerprint)):
+        return after, ()
+    steps = [each for each in dict.fromkeys((*last.steps, last.fingerprint)) if each != after]
+    return base, (*steps[1 - STEPS_KEPT :], after)

@@ -7,6 +7,7 @@ ledger. One leaves the archive after the last outcomes that may have been planne
 
 import time
 import zlib
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import fields
 from typing import Any, NoReturn
@@ -64,10 +65,12 @@ def store(etcd: Etcd, fingerprint: int, encoded: bytes) -> None:
     etcd.txn([written(key, 0), *present], [put(key, codec.pack(items=list(parts)))])
 
 
-def keep_stored(etcd: Etcd, fingerprint: int, encoded: bytes) -> NoReturn:
+def keep_stored(etcd: Etcd, in_use: Callable[[], Iterable[Fabric]]) -> NoReturn:
     while True:
         with suppress(LedgerUnavailable):
-            store(etcd, fingerprint, encoded)
+            for fabric in in_use():
+                if not etcd.read(get(keys.numbered(keys.TOPOLOGY, fabric.fingerprint), keys_only=True))[0]:
+                    store(etcd, fabric.fingerprint, encode(fabric))
             time.sleep(RECHECK_S)
         time.sleep(RETRY_S)
 
@@ -110,7 +113,8 @@ class TopologyArchiver:
         listed, seals, applied = self._etcd.read(
             get_under(keys.TOPOLOGY, keys_only=True), get(keys.SEAL_COUNTER), get(keys.APPLIED)
         )
-        needed = [codec.decode_model(Applied, entry.value).fingerprint for entry in applied]  # by nodes that start
+        last = codec.decode_model(Applied, applied[0].value) if applied else None
+        needed = (last.fingerprint, *last.steps) if last else ()  # by nodes that start
         identity = self._index.prove().value.decode() if listed else ""
         for age, entry in enumerate(sorted(listed, key=lambda entry: -entry.mod_revision)):
             fingerprint = keys.number_in(entry.key)

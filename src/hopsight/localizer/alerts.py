@@ -141,6 +141,7 @@ class AlertWriter:
                 self._reopened[kept.switch], self._lost_open[kept.switch] = kept, known.state != "resolved"
         for event in news:
             self._learn(event)
+        self._own_open = set(filter(self._owns, self._claims))  # a switch may have left the topology since
 
     def _forget(self, lost: AlertEvent) -> None:
         """The ledger has gone back, as after a restore. It would refuse any event that followed this one."""

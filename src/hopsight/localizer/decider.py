@@ -44,6 +44,7 @@ class Decider(ABC):
         self.counters: Counter[str] = Counter() if counters is None else counters
         self._writer = AlertWriter(alerts_client, self.counters, owns=owns)
         self.in_charge = self.is_warm = False  # warm: it has a full window of evidence
+        self.may_lead = True  # unless it is a successor that is still learning: see seat.py
         self._now = self._fed_at = self._passed_at = self._published_at = -math.inf
         self._active_since = math.inf
         self._stalled_at = self._told_at = self._reported_at = self._cut_off_at = self._yields_until = -math.inf
@@ -144,7 +145,7 @@ class Decider(ABC):
         has_listened = now - max(self._active_since, self._stalled_at) > STALL_S
         # A newcomer would tell the other cells that its own has no fault.
         may_presume = self._peers.cells == 1 or now - self._active_since > STALL_S
-        in_charge = all(
+        in_charge = self.may_lead and all(
             (fitness, rank) > (heard[name], own) if name in heard else has_listened or (may_presume and own < rank)
             for name, rank in others.items()
         )

@@ -2,7 +2,7 @@
 how a decider reaches its answers.
 
 Cells fail apart. One that raises an exception starts afresh by itself, and one that is overloaded gets only the time
-that the others leave.
+that the others leave. A change of topology reaches a cell through seat.py.
 """
 
 import math
@@ -12,16 +12,17 @@ from functools import partial
 
 import structlog
 
-from hopsight.cluster.holders import Holders
+from hopsight.cluster.holders import Holders, VersionsHeld, untagged
 from hopsight.cluster.liveness import STALE_S
-from hopsight.cluster.messages import LedgerClient, Peers, aged
+from hopsight.cluster.messages import LedgerClient, Peers, Watching, aged
+from hopsight.cluster.versions import Version, Versions
 from hopsight.localizer.cell import site_of
-from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.decider import PASS_S, PUBLISH_S, Decider
 from hopsight.localizer.experiments.experimenter import Experimenter
 from hopsight.localizer.fence import CellLedgerClient, Tenure
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
+from hopsight.localizer.seat import LEARNING_S, Seat, SeatLedgerClient, SeatPeers
 from hopsight.plan.site import Site
 
 FIRST_REST_S, LONGEST_REST_S = 0.05, 5.0  # from the sixth error in a row, long enough for a standby to take over
@@ -35,12 +36,16 @@ log = structlog.get_logger()
 class HeldCell:
     """A cell's decider, the messages that wait for it, and what it has lately cost."""
 
-    def __init__(self, site: Site, tenure: Tenure) -> None:
-        self.number, self.site, self.tenure = tenure.owner.cell, site, tenure
-        self.decider: Decider | None = None
-        self.received: list[tuple[str, tuple, float]] = []  # each with the time at which it came
+    def __init__(self, tenure: Tenure) -> None:
+        self.number, self.tenure = tenure.owner.cell, tenure
+        self.seated: list[tuple[Seat, Decider]] = []  # its decider, and then any successor
+        self.received: list[tuple[str, tuple, float, Version]] = []  # each with the time at which it came
         self.due_at = self.started_at = self.rests_until = self._charged_at = -math.inf
         self._rest_s, self._spent_s = FIRST_REST_S, 0.0
+
+    @property
+    def decider(self) -> Decider | None:
+        return self.seated[0][1] if self.seated else None
 
     def spent_s(self, now: float) -> float:
         return self._spent_s * math.exp((self._charged_at - now) / LOAD_MEMORY_S)
@@ -51,7 +56,7 @@ class HeldCell:
     def rest(self, now: float) -> None:
         """Drops the decider after an error. Each error in a row doubles the wait for the next decider."""
         rest_s = FIRST_REST_S if now - self.started_at > SOUND_AFTER_S else self._rest_s
-        self.decider, self.received, self._rest_s = None, [], min(2 * rest_s, LONGEST_REST_S)
+        self.seated, self.received, self._rest_s = [], [], min(2 * rest_s, LONGEST_REST_S)
         self.due_at = self.rests_until = now + rest_s
 
 
@@ -65,6 +70,7 @@ class LocalizerNode:
         decider: Callable[..., Decider] | None = None,
         stopwatch: Callable[[], float] = float,
         survives_errors: bool = False,
+        versions: Versions | None = None,
     ) -> None:
         """`alerts_client` keeps alerts from queueing behind coverage. The defaults are a simulation's:
         computing takes no time, and an exception ends the run."""
@@ -77,6 +83,13 @@ class LocalizerNode:
         self._now = -math.inf
         self.counters: Counter[str] = Counter()
         self.cells: dict[int, HeldCell] = {}
+        self._versions = versions or Versions(site)
+        self._versions.prepare = self._prepare
+
+    def _prepare(self, version: Version) -> None:
+        for cell in list(self.cells.values()):
+            for seat, _ in list(cell.seated):
+                seat.prepare(version)
 
     def wakes_for_messages(self) -> bool:
         """Waking is much of a quiet node's cost. With several cells it is enough to read the messages at each pass."""
@@ -88,11 +101,16 @@ class LocalizerNode:
     def tick(self, received: list[tuple[str, tuple]], now: float) -> float:
         """Returns when it next has something to do."""
         self._now, turn_ends = now, self._stopwatch() + TURN_S
-        parts = [(sender, *part) for sender, message in received for part in self._holders.open(sender, message)]
+        letters = (
+            (sender, *untagged(message)) for sender, message in received if not isinstance(message, VersionsHeld)
+        )
+        parts = [(sender, tag, *part) for sender, whole, tag in letters for part in self._holders.open(sender, whole)]
         has_all = self._take_share(now)
-        for sender, number, message in parts:
-            if (cell := self.cells.get(number)) and now >= cell.rests_until:
-                cell.received.append((sender, message, now))
+        for sender, tag, number, message in parts:
+            if not (version := self._versions.current if isinstance(message, Watching) else self._versions.tagged(tag)):
+                self.counters["letters_of_unknown_topology"] += 1
+            elif (cell := self.cells.get(number)) and now >= cell.rests_until:
+                cell.received.append((sender, message, now, version))
                 cell.due_at = min(cell.due_at, now + self._gather_s)
         due = [cell for cell in self.cells.values() if now >= (cell.due_at if self._gather_s else cell.rests_until)]
         for cell in sorted(due, key=lambda cell: cell.spent_s(now)):
@@ -111,8 +129,7 @@ class LocalizerNode:
         wanted = self._share.wanted(self.cells, warm.union(self.owned()), now)
         self.cells = {number: self.cells[number] for number in wanted if number in self.cells}
         if missing := [number for number in wanted if number not in self.cells]:
-            site, number = self._site, missing[0]
-            self.cells[number] = HeldCell(site_of(site, number), Tenure(number, len(site.cells), self._peers.name))
+            self.cells[missing[0]] = HeldCell(Tenure(missing[0], len(self._site.cells), self._peers.name))
         self._share.announce(self.cells, warm.intersection(self.cells), now)
         return len(missing) <= 1
 
@@ -120,30 +137,42 @@ class LocalizerNode:
         waiting, cell.received = cell.received, []
         if waiting and now - waiting[0][2] > STALE_S:  # as the transport does with what a pause has held up
             waiting = [letter for letter in waiting if now - letter[2] <= STALE_S]
-        decider = cell.decider or self._start(cell, now)
-        received = [(sender, aged(message, now - at) if at < now else message) for sender, message, at in waiting]
-        cell.due_at = decider.tick(received, now)
+        self._fill_seats(cell, now)
+        letters = [(sender, aged(it, now - at) if at < now else it, version) for sender, it, at, version in waiting]
+        cell.due_at = min(
+            decider.tick([(sender, seat.heard(message, version)) for sender, message, version in letters], now)
+            for seat, decider in cell.seated
+        )
 
-    def _start(self, cell: HeldCell, now: float) -> Decider:
+    def _fill_seats(self, cell: HeldCell, now: float) -> None:
+        match cell.seated:
+            case []:
+                cell.started_at = now
+                self._start(cell, now)
+            case [(seat, _)] if now - seat.began_at >= seat.drift.replaced_at_age_s:
+                self._start(cell, now)
+            case [_, (seat, successor)] if now - seat.began_at >= LEARNING_S:
+                cell.seated, seat.is_learning, successor.may_lead = cell.seated[1:], False, True
+                self.counters["deciders_replaced"] += 1
+
+    def _start(self, cell: HeldCell, now: float) -> None:
+        """Seats a decider on the version that the fleet runs: as the successor, if the cell has a decider."""
+
         def deliver(answer: Callable[[], None]) -> None:
-            if cell.decider is decider and self.cells.get(cell.number) is cell:
+            if (seat, decider) in cell.seated and self.cells.get(cell.number) is cell:
                 self._guarded(cell, answer)
 
-        cell.started_at, site = now, self._site
-        peers = CellPeers(self._peers, self._holders, cell.number, self._share.holders)
+        seat, site = Seat(self._versions, cell.number, now), self._versions.current.site
+        peers = SeatPeers(seat, self._peers, self._holders, cell.number, self._share.holders)
         cell_size = (site.probing.cell_size or 0) * (len(site.cells) > 1)
         ledger_clients = [
-            CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver) for ledger_client in self._ledger_clients
+            SeatLedgerClient(seat, CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver))
+            for ledger_client in self._ledger_clients
         ]
-        owns = partial(self._owns, cell.number)
-        decider: Decider = self._new_decider(cell.site, peers, *ledger_clients, self.counters, owns, cell.tenure.renew)
-        cell.decider = decider
-        return decider
-
-    def _owns(self, cell: int, switch: str) -> bool:
-        """The first cell answers for the alerts of switches that the topology no longer has."""
-        number = self._site.fabric.number.get(switch)
-        return cell == (0 if number is None else self._site.cells.of_switch[number])
+        own = site_of(site, cell.number)
+        decider: Decider = self._new_decider(own, peers, *ledger_clients, self.counters, seat.owns, cell.tenure.renew)
+        seat.is_learning, decider.may_lead = bool(cell.seated), not cell.seated
+        cell.seated.append((seat, decider))
 
     def _guarded(self, cell: HeldCell, work: Callable[[], None]) -> None:
         """A cell's holders hear the same evidence, so what makes one raise an exception would end them all at once.

@@ -25,6 +25,7 @@ def run(config: Config, name: str) -> None:
         node.ledger_client(),
         stopwatch=time.monotonic,
         survives_errors=True,
+        versions=node.versions,
     )
 
     def tick(received: list[tuple[str, tuple]]) -> float:

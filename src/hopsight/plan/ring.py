@@ -1,5 +1,7 @@
 """Room for the probes of the rounds now alive, in one array, so that a compiled loop finds any by indexing."""
 
+import copy
+
 import numpy as np
 
 from hopsight.base.jit import step
@@ -20,6 +22,12 @@ class Ring:
         self._spans: dict[int, tuple[int, int]] = {}
         self._slot_of: dict[int, tuple[int, int]] = {}
         self._holder: dict[tuple[int, int], int] = {}
+
+    def sibling(self) -> "Ring":
+        """It has its rounds among the same rows, but a token finds only those that it claimed itself."""
+        other = copy.copy(self)
+        other.slots, other._slot_of, other._holder = np.zeros_like(self.slots), {}, {}
+        return other
 
     def claim(self, first: int, prober: int, slot: int, count: int, mask: int) -> np.ndarray | None:
         """The round's rows, with whatever was in them; None if there is no room."""

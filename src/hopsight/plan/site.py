@@ -48,9 +48,15 @@ class Site:
     @property
     def fingerprint(self) -> int:
         """Two nodes read each other's messages, and each other's probes, rightly only if this is equal."""
+        return self.fabric.fingerprint ^ self.settings
+
+    @property
+    def settings(self) -> int:
+        """What goes into that besides the topology. It is the same for all versions that nodes can change between."""
+        cells = [len(self.cells), self.probing.cell_size] * (len(self.cells) > 1)
         probes = self.probing.port, [(traffic.dscp, traffic.mark) for traffic in self.probing.classes.values()]
         core = ["experiments"] * self.probing.experiments
-        return self.fabric.fingerprint ^ zlib.crc32(repr((*probes, *self.cells.names[1:], *core)).encode())
+        return zlib.crc32(repr((*probes, *cells, *core)).encode())
 
     @cached_property
     def cells(self) -> Cells:

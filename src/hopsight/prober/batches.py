@@ -66,6 +66,14 @@ class Batches:
     def all_reported(self) -> bool:
         return not self._asking and not self._committed
 
+    @property
+    def is_asking(self) -> bool:
+        return self._asking
+
+    def close_follow_up(self) -> None:
+        """A batch is of one topology, so those that have any round take no more."""
+        self._for_follow_up[:] = [batch for batch in self._for_follow_up if not batch.rounds]
+
     def ready(self, now: float) -> bool:
         """Whether a batch can be committed now. The ledger takes a prober's batches one at a time, in order."""
         if self._asking or now < self._resting_until:

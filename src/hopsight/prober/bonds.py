@@ -9,6 +9,7 @@ from hopsight.cluster.messages import SORTS, BondShares
 from hopsight.plan.rounds import join, pick
 from hopsight.plan.site import Site
 from hopsight.topology.graph import BOUNCE, WAYS
+from hopsight.topology.renumbering import Renumbering, carry
 
 HALF_LIFE_S = 3.0  # chosen: a third of the time over which a switch earns `healthy`
 
@@ -19,6 +20,9 @@ class BondCredit:
         self._fabric, self._runs = fabric, np.zeros((len(fabric), 3))  # as in BondShares, fading
         is_bonded, nics = fabric.bond_mate != np.arange(len(fabric.bond_mate)), np.bincount(fabric.nic_switch)
         self._bonded = np.bincount(fabric.nic_switch, is_bonded) / nics.clip(1)  # for each switch, that share of NICs
+
+    def take_over(self, old: "BondCredit", change: Renumbering) -> None:
+        carry(change.switches, old._runs, self._runs)
 
     def hear(self, shares: BondShares) -> None:
         is_listed = (shares.tors >= 0) & (shares.tors < len(self._runs))

@@ -6,6 +6,7 @@ import numpy as np
 
 from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import COUNT, SORTS, cell_of
+from hopsight.cluster.translation import segments_in
 from hopsight.plan.rounds import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
 from hopsight.plan.site import Site
 from hopsight.prober.tuning import (
@@ -19,6 +20,12 @@ from hopsight.prober.tuning import (
     TRIED_RATE,
 )
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP, WAYS
+from hopsight.topology.renumbering import Renumbering, carry
+
+
+def flows_in(change: Renumbering, flows: np.ndarray) -> np.ndarray:
+    """In another version of the topology. If its links differ, a loopback's key no longer gives the same route."""
+    return segments_in(change, pick(flows, (flows["kind"] != SWITCHES) | change.keeps_links))
 
 
 class Boosts:
@@ -27,6 +34,10 @@ class Boosts:
         self._size = BOOST_DROPS / site.promise.loss
         self._owed_until, self._is_tried = np.zeros(racks), np.zeros(racks, bool)
         self.flows = np.zeros(0, SEGMENT)  # their `runs` are those still to be sent; the marked ones come first
+
+    def take_over(self, old: "Boosts", change: Renumbering) -> None:
+        carry(change.racks, old._owed_until, self._owed_until)
+        self.flows = flows_in(change, old.flows)
 
     def give_way(self, ordered: np.ndarray) -> None:
         """A rack for which many probes a second are ordered gets no boost, which would take their room."""

@@ -28,6 +28,8 @@ from hopsight.prober.tuning import (
     VERIFY_NIC_SHARE,
     VERIFY_SLICES,
 )
+from hopsight.topology.graph import NONE
+from hopsight.topology.renumbering import Renumbering, carry
 
 FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
 EDGES_S = 2 * SLICE_S  # a second may take in part of a slice at each end
@@ -60,6 +62,15 @@ class NicCaps:
         self._sent: deque[tuple[float, np.ndarray]] = deque()
         self._lent: list[tuple[int, int]] = []
         self._withheld = np.zeros(len(site.rack_of), np.int32)
+
+    def take_over(self, old: "NicCaps", change: Renumbering) -> None:
+        """From the one for the last version of the topology."""
+        carry(change.nics, old._accounts, self._accounts)
+        carry(change.nics, old._withheld, self._withheld)
+        carry(change.racks, old._owned_since, self._owned_since)
+        carry(change.racks, old._shared_at, self._shared_at)
+        self._sending = _renumbered(old._sending, change)
+        self._sent.extend((at, _renumbered(charges, change)) for at, charges in old._sent)
 
     def restrict(self, restriction: Restriction, load: NicLoad) -> None:
         """A NIC whose limit is below its rack's is charged the difference, for as long as that limit lasts."""
@@ -142,6 +153,13 @@ class NicCaps:
         )  # fmt: skip
         self._sending = charges[:charged]
         return pieces[:filled].view(np.uint8).copy().view(SEGMENT), kept
+
+
+def _renumbered(charges: np.ndarray, change: Renumbering) -> np.ndarray:
+    nics = change.nics[charges["nic"]]
+    charges = charges.compress(nics != NONE)
+    charges["nic"] = nics[nics != NONE]
+    return charges
 
 
 @kernel

@@ -27,6 +27,7 @@ from hopsight.prober.tuning import (
     TIMING_S,
 )
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
+from hopsight.topology.renumbering import Renumbering, carry, renumbered
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.tokens import slot_of
 
@@ -58,6 +59,18 @@ class Delays:
         self._stride, self._heard, self._next_slice, self._timed_at = 64, 0, 0, 0.0
         self._quick_s, self._racks = 0.0, range(0)  # no loopback that came home sooner can have waited in a queue
 
+    def take_over(self, old: "Delays", change: Renumbering, racks: range) -> None:
+        """From the one for the last version of the topology. `racks` are this prober's now."""
+        carry(np.append(change.racks, len(self._kept)), old._counts, self._counts)
+        carry(change.racks, old._kept, self._kept)
+        carry(change.ports, old._ports, self._ports)
+        ports = renumbered(change.ports, old._witnesses["ports"])
+        is_kept = ((ports == NONE) == (old._witnesses["ports"] == NONE)).all(axis=1)
+        self._witnesses[is_kept], self._witnesses["ports"][is_kept] = old._witnesses[is_kept], ports[is_kept]
+        self._slices, self._first_reply, self._totals = old._slices, old._first_reply, old._totals
+        self._stride, self._next_slice, self._timed_at = old._stride, old._next_slice, old._timed_at
+        self._quick_s, self._racks = old._quick_s, racks
+
     def sample(self, tickets: np.ndarray, arrivals: np.ndarray) -> None:
         """Of replies as they are read. `arrivals` may be the longer."""
         first, self._heard = -self._heard % self._stride, self._heard + len(tickets)
@@ -75,7 +88,7 @@ class Delays:
         wanted = self._site.probing.delay_samples * min(now - self._timed_at, 2 * TIMING_S)
         self._stride, self._heard, self._sample, self._timed_at = math.ceil(self._heard / wanted) | 1, 0, [], now
         slots = tickets >> INDEX_BITS
-        for sent in rounds:
+        for sent in (sent for sent in rounds if sent.plan.topology in (0, self._site.fabric.fingerprint)):
             if sent.is_baseline and len(own := np.flatnonzero(slots == slot_of(sent.first, sent.plan.round))):
                 self.time(sent, (tickets[own] & (MAX_BATCH - 1)) ^ self._site.tokens.mask(sent.first), arrivals[own])
 

@@ -15,6 +15,7 @@ from hopsight.prober.marks import Marks
 from hopsight.prober.unmarked import TELL_S, UnmarkedReports
 from hopsight.topology.graph import NONE
 from hopsight.topology.numbering import numbering_of
+from hopsight.topology.renumbering import Renumbering, carry
 
 
 class Experiments:
@@ -25,6 +26,11 @@ class Experiments:
         classes = site.probing.classes.values()
         self._plain, self._marks = np.array([(each.dscp, each.mark) for each in classes], np.uint8).T
         self._told_at = -math.inf
+
+    def take_over(self, old: "Experiments", change: Renumbering) -> None:
+        """From the one for the last version of the topology: all but its arms."""
+        carry(change.switches, old.marks.keeps, self.marks.keeps)
+        self.unmarked.numbers = old.unmarked.numbers
 
     def follow(self, follow_up: FollowUpPlanner, now: float) -> None:
         """Call it before each round is planned."""

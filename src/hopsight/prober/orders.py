@@ -1,6 +1,7 @@
 """The latest orders of each cell, joined into one set that keeps within the fleet's allowance of marked probes."""
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -29,6 +30,12 @@ class OrderBook:
         # Those that the first cell with fresh orders reaches, so that all probers go by one list; and its `running_s`.
         self.probers: tuple[tuple[str, ...], float] = (), -np.inf
         self._first = len(site.cells)
+
+    def take_over(self, old: "OrderBook", translate: Callable[[Orders], Orders]) -> None:
+        """From the one for the last version of the topology."""
+        self._standing = {cell: replace(it, orders=translate(it.orders)) for cell, it in old._standing.items()}
+        self._boosts = [translate(Orders(NO_SEGMENTS, boosts=boosts)).boosts for boosts in old._boosts]
+        self.probers, self._first = old.probers, old._first
 
     def take(self, cell: int, orders: Orders, now: float, running_s: float) -> bool:
         """Whether they may change what this prober does. Orders that do not fit the fabric are ignored."""

@@ -120,6 +120,11 @@ class Sender:
         if all(other.done() for other in others):
             self._finish()
 
+    def finish_slice(self) -> None:
+        """Waits for any thread that is still sending."""
+        if self._under_way:
+            self._finish()
+
     def _finish(self) -> None:
         assert self._under_way
         (work, began_at, own, others), self._under_way = self._under_way, None

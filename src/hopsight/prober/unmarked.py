@@ -25,7 +25,7 @@ class UnmarkedReports:
     def __init__(self, site: Site, numbering: Numbering, prober: int) -> None:
         self._site, self._numbering, self._prober = site, numbering, prober
         self._tallies: list[tuple[np.ndarray, np.ndarray]] = []  # each with its rows' cells
-        self._numbers = Counter[int]()
+        self.numbers = Counter[int]()
 
     def tally(self, sent: Round, nics: np.ndarray, is_whole: bool, now: float) -> None:
         """A round that has been looked over. `nics` is `Flights.nics`. Unless it `is_whole`, the prober may itself have
@@ -45,9 +45,9 @@ class UnmarkedReports:
             fold_losses(graph, self._numbering, losses, loss_cells)
             told = by_cell(losses, loss_cells)
         hearers = range(len(self._site.cells)) if to_all else sorted({*tallied, *told})
-        self._numbers.update(hearers)
+        self.numbers.update(hearers)
         return {
-            cell: Unmarked(tallied.get(cell, NO_TALLIES), told.get(cell, NO_LOSSES), self._numbers[cell])
+            cell: Unmarked(tallied.get(cell, NO_TALLIES), told.get(cell, NO_LOSSES), self.numbers[cell])
             for cell in hearers
         }
 

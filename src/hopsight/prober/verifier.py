@@ -42,6 +42,7 @@ class Job:
     counts: np.ndarray
     avoided: Avoided
     until: float
+    asked: Verification
 
 
 @dataclass(eq=False)
@@ -63,6 +64,14 @@ class Verifier:
     def follow(self, wanted: Sequence[Verification], now: float) -> None:
         """Those that the ledger has. Each is sent for its own time from when it is first heard of, and no longer."""
         self._jobs = {asked.id: self._jobs.get(asked.id) or self._job_of(asked, now) for asked in wanted}
+
+    def change_to(self, site: Site, caps: NicCaps) -> None:
+        """Another version of the topology. Each job keeps its counts, and finds its legs again by their names."""
+        self._site, self._caps = site, caps
+        for job in self._jobs.values():
+            new = self._job_of(job.asked, 0.0)
+            job.streams, job.senders, job.avoided = new.streams, new.senders, new.avoided
+            job.rates = np.minimum(job.rates, new.rates)
 
     def counts(self) -> dict[str, np.ndarray]:
         """For each verification: by leg, class and COUNTS."""
@@ -131,7 +140,9 @@ class Verifier:
         senders = np.where(is_loopback, reach_of(site.graph).sum(axis=0)[streams["first"] * is_loopback], 1)
         ports = {self._port(lower, upper) for upper, lower in asked.avoided_links} - {NONE}
         avoided = Avoided(tuple(ports), tuple(number[name] for name in asked.avoided_switches if name in number))
-        return Job(streams, rates, senders, np.zeros((len(streams), len(COUNTS)), int), avoided, now + asked.seconds)
+        return Job(
+            streams, rates, senders, np.zeros((len(streams), len(COUNTS)), int), avoided, now + asked.seconds, asked
+        )
 
     def _stream_of(self, leg: Leg) -> tuple | None:
         fabric = self._site.fabric

@@ -9,6 +9,7 @@ import numpy as np
 from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.either import TOGETHER_S, is_total
 from hopsight_lab.checks.limits import AFTERMATH_S, CRITICAL_RATE, NOTICE_S
+from hopsight_lab.network.churn import listed_elsewhere
 from hopsight_lab.record.record import Episode, Fault, Record
 
 Notice = tuple[str, str]  # its kind and switch
@@ -39,6 +40,8 @@ def notices_true(record: Record) -> Iterator[str]:
     for episode in record.episodes:
         for notice in _made_true(record, episode):
             spans[notice].append((episode.start, downtime.deadline(episode.end, AFTERMATH_S)))
+    for tor, start, end in listed_elsewhere(record.scenario):
+        spans["host_moved", tor].append((start, downtime.deadline(end, AFTERMATH_S)))
     always = {("host_moved", tor) for tor in record.misplaced_racks}
     always |= {(kind, tor) for kind in LATE for tor in record.layout.tiers["tor"] if record.scenario.noise.busy_hosts}
     for reading in record.coverage:

@@ -11,12 +11,12 @@ PATIENCE_S = 60.0  # for an API that another event has taken away
 
 def work_on(client: Client, switch: str, wait: Callable[[], None]) -> tuple[float, float]:
     """Keeps the switch in maintenance until `wait` returns. Says when the API confirmed its start and its end."""
-    started_at = _insist(lambda: client.start_maintenance(switch, by="drill"))
+    started_at = insist(lambda: client.start_maintenance(switch, by="drill"))
     wait()
-    return started_at, _insist(lambda: client.end_maintenance(switch))
+    return started_at, insist(lambda: client.end_maintenance(switch))
 
 
-def _insist(call: Callable[[], object]) -> float:
+def insist(call: Callable[[], object]) -> float:
     deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:
         with suppress(ApiUnavailable):

@@ -18,6 +18,7 @@ from hopsight.base.inputs import BadInput
 from hopsight.cluster.supervisor import cpu_seconds, peak_rss_mb
 from hopsight_lab.checks.limits import OUTCOME_S, RECOVERY_S
 from hopsight_lab.cluster.local import Cluster, Wire
+from hopsight_lab.drill.churn import apply_each
 from hopsight_lab.drill.failures import Failures
 from hopsight_lab.drill.planned_work import work_on
 from hopsight_lab.drill.watchers import Watchers, read_again
@@ -97,7 +98,7 @@ class _Drill:
 
     def run(self) -> None:
         cluster, sample, launched_at = self._cluster, self._scenario.record.sample, time.time()
-        with ThreadPoolExecutor(len(self._scenario.events) + 2) as pool, cluster:
+        with ThreadPoolExecutor(len(self._scenario.events) + 3) as pool, cluster:
             try:
                 with Watchers(cluster.new_client, self._out, sample):
                     cluster.wait_until_ready(lambda missing: self._progress(f"waiting for {missing}", 0))
@@ -134,11 +135,13 @@ class _Drill:
         started_at = lab.start_recording()
         self._zero = time.monotonic() - (time.time() - started_at)
         events = [pool.submit(self._carry_out, index) for index in range(len(self._scenario.events))]
+        churn = pool.submit(apply_each, self._scenario, self._cluster.new_client, self._sleep_until)
         self._watch_until(duration, "running")
         lab.stop_recording()
         used_s = {role: total_s - before_s[role] for role, total_s in self._cpu_seconds().items()}
         self._localizer_cores = cores_between(localizers_s, self._cluster.nodes.localizer_cpu_seconds(), duration)
         (self._out / files.EVENTS).write_text("".join(json.dumps(event.result()) + "\n" for event in events))
+        churn.result()
         return used_s
 
     def _carry_out(self, index: int) -> dict[str, Any]:

@@ -213,6 +213,13 @@ class HostsSwapped(Strict):
     other: str
 
 
+class Churn(Strict):
+    """The system is given a changed topology every so many seconds: see network/churn.py."""
+
+    host_every: float | None = Field(None, gt=0, description="a host is removed, added or moved")
+    switch_every: float | None = Field(None, gt=0, description="a switch or a link is removed or added")
+
+
 class SwitchFault(Timed):
     kind: Literal["loss", "blackhole", "corruption", "switch_down"]
     switch: str
@@ -320,6 +327,7 @@ class Scenario(Strict):
     nic_cap: int = Field(Probing().nic_cap, gt=0)
     classes: list[Literal["default", "storage"]] = Field(["default"], min_length=1)
     topology_mistakes: list[HostsSwapped] = []
+    topology_churn: Churn | None = None
     probing: Probing = Field(Probing(), description="the system's own settings, for experiments; no drill needs it")
     settings: dict[str, Any] = Field(
         {}, description="more sections for a real cluster's configuration, such as `notify`"
@@ -376,6 +384,8 @@ class Scenario(Strict):
         for glob in self.fabric.unmirrored:
             if not self.fabric.matching(glob):
                 raise ValueError(f"fabric.unmirrored: no switch {glob}")
+        if self.topology_churn and not isinstance(self.fabric, Shape):
+            raise ValueError("topology_churn: needs a fabric that is given by its shape, not by a file")
         for index, mistake in enumerate(self.topology_mistakes):
             for field, host in (("name", mistake.name), ("other", mistake.other)):
                 if not (self.fabric.tier_of(host) == "host" and self.fabric.has(host)):

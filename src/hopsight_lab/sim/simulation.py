@@ -9,16 +9,19 @@ import numpy as np
 
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.api import coverage as console
+from hopsight.api.mixed_views import MixedViews
 from hopsight.api.restricted import Restricted
 from hopsight.base.config import Promise, localizer_name
 from hopsight.base.records import Maintenance, Seal
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
+from hopsight.cluster.versions import Versions
 from hopsight.localizer.node import LocalizerNode
 from hopsight.plan.site import Site
 from hopsight.prober.prober import Prober
 from hopsight.topology.load import build_fabric
 from hopsight_lab.checks.coverage import READ_AFTER_END_S
 from hopsight_lab.drill.runner import length_s
+from hopsight_lab.network.churn import Edit, edited, steps_of
 from hopsight_lab.network.clos import topology_as_told, topology_of
 from hopsight_lab.network.model import Network
 from hopsight_lab.record.layout import Layout
@@ -32,6 +35,7 @@ from hopsight_lab.sim.nodes import Letters, SimulatedLedgerClient, SimulatedNode
 from hopsight_lab.sim.on_call import OnCall
 from hopsight_lab.sim.outcomes import outcomes_of
 from hopsight_lab.sim.ports import Ports, SimulatedWire
+from hopsight_lab.sim.topologies import Tick, Topologies
 
 BOOT, WARM_UP_S = 1000.0, 3.0  # a monotonic clock does not start at 0 either
 ZERO = BOOT + WARM_UP_S
@@ -45,8 +49,10 @@ class Simulation:
         scenario.record.sample = max(scenario.record.sample, 1 if scenario.probe_budget else SAMPLE)
         fabric, secret = build_fabric(topology_of(scenario)), f"seed {scenario.seed}".encode()
         told = build_fabric(topology_as_told(scenario)) if scenario.topology_mistakes else fabric
-        self.site = Site.of(told, Promise(), scenario.system_probing, secret)
+        site_of = partial(Site.of, promise=Promise(), probing=scenario.system_probing, secret=secret)
+        self.site = site_of(told)  # as it is at the start
         self._agenda, self._random = Agenda(BOOT), Random(scenario.seed)
+        self._topologies = Topologies(self._agenda, self.site, site_of)
         self._network = Network(scenario, fabric, origin=BOOT)
         self.seals: list[tuple[float, Seal]] = []  # each with its time from second 0
         self.ledger = MemoryLedger(self._agenda, lambda at, seal: self.seals.append((at - ZERO, seal)))
@@ -65,7 +71,7 @@ class Simulation:
 
     def _start(self, name: str) -> None:
         """The processes of one machine, with nothing in memory."""
-        agenda, site, ports, failures = self._agenda, self.site, self._ports, self._failures
+        agenda, site, ports, failures = self._agenda, self._topologies.latest, self._ports, self._failures
 
         def process(role: str, name: str = name) -> SimulatedNode:
             node = SimulatedNode(agenda, failures.roster, role, name, failures.links)
@@ -79,17 +85,29 @@ class Simulation:
         def with_clock(tick: Callable[[Letters, float], float]) -> Callable[[Letters], float]:
             return lambda received: tick(received, agenda.now)
 
+        def serve(node: SimulatedNode, versions: Versions, tick: Tick) -> None:
+            node.serve(self._topologies.taking_in(node, versions, tick) if self.scenario.topology_churn else tick)
+
         ports.open(name)
+        versions = self._topologies.at_start()
         if name in self._network.probers:
             node, number = process(PROBER), self._network.probers.index(name)
-            node.serve(Prober(site, number, SimulatedWire(ports, name), node, ledger_client(node)).tick)
+            prober = Prober(site, number, SimulatedWire(ports, name), node, ledger_client(node), versions=versions)
+            serve(node, versions, prober.tick)
         else:
             node = process(ANALYZER)
-            node.serve(with_clock(Analyzer(site, partial(ports.receive, name), node, ledger_client(node)).tick))
+            analyzer = Analyzer(site, partial(ports.receive, name), node, ledger_client(node), versions=versions)
+            serve(node, versions, with_clock(analyzer.tick))
             for number in range(self.scenario.localizers_each):
-                node = process(LOCALIZER, localizer_name(name, number))
-                self.localizers[node.name] = LocalizerNode(site, node, ledger_client(node), ledger_client(node))
-                node.serve(with_clock(self.localizers[node.name].tick))
+                node, versions = process(LOCALIZER, localizer_name(name, number)), self._topologies.at_start()
+                cells = LocalizerNode(site, node, ledger_client(node), ledger_client(node), versions=versions)
+                self.localizers[node.name] = cells
+                serve(node, versions, with_clock(cells.tick))
+
+    def change_topology(self, at: float, *edits: Edit) -> None:
+        """From then on the system's topology has these edits, and no others. The scenario needs a `topology_churn`."""
+        told = topology_as_told(self.scenario)
+        self._agenda.at(ZERO + at, lambda: self._topologies.apply(build_fabric(edited(told, edits))))
 
     def _plan_events(self) -> None:
         network, duration = self._network, self.scenario.duration
@@ -107,20 +125,24 @@ class Simulation:
                 self._agenda.at(ZERO + moment, self._ports.catch_up)
             self._agenda.at(ZERO + event.at, partial(network.events.begin, index, event, ZERO + event.at))
             self._agenda.at(ZERO + event.ends_at(duration), partial(network.events.end, index))
+        for step in steps_of(self.scenario):
+            self.change_topology(step.at, *step.edits)
         network.recorder.start(ZERO)
         network.recorder.stop(ZERO + duration)
 
     def run(self, watch: Callable[[float, console.Picture], None] = lambda at, picture: None) -> Record:
         """`watch` is shown what the API would answer, several times a second."""
         truth, readings, view, restricted = [], [], console.Reading(), None
+        fabric, mixed = self.site.fabric, MixedViews(self._topologies.fabric, self._topologies.applied)
         for second in range(-1, math.ceil(self._length_s()) + 1):
             for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
                 self._agenda.run_until(now)
                 truth.append(self._network.recorder.drain())
-                view = view.followed_by(self.ledger.read_coverage()[0], now, self.site.fabric)
+                found, fabric = mixed.in_one(self.ledger.read_coverage()[0], fabric)
+                view = view.followed_by(found, now, fabric)
                 alerting = [name for name, event in self.ledger.latest_alerts().items() if event.state != "resolved"]
-                restricted = Restricted.following(restricted, self.site.fabric, self.ledger.read_controls(), now)
-                picture = console.Picture(self.site.fabric, view, alerting, now, restricted=restricted)
+                restricted = Restricted.following(restricted, fabric, self.ledger.read_controls(), now)
+                picture = console.Picture(fabric, view, alerting, now, restricted=restricted)
                 watch(now - ZERO, picture)
             report = picture.report()
             notices = frozenset((notice.kind, notice.switch) for notice in report.notices)

@@ -16,16 +16,26 @@ import numpy as np
 
 from hopsight.base.records import AlertEvent
 from hopsight.ledger import codec, keys
+from hopsight.ledger.alerts.backwards import Positions, open_before
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.alert_files import AlertFiles, AlertHole
-from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Etcd, LedgerUnavailable, Message, get, holds, put
+from hopsight.ledger.etcd.calls import (
+    MAX_TXN_OPS,
+    Etcd,
+    LedgerUnavailable,
+    Message,
+    get,
+    get_under,
+    holds,
+    put,
+    times_written,
+)
 from hopsight.ledger.lineage import Lineage
 from hopsight.ledger.rollback import in_generation
 
 PAGE = 500  # a part of the stored form
 INDEXES_PER_READ = 100
-
-Positions = dict[str, list[int]]  # of each switch's events, ascending
+FEW_PAGES = 3  # chosen: so many are read and decoded in a fraction of a second
 
 
 class GenerationOver(LedgerUnavailable):
@@ -51,7 +61,8 @@ class AlertSummaries:
         start = max(position - 1, 0) // PAGE * PAGE
         if start and next(self.events_at([start])).at > recent:
             start -= PAGE
-        positions = sorted(at for own in self._open_after(start).values() for at in own)
+        found = self._open_without_summaries(start)
+        positions = sorted(at for own in (self._open_after(start) if found is None else found).values() for at in own)
         events = [*self.events_at(positions), *self.events_between(start, position)]
         positions += range(start + 1, position + 1)
         alerts = AlertState(lineage=self.lineage).followed_by(events)
@@ -119,6 +130,21 @@ class AlertSummaries:
         if len(stored) != last - after:
             raise LedgerUnavailable(f"the ledger lacks some of the alert events at positions {after + 1} to {last}")
         return [event.value for event in stored]
+
+    def _open_without_summaries(self, end: int) -> Positions | None:
+        """As `_open_after`, for a page near the feed's end. None if a summary is near, so that that is quick."""
+        if (
+            end <= FEW_PAGES * PAGE
+            or self._read(between(keys.ALERTS_OPEN, end - FEW_PAGES * PAGE, end, keys_only=True))[0]
+        ):
+            return None
+        stored, counter = self._read(get_under(keys.LATEST_ALERT), get(keys.ALERT_COUNTER))
+        latest, last = [codec.decode_alert(event.value) for event in stored], times_written(counter)
+        if last > end + FEW_PAGES * PAGE or sum(event.seq for event in latest) != last:  # each event has its own `seq`
+            return None
+        pages = ((start, self._stored_between(start, start + PAGE)) for start in range(end - PAGE, -1, -PAGE))
+        earlier = (each for start, page in pages for each in reversed([*enumerate(page, start + 1)]))
+        return open_before(self.events_between(end, last), latest, earlier)
 
     def _open_after(self, end: int) -> Positions:
         """`end` is that of a page."""

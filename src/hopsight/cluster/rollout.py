@@ -1,0 +1,96 @@
+"""How running nodes come to a new version of the topology. It has no socket or clock.
+
+The first live prober picks the version that was last applied, and every node fetches and prepares it. Each prober
+changes to it once all the nodes that it reaches say that they hold it. Versions that are applied meanwhile are passed
+over for the newest. A node that starts, or comes back, fetches whatever the probers say that they run.
+"""
+
+import math
+from collections.abc import Callable
+
+from hopsight.cluster.holders import VersionsHeld
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER, Peers
+from hopsight.cluster.versions import Version, Versions
+
+ANNOUNCE_S = 1.0  # chosen: how soon a lost announcement is made good
+REVIEW_S = 0.05  # chosen: a change of version takes three of these
+KEPT_S = 10.0  # derived: after a prober has left a version, its last round is looked at for 8 s
+LEAST_REST_S, LONGEST_REST_S = 0.5, 10.0  # chosen: between one change and the choice of the next
+REST_PER_PREPARING = 4  # chosen: so that preparing takes at most a fifth of any node's time
+ROLES = PROBER, ANALYZER, LOCALIZER
+
+
+class Rollout:
+    def __init__(self, versions: Versions, peers: Peers, role: str, fetch: Callable[[int], Version | None]) -> None:
+        """`fetch` never waits. It is called until it gives the version of that fingerprint."""
+        self._versions, self._peers, self._role, self._fetch = versions, peers, role, fetch
+        self.wanted = versions.current.fingerprint
+        self._said: dict[tuple[str, str], VersionsHeld] = {}  # by role and name
+        self._needed_at: dict[int, float] = {}
+        self._announced: object = None
+        self._reviewed_at = self._announced_at = self._chosen_at = self._rests_until = -math.inf
+        self._preparing_s = 0.0
+
+    def tick(self, received: list[tuple[str, tuple]], applied: int, now: float) -> None:
+        """`applied` is the fingerprint of the version that the cluster is to run; 0 if that is not of this base."""
+        for sender, message in received:
+            if isinstance(message, VersionsHeld):
+                self._said[message.role, sender] = message
+        if now < self._reviewed_at + REVIEW_S:
+            return
+        self._reviewed_at, versions, live = now, self._versions, self._peers.live(PROBER)
+        probers = [said for name in live if (said := self._said.get((PROBER, name)))]
+        first = self._said.get((PROBER, live[0])) if live else None
+        if self._role == PROBER and live[:1] == [self._peers.name]:
+            self._choose(applied, now)
+        elif first:
+            self.wanted = first.wanted
+        self._hold([*(said.current for said in probers), self.wanted], now)
+        versions.is_settled = len(probers) == len(live) and all(said.current in versions.held for said in probers)
+        followed = versions.held.get(first.current, versions.current) if first else versions.current
+        if self._role == PROBER:
+            versions.agreed = self._agreed(now) or followed
+        else:
+            versions.current = followed
+        self._announce(now)
+
+    def _choose(self, applied: int, now: float) -> None:
+        """It gives up on a version that the ledger cannot give it, or that some node cannot get, for a newer one."""
+        if self.wanted != self._versions.current.fingerprint and now < self._chosen_at + 2 * LONGEST_REST_S:
+            self._rests_until = now + min(max(REST_PER_PREPARING * self._preparing_s, LEAST_REST_S), LONGEST_REST_S)
+        elif applied not in (0, self.wanted) and now >= self._rests_until:
+            self.wanted, self._chosen_at = applied, now
+
+    def _hold(self, needed: list[int], now: float) -> None:
+        """The most urgent come first."""
+        versions = self._versions
+        versions.held[versions.current.fingerprint] = versions.current  # a prober may change to one after a long pause
+        self._needed_at |= dict.fromkeys([*needed, versions.current.fingerprint], now)
+        for fingerprint in dict.fromkeys(needed):
+            if fingerprint not in versions.held and (version := self._fetch(fingerprint)):
+                versions.held[fingerprint] = version
+        self._needed_at = {fingerprint: at for fingerprint, at in self._needed_at.items() if now - at < KEPT_S}
+        for fingerprint in versions.held.keys() - self._needed_at.keys():
+            versions.drop(fingerprint)
+
+    def _agreed(self, now: float) -> Version | None:
+        versions, own = self._versions, (self._role, self._peers.name)
+        if self.wanted == versions.current.fingerprint:
+            return versions.current
+        others = ((role, name) for role in ROLES for name in self._peers.live(role) if (role, name) != own)
+        held = [versions.held, *(self._said[node].held if node in self._said else () for node in others)]
+        if all(self.wanted in each for each in held):
+            return versions.held[self.wanted]
+        self._preparing_s = now - self._chosen_at
+        return None
+
+    def _announce(self, now: float) -> None:
+        """Probers tell all, and the others tell the probers: at once if there is news or a node has come."""
+        word = VersionsHeld(self._role, self._versions.current.fingerprint, self.wanted, sorted(self._versions.held))
+        listeners = {role: self._peers.live(role) for role in (ROLES if self._role == PROBER else [PROBER])}
+        if (word, listeners) != self._announced or now >= self._announced_at + ANNOUNCE_S:
+            self._announced, self._announced_at = (word, listeners), now
+            for role, names in listeners.items():
+                for name in names:
+                    if (role, name) != (self._role, self._peers.name):
+                        self._peers.send(role, name, word)

@@ -1,0 +1,212 @@
+"""Puts a message that is in the numbers of one version of the topology into those of another.
+
+A row that names a switch, a link or a NIC that the other version lacks is left out. So a decider never hears of a loss
+that may belong to something that it does not know, and no probe is ordered for something that has gone.
+"""
+
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from hopsight.base.records import Coverage, Reason
+from hopsight.cluster.experiments import ArmOrders, Census, Readings, Unmarked, Unwrapping
+from hopsight.cluster.messages import (
+    SORTS,
+    TALLIES,
+    Baseline,
+    BondShares,
+    Boosted,
+    Copies,
+    Evidence,
+    MirrorHealth,
+    Orders,
+)
+from hopsight.cluster.shared import Shared
+from hopsight.plan.rounds import NICS, OF_ARM, RACKS, SWITCHES, Avoided, join, pick
+from hopsight.topology.graph import NONE, WAYS
+from hopsight.topology.renumbering import Renumbering, carry, remaining, renumbered
+
+# The fields of a view that have an entry for each switch, and what stands there for one that its decider lacks.
+NOT_YET_WATCHED = {"reasons": Reason.not_probed, "floors": 1, "port_floors": 1, "mirrored": False}
+
+
+def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int) -> Any:
+    """`cell` is for the fields that are in the numbers of a cell's small fabric. The message itself is not changed."""
+    sorts = SORTS * classes
+    match message:
+        case Copies() if not fleet.keeps_nodes:
+            return message._replace(records=_rows(message.records, switch=fleet.nodes))
+        case Evidence():
+            return message._replace(
+                losses=with_paths(_rows(message.losses, nic=fleet.nics), path=fleet),
+                crossings=_counts(message.crossings, cell, cell.places, WAYS * sorts),
+                looped=remaining(cell.ports, message.looped),
+                tallies=_counts(message.tallies, cell, cell.nodes, TALLIES),
+            )
+        case MirrorHealth():
+            copies = np.zeros(np.count_nonzero(cell.target.level >= 0), message.copies.dtype)
+            moved = _pairs(message.moved, cell.nics, fleet.nodes)
+            return message._replace(copies=carry(cell.switches, message.copies, copies), moved=moved)
+        case Baseline() if not cell.keeps_all:
+            return _baseline(message, cell, classes)
+        case Boosted():
+            return message._replace(crossings=_counts(message.crossings, cell, cell.nodes, WAYS * sorts))
+        case Orders():
+            streams, boosts = segments_in(fleet, message.streams), segments_in(fleet, message.boosts)
+            return _with_rules(message._replace(streams=streams, boosts=boosts), fleet)
+        case Shared():
+            return _shared(message, fleet)
+        case ArmOrders() if not cell.keeps_all:
+            return _with_rules(message._replace(arms=_arms(message.arms, cell)), cell)
+        case Readings():
+            tables = dict.fromkeys(("behind", "node", "ahead"), cell.nodes)
+            ways = np.column_stack([message.passages[name] for name in tables])
+            passages = pick(message.passages, ~cell.lacks_a_link_of(ways))
+            passages = _rows(passages, rack=cell.racks, nic=cell.nics, **tables)
+            return message._replace(passages=passages, losses=_lost_probes(message.losses, fleet, cell))
+        case Census():
+            mirrors, reached = _rows(message.mirrors, node=cell.nodes), remaining(cell.nics, message.reached)
+            damaged = _lost_probes(message.damaged, fleet, cell)
+            return message._replace(mirrors=mirrors, damaged=damaged, reached=reached)
+        case Unmarked():
+            tallies = with_paths(_rows(message.tallies, rack=cell.racks, nic=cell.nics), path=cell)
+            return message._replace(tallies=tallies, losses=_lost_probes(message.losses, fleet, cell))
+        case BondShares():
+            tors = fleet.nodes[message.tors]
+            return message._replace(tors=tors[tors != NONE], runs=message.runs[tors != NONE])
+        case Unwrapping():
+            keep, overwrite = (remaining(fleet.nodes, switches) for switches in (message.keep, message.overwrite))
+            return message._replace(keep=keep, overwrite=overwrite)
+    return message
+
+
+def view_in(view: Coverage, names: list[str], new_names: list[str], topology: int) -> Coverage:
+    """A view of the switches `names` as one of `new_names`, which are the same cell's in that other topology."""
+    if names == new_names:
+        return replace(view, topology=topology)
+    number = {name: number for number, name in enumerate(new_names)}
+    table, gone = np.array([number.get(name, NONE) for name in names]), set(names).difference(new_names)
+    changes: dict[str, Any] = {
+        field: carry(table, entries, np.full(len(new_names), blank, entries.dtype))
+        for field, blank in NOT_YET_WATCHED.items()
+        if len(entries := getattr(view, field))
+    }
+    changes["notices"] = [notice for notice in view.notices if notice.switch not in gone]
+    changes["suspects"] = [suspect for suspect in view.suspects if suspect.switch not in gone]
+    return replace(view, topology=topology, **changes)
+
+
+def segments_in(change: Renumbering, segments: np.ndarray) -> np.ndarray:
+    segments = join([segments])
+    return pick(segments, renumber_segments(change, segments))
+
+
+def renumber_segments(change: Renumbering, segments: np.ndarray) -> np.ndarray:
+    """In place. Returns whether the target has what each is for."""
+    if not len(segments):
+        return np.zeros(0, bool)
+    first, span, via = segments["first"], segments["span"], segments["via"]
+    for kind, table in ((NICS, change.nics), (RACKS, change.racks), (SWITCHES, change.switches)):
+        is_single = (segments["kind"] == kind) & (span == 1)
+        for row in np.flatnonzero((segments["kind"] == kind) & (span > 1)):
+            items = remaining(table, np.arange(first[row], first[row] + span[row]))
+            first[row], span[row] = (items.min(), np.ptp(items) + 1) if len(items) else (NONE, 1)
+        first[is_single] = renumbered(table, first[is_single])
+    has_port = (via != NONE) & (segments["purpose"] != OF_ARM)
+    via[has_port] = renumbered(change.ports, via[has_port])
+    return np.asarray((first != NONE) & ~(has_port & (via == NONE)))
+
+
+def with_paths(rows: np.ndarray, **changes: Renumbering) -> np.ndarray:
+    """For each keyword, the field of that name has a path of `hops` nodes."""
+    for field, change in changes.items():
+        if len(rows) and not change.keeps_links:
+            paths = np.where(np.arange(rows[field].shape[1]) < rows["hops"][:, None], rows[field], NONE)
+            found = renumbered(change.nodes, paths)
+            is_known = ((found >= 0) == (paths >= 0)).all(axis=1) & ~change.lacks_a_link_of(paths)
+            rows = pick(rows, is_known)
+            rows[field] = found[is_known]
+    return rows
+
+
+def _rows(rows: np.ndarray, **tables: np.ndarray) -> np.ndarray:
+    """Each keyword is a field, with the table for it."""
+    for field, table in tables.items() if len(rows) else ():
+        found = renumbered(table, rows[field])
+        is_known = (found >= 0) == (rows[field] >= 0)
+        rows = pick(rows, is_known)
+        rows[field] = found[is_known]
+    return rows
+
+
+def _counts(counts: np.ndarray, change: Renumbering, table: np.ndarray, keys: int) -> np.ndarray:
+    """Each entry of the table has so many `keys` in a row."""
+    if change.keeps_all or (change.keeps_nodes and table is change.nodes):
+        return counts
+    entries = counts["key"] // keys
+    found, counts = table.take(entries, mode="clip"), join([counts])
+    counts["key"] += (found - entries) * keys
+    return pick(counts, found != NONE)
+
+
+def _pairs(pairs: list[tuple[int, int]], first: np.ndarray, second: np.ndarray) -> list[tuple[int, int]]:
+    return [pair for one, other in pairs if NONE not in (pair := (first.item(one), second.item(other)))]
+
+
+def _baseline(baseline: Baseline, cell: Renumbering, classes: int) -> Baseline:
+    racks = cell.racks[baseline.first_rack :][: len(baseline.racks)]
+    known = racks[racks != NONE]
+    first, count = (int(known.min()), int(np.ptp(known)) + 1) if len(known) else (0, 0)
+
+    def by_rack(rows: np.ndarray) -> np.ndarray:
+        places = np.where(racks == NONE, NONE, racks - first)
+        return carry(places, rows, np.zeros((count, *rows.shape[1:]), rows.dtype)) if len(rows) else rows
+
+    return baseline._replace(
+        first_rack=first,
+        racks=by_rack(baseline.racks),
+        hosts=by_rack(baseline.hosts),
+        noticing=by_rack(baseline.noticing),
+        loopbacks=_counts(baseline.loopbacks, cell, cell.nodes, 2 * WAYS * classes),
+        silent_nics=remaining(cell.nics, baseline.silent_nics),
+        unheard_nics=remaining(cell.nics, baseline.unheard_nics),
+    )
+
+
+def _with_rules(orders: Orders | ArmOrders, change: Renumbering) -> tuple:
+    tables = zip((change.ports, change.nodes, change.nodes), orders.avoided, strict=True)
+    limits = ((change.racks.item(rack), rate) for rack, rate in orders.limited_racks)
+    return orders._replace(
+        avoided=Avoided(*(tuple(remaining(table, numbers).tolist()) for table, numbers in tables)),
+        limited_racks=tuple(limit for limit in limits if limit[0] != NONE),
+    )
+
+
+def _arms(arms: np.ndarray, cell: Renumbering) -> np.ndarray:
+    arms = join([with_paths(arms, route=cell)])
+    for kind, table in ((NICS, cell.nics), (RACKS, cell.racks)):
+        is_of_kind = arms["kind"] == kind
+        arms["first"][is_of_kind] = renumbered(table, arms["first"][is_of_kind])
+    return pick(arms, (arms["kind"] == SWITCHES) | (arms["first"] != NONE))
+
+
+def _lost_probes(losses: np.ndarray, fleet: Renumbering, cell: Renumbering) -> np.ndarray:
+    return with_paths(_rows(losses, fleet_nic=fleet.nics, nic=cell.nics), fleet_path=fleet, path=cell)
+
+
+def _shared(shared: Shared, fleet: Renumbering) -> Shared:
+    nodes, faults = fleet.nodes, []
+    for fault in shared.faults:
+        peers = remaining(fleet.peers, fault.peers).tolist()
+        if nodes[fault.switch] != NONE and bool(peers) == bool(fault.peers):
+            faults.append(fault._replace(switch=nodes.item(fault.switch), peers=peers))
+    referrals = [it._replace(switch=nodes.item(it.switch), peer=fleet.peers.item(it.peer)) for it in shared.referrals]
+    return shared._replace(
+        faults=faults,
+        blocked=_pairs(shared.blocked, nodes, nodes),
+        spared=remaining(nodes, shared.spared).tolist(),
+        unsound=remaining(nodes, shared.unsound).tolist(),
+        referrals=[referral for referral in referrals if NONE not in (referral.switch, referral.peer)],
+        tried=tuple(remaining(nodes, shared.tried).tolist()),
+    )

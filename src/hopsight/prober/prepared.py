@@ -1,0 +1,40 @@
+"""What a prober works out ahead of need for a version of the topology, and what it keeps of the one before."""
+
+from random import Random
+from typing import NamedTuple
+
+from hopsight.cluster.versions import Version
+from hopsight.plan.racks import RackShares
+from hopsight.plan.site import Site
+from hopsight.prober.baseline import BaselinePlanner
+from hopsight.prober.bonds import BondCredit
+from hopsight.prober.by_cell import ReportsByCell
+from hopsight.prober.experiments import Experiments
+from hopsight.prober.losses import LossDetector
+from hopsight.topology.renumbering import Renumbering
+
+
+class Prepared(NamedTuple):
+    baseline: BaselinePlanner
+    by_cell: ReportsByCell
+    experiments: Experiments | None
+    shares: RackShares
+    bonds: BondCredit | None
+
+    @classmethod
+    def of(cls, site: Site, prober: int, seed: int) -> "Prepared":
+        experiments = Experiments(site, prober) if site.probing.experiments else None
+        bonds = BondCredit(site) if site.fabric.has_bonds else None
+        return cls(
+            BaselinePlanner(site, Random(seed), prober), ReportsByCell(site), experiments, RackShares(site), bonds
+        )
+
+
+class Former(NamedTuple):
+    """Enough to look over the last slices that were sent by it."""
+
+    version: Version
+    losses: LossDetector
+    by_cell: ReportsByCell
+    bonds: BondCredit | None
+    change: Renumbering  # from it to the one that is run now

@@ -1,0 +1,122 @@
+"""From the numbers of one version of a topology to those of another, as tables.
+
+A switch is the same in both if its name, address, level and cell are. A NIC is the same if its address and its ToR are,
+so a host that moves is one that goes and one that comes. A port is the same if both of its ends are.
+"""
+
+from functools import cached_property
+from itertools import pairwise
+
+import numpy as np
+
+from hopsight.topology.cells import Cells
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.folding import Folding
+from hopsight.topology.graph import NONE, Graph, first_tor_of
+
+
+class Renumbering:
+    """Each table has an entry for each of the source's numbers: the target's, or NONE if the target lacks it."""
+
+    def __init__(self, source: Graph, target: Graph, nodes: np.ndarray, nics: np.ndarray) -> None:
+        self.source, self.target = source, target
+        self.nodes, self.nics = nodes.astype(np.int32), nics.astype(np.int32)
+        self.switches = self.nodes[source.level >= 0]
+        tors = self.switches[first_tor_of(source) :]
+        self.racks = np.where(tors == NONE, NONE, tors - first_tor_of(target))
+
+    @classmethod
+    def of_fleets(cls, source: tuple[Fabric, Graph, Cells], target: tuple[Fabric, Graph, Cells]) -> "Renumbering":
+        """Both must have the same probers."""
+        (old, old_graph, old_cells), (new, new_graph, new_cells) = source, target
+        found = np.array([new.number.get(name, NONE) for name in old.names])
+        is_same = (new.address[found] == old.address) & (new.level[found] == old.level)
+        is_same &= (found >= new.first_tor) == (np.arange(len(old)) >= old.first_tor)
+        switches = np.where(is_same & (new_cells.of_switch[found] == old_cells.of_switch), found, NONE)
+        nics = _places_in(_pairs(new.nic_switch, new.nic_address), _pairs(switches[old.nic_switch], old.nic_address))
+        return cls(old_graph, new_graph, np.append(switches, len(new) + np.arange(len(new.prober_names))), nics)
+
+    def in_cell(self, source: Folding, target: Folding) -> "Renumbering":
+        """The same for one cell's small fabric. A stand-in goes where the first of its members that both have goes."""
+        nodes, shared = np.full(len(source.nodes), NONE), np.flatnonzero(self.nodes != NONE)
+        folded, firsts = np.unique(source.node_of[shared], return_index=True)
+        nodes[folded] = target.node_of[self.nodes[shared[firsts]]]
+        tors, own = nodes[source.fabric.nic_switch], _places_in(target.nics, self.nics[source.nics])
+        only_nics = np.where(tors == NONE, NONE, target.fabric.nic_switch.searchsorted(tors))
+        nics = np.where(source.owned[source.fabric.nic_switch], own, only_nics)
+        return Renumbering(source.graph, target.graph, nodes, nics)
+
+    @cached_property
+    def peers(self) -> np.ndarray:
+        """For the numbers in `Graph.peer`: the nodes, and then the NICs."""
+        return np.append(self.nodes, np.where(self.nics == NONE, NONE, self.nics + len(self.target.level)))
+
+    @cached_property
+    def ports(self) -> np.ndarray:
+        wanted = _pairs(self.nodes[self.source.owner], self.peers[self.source.peer])
+        return _places_in(_pairs(self.target.owner, self.target.peer), wanted).astype(np.int32)
+
+    @cached_property
+    def places(self) -> np.ndarray:
+        """For what `messages.crossing_key` counts by: the ports, and then the nodes."""
+        return np.append(self.ports, np.where(self.nodes == NONE, NONE, self.nodes + len(self.target.peer)))
+
+    @cached_property
+    def keeps_nodes(self) -> bool:
+        return np.array_equal(self.nodes, np.arange(len(self.target.level)))
+
+    @cached_property
+    def keeps_all(self) -> bool:
+        is_same = np.array_equal(self.ports, np.arange(len(self.target.peer)))
+        return is_same and self.keeps_nodes and np.array_equal(self.nics, np.arange(len(self.nics)))
+
+    @cached_property
+    def keeps_links(self) -> bool:
+        """Whether a loopback's key gives the same route in both."""
+        counts = {np.count_nonzero(graph.far_port != NONE) for graph in (self.source, self.target)}
+        return self.keeps_nodes and len(counts) == 1 and not len(self.lacking_links)
+
+    @cached_property
+    def lacking_links(self) -> np.ndarray:
+        """The source's ports of the links that the target lacks, though it has both of their ends."""
+        ports = np.flatnonzero((self.ports == NONE) & (self.source.far_port != NONE))
+        return ports[(self.nodes[self.source.owner[ports]] != NONE) & (self.nodes[self.source.peer[ports]] != NONE)]
+
+    def lacks_a_link_of(self, paths: np.ndarray) -> np.ndarray:
+        """For each row of the source's nodes."""
+        if not len(ports := self.lacking_links):
+            return np.zeros(len(paths), bool)
+        lacking = _pairs(self.source.owner[ports], self.source.peer[ports])
+        return np.asarray(np.isin(_pairs(paths[:, :-1], paths[:, 1:]), lacking).any(axis=1))
+
+
+def renumbered(table: np.ndarray, numbers: np.ndarray) -> np.ndarray:
+    """Numbers under 0 stand for nothing, and stay as they are."""
+    return np.where(numbers >= 0, table.take(numbers, mode="clip"), numbers)
+
+
+def remaining(table: np.ndarray, numbers: np.ndarray | list[int] | tuple[int, ...]) -> np.ndarray:
+    """The new numbers of those that the target has."""
+    found = renumbered(table, np.asarray(numbers, np.int32))
+    return np.asarray(found[found >= 0], np.int32)
+
+
+def carry(table: np.ndarray, old: np.ndarray, new: np.ndarray) -> np.ndarray:
+    """Copies each entry of `old` to its place in `new`, and returns that. Most move in long stretches."""
+    starts = np.flatnonzero((np.diff(table) != 1) | (table[:-1] == NONE)) + 1
+    for start, end in pairwise([0, *starts.tolist(), len(table)] if len(table) else ()):
+        if (first := table.item(start)) != NONE:
+            new[first : first + end - start] = old[start:end]
+    return new
+
+
+def _pairs(first: np.ndarray, second: np.ndarray) -> np.ndarray:
+    """Each pair as one number, which is under 0 if either is."""
+    return first.astype(np.int64) << 32 | second.astype(np.int64)
+
+
+def _places_in(values: np.ndarray, wanted: np.ndarray) -> np.ndarray:
+    """NONE for any that is not among the values."""
+    order = np.argsort(values, kind="stable")
+    found = order.take(np.searchsorted(values[order], wanted), mode="clip")
+    return np.where(values[found] == wanted, found, NONE)

@@ -1,0 +1,93 @@
+"""The topology changes while the system runs: see journal/live-topology.md."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from hopsight.topology.load import build_fabric
+from hopsight_lab.checks.catalogue import problems_in
+from hopsight_lab.network.churn import Edit, edited, steps_of
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import CHECKS
+from hopsight_lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 12}
+ONE_CELL, THREE_CELLS = {"headroom": 1}, {"headroom": 1, "cell_size": 8}
+
+
+def simulation(duration: float, probing: dict, *events: dict, churn: dict | None = None) -> Simulation:
+    fields = {"duration": duration, "fabric": FABRIC, "probing": probing, "events": events}
+    return Simulation(Scenario.model_validate(fields | {"topology_churn": churn or {}}))
+
+
+def loss(at: float, seconds: float, switch: str, rate: float = 0.01) -> dict:
+    return {"at": at, "for": seconds, "kind": "loss", "switch": switch, "rate": rate, "direction": "down"}
+
+
+def test_hosts_come_go_and_move_with_no_gap_in_probing_and_no_switch_the_worse_for_it():
+    run = simulation(18, THREE_CELLS, churn={"host_every": 2})
+    steps = steps_of(run.scenario)
+    touched = {name for step in steps for name in (*step.edits[0].unlinked, *step.edits[0].linked)}
+    doubted = Counter[str]()
+
+    def watch(at, picture) -> None:
+        report = picture.report()
+        doubted.update(report.partial + report.unobserved if 8 < at < 18 else ())
+
+    record = run.run(watch)
+    nodes = (view := run.ledger.read_coverage()[0].view).nodes
+    assert nodes["prober-0"]["topology_changes"] == nodes["prober-1"]["topology_changes"] > len(steps) / 2
+    assert view.topology == build_fabric(edited(topology_of(run.scenario), steps[-1].edits)).fingerprint
+    assert not any(
+        counters.get("batches_not_traced") or counters.get("replies_discarded") for counters in nodes.values()
+    )
+    sent = np.histogram(record.wire.sent_at, np.arange(0.5, 17.9, 0.05))[0]
+    assert sent.min() > 0.6 * np.median(sent)
+    assert not record.alerts and doubted.keys() <= touched
+
+
+def test_faults_are_paged_in_time_while_switches_and_hosts_change_and_nodes_fail():
+    failures = [{"at": 6, "for": 4, "kind": "kill", "process": "prober-0"}]
+    failures += [{"at": 15, "for": 5, "kind": "kill", "process": "analyzer-1"}]
+    faults = loss(4, 14, "tor-1-2", 0.003), loss(14, 14, "spine-0-0", 0.003)
+    record = simulation(30, THREE_CELLS, *failures, *faults, churn={"host_every": 2, "switch_every": 8}).run()
+    assert not [*map(str, problems_in(record, CHECKS))]
+    assert [alert.switch for alert in record.firing] == ["tor-1-2", "spine-0-0"]
+
+
+@pytest.mark.parametrize("probing", [ONE_CELL, THREE_CELLS], ids=["one cell", "three cells"])
+def test_a_faulty_switch_that_is_removed_loses_its_alert_and_is_not_healthy_when_it_is_added_again(probing: dict):
+    run, healthy_at = simulation(38, probing, loss(0, 38, "tor-1-1")), []
+    run.change_topology(3, Edit(gone="tor-1-1"))
+    run.change_topology(20)
+
+    def watch(at, picture) -> None:
+        report = picture.report()
+        if "tor-1-1" in picture.fabric.number.keys() - {*report.faulty, *report.partial, *report.unobserved}:
+            healthy_at.append(at)
+
+    told = [alert for alert in run.run(watch).alerts if alert.state != "updated" and alert.seen_at < 38]
+    assert [(alert.switch, alert.state) for alert in told] == [
+        ("tor-1-1", it) for it in ("firing", "resolved", "firing")
+    ]
+    assert 3 < told[1].seen_at < 20 < told[2].seen_at
+    assert not [at for at in healthy_at if 2 < at < 38]
+
+
+def test_a_decider_that_knows_none_of_a_racks_hosts_gives_its_tor_no_all_clear():
+    """The losses of probes to hosts that it does not know never reach it."""
+    run, hosts = simulation(30, ONE_CELL, loss(15, 15, "tor-0-0") | {"stage": "egress"}), range(12)
+    run.change_topology(-2, *(Edit(gone=f"host-0-0-{host}") for host in hosts[:6]))
+    run.change_topology(18, *(Edit(gone=f"host-0-0-{host}") for host in hosts[6:]))
+    assert not [alert for alert in run.run().alerts if alert.state == "resolved" and alert.seen_at < 30]
+
+
+def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is_watched_again():
+    fields = {"duration": 26, "fabric": FABRIC | {"pods": 4}, "probing": ONE_CELL | {"cell_size": 14}}
+    run = Simulation(Scenario.model_validate(fields | {"topology_churn": {}, "events": [loss(0, 26, "tor-2-1")]}))
+    run.change_topology(3, Edit(gone="tor-0-2"))
+    record = run.run()
+    assert [alert.state for alert in record.alerts if alert.state != "updated" and alert.seen_at < 26] == ["firing"]
+    assert next(reading for reading in record.coverage if reading.seen_at == 25).not_healthy == {"tor-2-1"}
