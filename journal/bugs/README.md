@@ -13,7 +13,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `topology/test_two_topologies.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |
-| [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details_by_experiments.py` |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
@@ -132,6 +131,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `api/notify/test_monitoring.py` |
 | [CELL2](CELL2.md) | With several cells, a sound ToR was paged | wrong answer | `localizer/test_shown_details.py` |
 | [CELL4](CELL4.md) | At full size, an alert named the wrong classes | wrong answer | `localizer/test_shown_details.py` |
+| [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details_by_experiments.py` |
 | [I1](I1.md) | A dead ToR in a fabric of two levels is never alerted | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I2](I2.md) | Replies that the only live prober drops page for sound top switches | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I3](I3.md) | Loss on a link that is all of one side of a switch is never alerted | late or missed | `lab/sim/test_ordinary_fabrics.py` |

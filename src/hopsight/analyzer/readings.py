@@ -249,6 +249,8 @@ def _describe_loss(look, row, number, run, gap, loss):
     loss["port"] = port_of(row, key_of(row, number), place)
     loss["traffic"], loss["large"] = row["traffic"], row["large"]
     loss["shape"], loss["last"], loss["limit"] = gap["shape"], gap["near"], min(gap["far"], 2 * run["hops"])
+    if gap["far"] == gap["near"] + 2 < run["turn"] and run["nic"] >= 0 and gap["shape"] != DAMAGED:
+        loss["last"] += signed(look.seen[at]) >> gap["near"] + 1 & 1  # it left that switch, which so had a route for it
     loss["outward_hops"], loss["hops"] = run["outward"], run["hops"]
     for hop in range(run["hops"]):
         loss["fleet_path"][hop] = max(run["path"][hop], look.traces[at]["path"][hop])

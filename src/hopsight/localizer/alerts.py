@@ -6,9 +6,12 @@ whenever the two differ: see journal/alert-writer.md.
 """
 
 import math
+import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+
+import structlog
 
 from hopsight.base.records import AlertEvent, Maintenance
 from hopsight.cluster.messages import LedgerClient
@@ -17,6 +20,9 @@ REFRESH_S = 1.0
 RETRY_S = 0.1  # after a reading that failed
 FRESH_S = 3.0  # a refresh, and the time for which the ledger's client may wait out an election
 SEND_WITHIN_S = 1.0  # a decision that other calls, or a pause, have held up for longer is not sent
+RESOLVED_BEFORE = "it had been resolved, and the ledger lost that"
+
+log = structlog.get_logger()
 
 
 class AlertWriter:
@@ -85,6 +91,11 @@ class AlertWriter:
             "append_alert", event, None, is_rise, then=partial(self._written, event), by=now + SEND_WITHIN_S
         )
         return True
+
+    def resolve(self, switch: str, now: float, note: str | None = None) -> bool:
+        cleared = {"state": "resolved", "at": time.time(), "by": None, "note": note}
+        log.info("resolved", switch=switch)
+        return self.write(self.latest[switch].without_evidence().model_copy(update=cleared), now)
 
     def _refusal(self, event: AlertEvent, now: float) -> str | None:
         if not self._owns(event.switch):

@@ -10,6 +10,7 @@ from hopsight.base.records import Coverage
 from hopsight.cluster.messages import Evidence, MirrorHealth, Orders
 from hopsight.cluster.shared import Shared
 from hopsight.localizer.sharing import Sharing
+from hopsight.localizer.strays import Strays
 from hopsight.localizer.true_paths import TruePaths
 from hopsight.localizer.tuning import FULL_RATE, LARGE_FLEET
 from hopsight.localizer.watch import Watch
@@ -94,7 +95,7 @@ class CellEdge(Edge):
         self._racks = np.argsort(rack_of, kind="stable")  # the fleet's; `_first_rack` has the first of each rack here
         self._first_rack = np.append(0, np.cumsum(np.bincount(rack_of)))
         self._reminded: tuple[Avoided, float] = Avoided(), -math.inf
-        self._moved_to: dict[str, str] = {}  # the ToR of each host that is really in another cell
+        self._strays = Strays(folding)
         self._paths = TruePaths(folding, site.promise.loss)
 
     def begin(self, watch: Watch) -> None:
@@ -107,7 +108,7 @@ class CellEdge(Edge):
                 case Evidence(losses) if len(losses):
                     message = Evidence(self._paths.fold(losses), *message[1:])
                 case MirrorHealth() if message.moved:
-                    message = self._health(message)
+                    message = self._strays.folded(message)
                 case Shared():
                     self._sharing.hear(message, now)
             found.append((sender, message))
@@ -128,17 +129,6 @@ class CellEdge(Edge):
 
     def host_of(self, loss: np.void) -> str | None:
         return self._paths.host(loss)
-
-    def _health(self, health: MirrorHealth) -> MirrorHealth:
-        """A host that has moved to another cell's ToR is taken to be under its listed one, until `view` names it."""
-        folding, fabric, moved = self._folding, self._site.fabric, []
-        for nic, tor in health.moved:
-            if is_own := folding.owned[folding.node_of[tor]]:
-                self._moved_to.pop(fabric.nic_host[nic], None)
-            else:
-                self._moved_to[fabric.nic_host[nic]] = folding.fleet.names[tor]
-            moved.append((nic, int(folding.node_of[tor] if is_own else fabric.nic_switch[nic])))
-        return health._replace(moved=moved)
 
     def orders(self, orders: Orders, now: float) -> dict[str, Orders]:
         """Only the probers of its racks send its probes. While some racks have none, any may be taking them over."""
@@ -199,9 +189,6 @@ class CellEdge(Edge):
         arrays = {name: it for name, it in vars(view).items() if isinstance(it, np.ndarray) and len(it) == len(fabric)}
         # A notice that names no switch here is a prober's, and the probers are the last nodes.
         notices = [it for it in view.notices if it.kind == "blind" or owned[fabric.number.get(it.switch, -1)]]
-        for at, notice in enumerate(notices if self._moved_to else ()):
-            if notice.kind == "host_moved" and (tor := self._moved_to.get(notice.peer or "")):
-                notices[at] = notice.model_copy(update={"switch": tor})
         changes: dict = {name: array[owned[: len(fabric)]] for name, array in arrays.items()}
         changes["suspects"] = [suspect for suspect in view.suspects if owned[fabric.number[suspect.switch]]]
-        return replace(view, notices=notices, topology=self._folding.fleet.fingerprint, **changes)
+        return replace(view, notices=self._strays.named(notices), topology=self._folding.fleet.fingerprint, **changes)

@@ -21,6 +21,7 @@ from hopsight.plan.site import Site
 PASS_S, ORDERS_S, PUBLISH_S = 0.04, 0.2, 0.5
 WARM_UP_S, STALL_S = 1.2, 0.6
 CUT_OFF_S = 1.5  # derived: three of a prober's reports
+RESTART_S = 5.0  # measured: about how long nothing is seen when all localizers restart. A new one cannot know
 
 Received = list[tuple[str, tuple]]  # messages, each after its sender's name
 

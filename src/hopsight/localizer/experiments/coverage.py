@@ -60,7 +60,6 @@ class Surveyor:
             ],
             untested=untested + [UNVISITED] * bool(np.isinf(self._gear.nodes["cost"][: self._gear.switches]).any()),
             mirrored=(now - self._gear.nodes["copied_at"][own] < UNHEARD_S),
-            standing=sorted(name for name, faults in told.items() if any(np.isfinite(it.proved_at) for it in faults)),
         )
 
     def _reasons(self, alerted: list[int], maintenance: list[int], now: float) -> np.ndarray:
@@ -103,7 +102,7 @@ class Surveyor:
             (Reason.mirror_silent, is_silent),
             (Reason.not_probed, np.full(gear.switches, is_unprobed)),
             (Reason.no_mirror_session, fabric.erspan == 0),
-            (Reason.out_of_service, is_silent & self.notices.is_cut_off(now)),
+            (Reason.out_of_service, watch.stopped.life.is_off),
             (Reason.maintenance, maintenance),
             (Reason.alert_open, alerted),
         ):

@@ -12,7 +12,7 @@ import numpy as np
 from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import DAMAGED, HOST, PROBES, RUNS
 from hopsight.localizer.experiments.design import GOES_DOWN, GOES_UP, WISH
-from hopsight.localizer.experiments.faults import Fault, Faults
+from hopsight.localizer.experiments.faults import Fault, Faults, unnamed_loss
 from hopsight.localizer.experiments.gear import Gear, port_to, side_towards
 from hopsight.localizer.experiments.table import ENTRY, EXIT, OUT, events_in, is_readable
 from hopsight.localizer.experiments.tags import BELOW, EXTENT, MOST_FLOWS, ROUTED, flow_of, role_of, site_of
@@ -60,6 +60,7 @@ ASKED = np.dtype(
         ("odds", "f4", len(QUESTIONS)),
         ("hit_odds", "f4", len(QUESTIONS)),
         ("states", "u1", len(QUESTIONS)),
+        ("is_belied", "?"),
     ],
     align=True,
 )
@@ -88,16 +89,23 @@ class Extents:
         self._asked["rate"] = rates * [fault.is_active(now) for fault in places]
 
     def _new_row(self, fault: Fault, place: tuple, now: float) -> np.void:
-        """What an alert from another localizer says stands until it is refuted."""
+        """What its alert says stands until it is refuted."""
         (rows := np.zeros(1, ASKED))[PLACE] = place
         states, (_, sending, traffic), is_whole = rows["states"][0], fault.site, fault.port == NONE
         states[[ONLY_DOWN, ONLY_UP]], states[ONLY_LARGE] = OPEN, OPEN * (fault.leg == OUT)
         states[[NOT_DOWN, NOT_UP]] = OPEN * (sending == BELOW and is_whole)
         states[NOT_CLASS:][: len(self._classes)], states[NOT_CLASS + traffic] = OPEN, CLOSED
-        if (said := fault.said) and fault.proved_at == -math.inf:
+        if not is_whole:  # the way in which it was found is not spared
+            is_down = (side_of(self._gear.graph, fault.port) == UPPER) == (fault.finding.place.end == ENTRY)
+            states[ONLY_UP if is_down else ONLY_DOWN] = CLOSED
+        elif sending == ROUTED:
+            states[ONLY_UP if fault.leg == OUT else ONLY_DOWN] = CLOSED
+        if (said := fault.said) and bool(said.peer) != is_whole:
             ways = [said.direction == way for way in ("down", "up", "across", "across")]
             is_said = [said.large_packets, *ways, *[said.traffic_class is not None] * (len(states) - NOT_CLASS)]
-            states[:], rows["odds"] = SHOWN * (states == OPEN) * is_said, SHOWN_ODDS
+            is_kept = (states == OPEN) & is_said
+            states[:] = np.where(is_kept, SHOWN, states * (fault.proved_at > -math.inf))
+            rows["odds"] = SHOWN_ODDS * is_kept
         return rows[0]
 
     def shown(self, fault: Fault) -> dict[str, Any]:
@@ -106,13 +114,24 @@ class Extents:
         if place != _place_of(fault):
             return {}
         is_shown, traffic = (self._asked["states"][at] == SHOWN).tolist(), fault.site[2]
-        ways = {"down": is_shown[ONLY_DOWN], "up": is_shown[ONLY_UP], "across": is_shown[NOT_DOWN] & is_shown[NOT_UP]}
+        # What goes one way may lose more than what goes the other, to another cause, and yet far less than the fault's.
+        is_hit = (self._asked["odds"][at] <= 0).tolist()
+        ways = {"down": is_shown[ONLY_DOWN] & is_hit[NOT_DOWN], "up": is_shown[ONLY_UP] & is_hit[NOT_UP]}
+        ways["across"] = is_shown[NOT_DOWN] & is_shown[NOT_UP]
         is_one_class = 0 < sum(is_shown[NOT_CLASS:]) == len(self._classes) - 1
         return {
             "direction": next((way for way, is_so in ways.items() if is_so), "any"),
             "traffic_class": self._classes[traffic] if is_one_class else None,
             "large_packets": is_shown[ONLY_LARGE],
         }
+
+    def is_belied(self, fault: Fault) -> bool:
+        """Whether it has lost probes of a sort that had been shown to be spared."""
+        return fault in self._rows and bool(self._asked["is_belied"][self._rows[fault][0]])
+
+    def is_about_to_show_more(self, fault: Fault) -> bool:
+        row = self._asked[self._rows[fault][0]]
+        return bool(((row["states"] == OPEN) & (row["odds"] > SHOWN_ODDS / 2)).any())
 
     def wishes(self, rank: float) -> np.ndarray:
         wishes = np.zeros(MOST_FLOWS * len(self._asked), WISH)
@@ -154,10 +173,11 @@ def _describe(gear, row, sort, is_routed, wish):
         return
     if is_routed:
         wish["sending"] = ROUTED
-    elif row["port"] != NONE:
-        wish["end"] = ENTRY if (side_of(gear.graph, row["port"]) == UPPER) == (sort == DOWNWARD) else EXIT
-    else:
+        return
+    if row["node"] < gear.first_tor:  # a probe that turned there might be lost for going east-west
         wish["through"] = GOES_DOWN if sort == DOWNWARD else GOES_UP
+    if row["port"] != NONE:
+        wish["end"] = ENTRY if (side_of(gear.graph, row["port"]) == UPPER) == (sort == DOWNWARD) else EXIT
 
 
 @inner
@@ -192,7 +212,9 @@ def _sort_of(gear, row, passage):
 def _is_clean(gear, passage, gap):
     """Whether no neighbour is known to lose probes in that gap."""
     rival = passage["ahead"] if gap else passage["behind"]
-    return rival < 0 or gear.nodes[rival]["loss"] == 0
+    if rival == NONE:  # a reply that was lost before any copy showed its way
+        return unnamed_loss(gear, passage, gap) < 5 * BACKGROUND
+    return rival == HOST or gear.nodes[rival]["loss"] == 0
 
 
 @hot
@@ -225,7 +247,7 @@ def _answer(row, number, promised, now):
     row["odds"][number], row["hit_odds"][number] = odds, max(hit_odds, 0) * (number != ONLY_LARGE)
     is_open = row["states"][number] == OPEN
     if odds < CLOSED_ODDS or row["hit_odds"][number] > HIT_ODDS or (is_open and now > row["found_at"] + OPEN_S):
-        row["states"][number] = CLOSED
+        row["states"][number], row["is_belied"] = CLOSED, row["is_belied"] or not is_open
     elif odds >= SHOWN_ODDS:
         row["states"][number] = SHOWN
 

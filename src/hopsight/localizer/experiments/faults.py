@@ -6,22 +6,22 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from hopsight.base.jit import hot
+from hopsight.base.jit import hot, inner
 from hopsight.base.records import Part
-from hopsight.cluster.experiments import AFTER, DAMAGED, DIED, HOST, PROBES
+from hopsight.cluster.experiments import AFTER, DAMAGED, DIED, ENTIRE, HOST, PROBES
 from hopsight.localizer.experiments.gear import Gear, first_port
+from hopsight.localizer.experiments.spell import CleanSpell
 from hopsight.localizer.experiments.table import EXIT, OUT, column_of, events_in, is_readable
 from hopsight.localizer.experiments.tags import FOLLOW, MOST_FLOWS, REPLAY, flow_of, role_of, site_of
 from hopsight.localizer.experiments.verdict import BACKGROUND, QUIET_SHARE, Finding, Sort
 from hopsight.plan.site import Site
-from hopsight.topology.graph import NONE, UPPER
+from hopsight.topology.graph import LOWER, NONE, UPPER
 
 ACTIVE_S = 4.5  # chosen: a fault may come and go, and rest for so long
-QUIET_S = 30.0  # chosen: an alert resolves after this long without its loss, so a flapping fault is one alert
-CLEAN_LOSSES = 9.0  # chosen: and only if its fault would have taken so many of the probes since
-PROBED_S = 1.0  # chosen: time counts as clean while no longer than this passes between probes
+CLEAN_LOSSES = 9.0  # chosen: an alert resolves only if its fault would have taken so many of the probes since
 SEEN_ODDS, MOST_ODDS = 3.5, 6.0  # derived: two losses close together, which background gives once in some minutes
 GROWTH_ODDS, GROWTH = 6.0, 5.0  # chosen: for a loss that is so many times what was shown, which then has a new trial
+LEAST_MISSED = 0.01  # chosen: of its copies, what any mirror may have missed just now
 REPLAYED = 30  # chosen: probes of one flow, all lost, show that it is always lost
 
 FOLLOWED = np.dtype(
@@ -34,9 +34,10 @@ FOLLOWED = np.dtype(
         ("is_damage", "?"),
         ("gap", "i1"),
         ("end", "i1"),
-        ("probes", "f4"),  # these three are since they were last read
+        ("probes", "f4"),  # the rest are since they were last read
         ("events", "f4"),
         ("died", "f4"),
+        ("is_hidden", "?"),  # runs were lost whole that a known fault elsewhere may have taken
         ("replays", "f4", (MOST_FLOWS, 2)),  # sent and lost
     ],
     align=True,
@@ -55,15 +56,16 @@ class Fault:
     seen_at: float
     counted_from: float = -math.inf  # the losses of its last verdict are from then on
     cleared: tuple[int, ...] = ()  # the neighbours that its controls spared
-    said: Part | None = None  # what its alert is to say of it
+    said: Part | None = None  # what its open alert says of it
     flows: np.ndarray | None = None  # LOST_PROBE: those that are being sent again
     replays: np.ndarray = field(default_factory=lambda: np.zeros((MOST_FLOWS, 2)))
     tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and sent, while it is followed
-    clean_s: float = 0.0
-    spared: float = 0.0  # the probes that it would have lost since it was last seen
+    spell: CleanSpell = field(default_factory=CleanSpell)  # since it was last seen
     odds: float = MOST_ODDS  # that it is going on
     growth: float = 0.0  # the odds that it has grown
-    probed_at: float = -math.inf
+    listed: np.ndarray | None = None  # LOST_PROBE: its evidence, if no trial showed it; see `stopped.py`
+    was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
+    is_merged: bool = False  # it was found as several faults on single links
 
     @property
     def node(self) -> int:
@@ -74,7 +76,14 @@ class Fault:
 
     @property
     def is_over(self) -> bool:
-        return self.clean_s > QUIET_S and self.spared > CLEAN_LOSSES
+        return self.spell.is_long_enough and self.spell.spared > CLEAN_LOSSES
+
+    @property
+    def clean_s(self) -> float:
+        return self.spell.seconds
+
+    def note_seen(self, now: float) -> None:
+        self.seen_at, self.spell, self.was_seen = now, CleanSpell(probed_at=now), True
 
     @property
     def is_black_hole(self) -> bool | None:
@@ -106,7 +115,7 @@ class Faults:
     def note_changed(self, fault: Fault) -> None:
         node, sending, traffic = fault.site
         where = node, fault.port, sending, traffic, fault.leg != OUT, fault.finding.sort is Sort.damage, fault.gap
-        self._followed[self._faults.index(fault)] = *where, fault.finding.place.end, 0, 0, 0, 0
+        self._followed[self._faults.index(fault)] = *where, fault.finding.place.end, 0, 0, 0, False, 0
 
     def remove(self, fault: Fault) -> None:
         self._followed = np.delete(self._followed, self._faults.index(fault))
@@ -116,12 +125,17 @@ class Faults:
         _count(self._gear, self._followed, passages, now)
 
     def review(self, now: float) -> None:
-        counts = self._followed[["probes", "events", "died"]].tolist()
-        for fault, (probes, events, died), replays in zip(self._faults, counts, self._followed["replays"], strict=True):
+        followed = self._followed
+        counts = followed[["probes", "events", "died", "is_hidden"]].tolist()
+        for fault, (probes, events, died, is_hidden), replays in zip(
+            self._faults, counts, followed["replays"], strict=True
+        ):
             fault.replays += replays
             if probes:
                 self._follow(fault, probes, events, died, now)
-        self._followed["probes"] = self._followed["events"] = self._followed["died"] = self._followed["replays"] = 0
+            if is_hidden and fault.finding.sort is Sort.outage:
+                fault.spell.note_gap(0)
+        followed[["probes", "events", "died", "is_hidden", "replays"]] = 0
 
     def _follow(self, fault: Fault, probes: float, events: float, died: float, now: float) -> None:
         """Running tests of the fault against background, and of a far worse one against the fault."""
@@ -133,40 +147,64 @@ class Faults:
             fault.growth - min(events, 3) * math.log(QUIET_SHARE) - probes * worse * (1 - QUIET_SHARE), 0
         )
         fault.tally += died, probes
-        fault.clean_s, fault.probed_at = fault.clean_s + min(now - fault.probed_at, PROBED_S), now
-        fault.spared += probes * shown
+        fault.spell.add(probes * shown, now)
         if events and fault.odds > SEEN_ODDS * min(rate / self._site.promise.loss * 4, 1):
-            fault.seen_at, fault.clean_s, fault.spared = now, 0, 0
+            fault.note_seen(now)
+
+
+@inner
+def unnamed_loss(gear, row, gap):
+    """The share of routed probes that known faults take in that gap, where no copy shows which way they were sent."""
+    near, side = row["node"] if gap == AFTER else row["behind"], UPPER if row["hop"] >= gear.levels else LOWER
+    if near < 0:
+        return 1.0
+    first, end, total = first_port(gear, near, side), first_port(gear, near, side + 1), 0.0
+    for port in range(first, end):
+        peer = gear.graph.peer[port]
+        if peer != site_of(row["arm"])[0]:
+            total += gear.nodes[peer]["loss"] + gear.links[port]["loss"]
+    return total / (end - first) + LEAST_MISSED * gear.nodes[near]["loss_above"] * (side == UPPER)
+
+
+@inner
+def _is_at_its_port(gear, fault, row):
+    """Or may be, for all that the copies show."""
+    other = row["ahead"] if fault["end"] == EXIT else row["behind"]
+    port = first_port(gear, fault["node"], UPPER) + column_of(gear, fault["node"], other, row["nic"])
+    return fault["port"] == NONE or other == NONE or port == fault["port"]
+
+
+@inner
+def _add(gear, fault, row, now):
+    """A probe that is lost on a way which no copy names may be this fault's. To leave those out and count the ones that
+    pass would give a false all-clear."""
+    gap, counts = np.int64(fault["gap"]), row["counts"][fault["gap"]]
+    rival = row["ahead"] if gap == AFTER else row["behind"]
+    if rival == NONE or row["node"] == NONE:
+        if unnamed_loss(gear, row, gap) > 5 * BACKGROUND:
+            fault["is_hidden"] |= counts[ENTIRE] > 0
+            return
+    elif rival != HOST and gear.nodes[rival]["loss"] > 0:
+        return
+    if is_readable(gear, row, gap, now):
+        fault["probes"] += counts[PROBES] * (row["node"] != NONE or counts[DIED] > 0)
+        fault["events"] += counts[DAMAGED] if fault["is_damage"] else events_in(counts)
+        fault["died"] += counts[DAMAGED] if fault["is_damage"] else counts[DIED]
 
 
 @hot
 def _count(gear, followed, passages, now):
     for row in passages:
         (node, sending, traffic), role = site_of(row["arm"]), role_of(row["arm"])
-        if (role != FOLLOW and role != REPLAY) or row["node"] != node:
-            continue
         is_reply = row["rack"] != NONE and row["hop"] >= gear.levels
-        for fault in followed:
+        level = 2 * gear.levels - 1 - row["hop"] if is_reply else np.int64(row["hop"])
+        is_there = row["node"] == node or (row["node"] == NONE and level == gear.graph.level[node])
+        for fault in followed[: len(followed) * (is_there and (role == FOLLOW or role == REPLAY))]:  # noqa: SIM109
             is_its_site = fault["node"] == node and fault["sending"] == sending and fault["traffic"] == traffic
-            if not is_its_site or fault["is_reply"] != is_reply:
-                continue
-            gap, counts = np.int64(fault["gap"]), row["counts"][fault["gap"]]
-            other, rival = (
-                row["ahead"] if fault["end"] == EXIT else row["behind"],
-                row["ahead"] if gap == AFTER else row["behind"],
-            )
-            port = first_port(gear, node, UPPER) + column_of(gear, node, other, row["nic"])
-            if fault["port"] != NONE and port != fault["port"]:
+            if not is_its_site or fault["is_reply"] != is_reply or not _is_at_its_port(gear, fault, row):
                 continue
             if role == REPLAY:
-                fault["replays"][flow_of(row["arm"]), 0] += counts[PROBES]
-                fault["replays"][flow_of(row["arm"]), 1] += counts[DIED]
-                continue
-            if rival == NONE:
-                is_masked = gear.nodes[node]["loss_above"] > 5 * BACKGROUND and not counts[DIED] > 0.5 * counts[PROBES]
+                fault["replays"][flow_of(row["arm"]), 0] += row["counts"][fault["gap"], PROBES]
+                fault["replays"][flow_of(row["arm"]), 1] += row["counts"][fault["gap"], DIED]
             else:
-                is_masked = rival != HOST and gear.nodes[rival]["loss"] > 0
-            if not is_masked and is_readable(gear, row, gap, now):
-                fault["probes"] += counts[PROBES]
-                fault["events"] += counts[DAMAGED] if fault["is_damage"] else events_in(counts)
-                fault["died"] += counts[DAMAGED] if fault["is_damage"] else counts[DIED]
+                _add(gear, fault, row, now)

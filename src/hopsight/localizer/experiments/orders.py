@@ -19,6 +19,7 @@ from hopsight.localizer.experiments.screen import HEADROOM, LOG_ROWS, NOISY, Scr
 from hopsight.localizer.experiments.table import BACK, OUT, POOLED, REFINING
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, FOLLOW, FOR_RATE, OWN, REPLAY, ROUTED, SURVEY, tag_of
 from hopsight.localizer.experiments.trials import DOUBTED, PROMISING, Trials
+from hopsight.localizer.experiments.verdict import Sort
 from hopsight.plan.arms import ANY_PROBER, ARM
 from hopsight.plan.rounds import EVERY_MS, NICS, SWITCHES, join
 from hopsight.plan.site import Site
@@ -122,7 +123,9 @@ class Dispatcher:
                 place.chip,
             )
         wishes["ways"], wishes["is_refining"] = 2, True
-        wishes["long_share"] = self._gear.nodes["is_slow"][wishes["node"]] & (wishes["sending"] == ROUTED)
+        # The rest of a long run shows which way a lost probe was routed.
+        is_single = np.array([fault.finding.sort is Sort.random and fault.leg != OUT for fault in faults], bool)
+        wishes["long_share"] = (self._gear.nodes["is_slow"][wishes["node"]] | is_single) & (wishes["sending"] == ROUTED)
         return wishes
 
     def _of_policers(self) -> np.ndarray:

@@ -25,6 +25,7 @@ from hopsight.cluster.experiments import (
 )
 from hopsight.localizer.experiments import table
 from hopsight.localizer.experiments.faults import ACTIVE_S, GROWTH_ODDS, Fault, Faults
+from hopsight.localizer.experiments.findings import take_in
 from hopsight.localizer.experiments.gear import Gear
 from hopsight.localizer.experiments.screen import MOST_QUEUED, NOISY, Screen, put_down_to_queues
 from hopsight.localizer.experiments.table import (
@@ -237,37 +238,13 @@ class Trials:
         known = self.refined.get(slot) or next((it for it in others if it.port in (port, NONE)), None)
         if not (known and known.is_active(now)) and len(self.losses_of(new)) < LISTED:
             return Wait.losses
-        if known and known in others:
-            self._renew(known, new, now)
-        else:
-            self._faults.add(known := new)
-            self.refined |= {slot: new} if slot in self.refined else {}
-        for other in others:  # a fault of the whole switch may first have shown on one link
-            if (
-                other is not known
-                and port == NONE
-                and other.finding.rate < 4 * found.rate
-                and other not in self.refined.values()
-            ):
-                self._faults.remove(other)
+        known = take_in(gear, self._faults, known, new, [*self.refined.values()], now)
+        self.refined |= {slot: known} if slot in self.refined else {}
         if known.flows is None and found.sort in (Sort.random, Sort.outage):
             known.flows = self.losses_of(known)[:REPLAYS]
         if trial["stage"] == TRYING:
             trial["stage"], trial["began_at"], self.refined[slot] = REFINING, now, known
         return None
-
-    def _renew(self, known: Fault, new: Fault, now: float) -> None:
-        """A severity is not taken back. Nor is a place, until another is settled."""
-        found, was_active = new.finding, known.is_active(now)
-        is_critical = found.is_critical or (known.finding.is_critical and found.sort is not Sort.queue)
-        if not was_active or (found.sort is Sort.queue) != (known.finding.sort is Sort.queue):
-            known.flows, known.found_at, known.replays = None, now, 0 * known.replays
-        if found.sort is not Sort.queue or known.finding.sort is Sort.queue or not known.said:
-            known.site, known.leg, known.gap, known.port = new.site, new.leg, new.gap, new.port
-            known.finding, known.proved_at = found._replace(is_critical=is_critical), now
-            known.counted_from, known.cleared = new.counted_from, new.cleared
-            self._faults.note_changed(known)
-        known.seen_at, known.clean_s, known.spared, known.growth = now, 0, 0, 0
 
     def losses_of(self, fault: Fault) -> np.ndarray:
         """Rows of LOST_PROBE that its last verdict counted, the surest first."""

@@ -14,10 +14,12 @@ from hopsight.localizer.experiments.faults import Faults
 from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, SILENT_S, Gear
 from hopsight.localizer.experiments.health import HEALTHY_ODDS, odds_of_health
 from hopsight.localizer.experiments.notices.host_watch import HostWatch
+from hopsight.localizer.experiments.notices.pods import Pods
 from hopsight.localizer.experiments.orders import MARKED_WATCH_RATE, WATCH_RATE, Dispatcher
 from hopsight.localizer.experiments.parts import EAST_WEST, HOSTS, PARTS, sum_up_known_loss
 from hopsight.localizer.experiments.probers import Probers
 from hopsight.localizer.experiments.screen import HOP_LOSSES, NOISY, PERIOD_S, PERIODS, Screen
+from hopsight.localizer.experiments.stopped import Stopped
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, ROUTED
 from hopsight.localizer.experiments.trials import Trials
 from hopsight.plan.rounds import Avoided, join
@@ -38,8 +40,10 @@ class Watch:
         self.site, self.began_at, self.gear = site, now, Gear.of(site, now)
         self.screen, self.faults = Screen.of(site), Faults(site, self.gear)
         self.trials = Trials(site, self.gear, self.screen, self.faults)
-        self.probers = Probers(reach_of(site.graph))
+        self.probers = Probers(reach_of(site.graph), int(np.sum(site.fabric.level == 0)))
         self.extents, self.hosts = Extents(site, self.gear, self.faults), HostWatch(site, self.gear, now)
+        self.stopped = Stopped(site, self.gear, self.faults, self.hosts.baselines.late_reply_at, now)
+        self.lossy_pods = Pods(self.gear, self.screen.pod_of, site.classes)
         self._dispatcher = Dispatcher(site, self.gear, self.screen, self.trials, self.faults, self.extents)
         self.reports: dict[str, tuple[messages.Baseline, float]] = {}  # each prober's last, and when
         self.moved: dict[str, list[tuple[int, int]]] = {}  # by analyzer; see `MirrorHealth`
@@ -83,6 +87,7 @@ class Watch:
                     policers.note_census(gear, message.mirrors, now)
                     rows["marked"].append(message.damaged)
                     self.hosts.add_census(message, now)
+                    self.stopped.life.add_census(message, now)
                 case messages.Baseline() if sender in self.site.fabric.prober_names:
                     self._read_baseline(sender, message, now)
                 case messages.MirrorHealth() if len(message.copies) == gear.switches:
@@ -106,6 +111,8 @@ class Watch:
             self.faults.read(passages, now)
             self.extents.read(passages, now)
             self.hosts.add_passages(passages)
+            self.lossy_pods.add_passages(passages, now)
+        self.stopped.add(rows["passages"], rows["marked"])
         for kind in ("marked", "unmarked"):
             if rows[kind] and len(losses := join([np.zeros(0, LOST_PROBE), *rows[kind]])):
                 ways.complete_losses(gear, losses)
@@ -114,7 +121,11 @@ class Watch:
                 self._steady[0, 0] += (
                     losses["probes"] @ ((losses["arm"] == 0) & (losses["nic"] == NONE)) * (kind != "marked")
                 )
-                self.trials.note_losses(losses, now) if kind == "marked" else self.probers.note_lost(losses)
+                if kind == "marked":
+                    self.trials.note_losses(losses, now)
+                    self.probers.note_marked(losses)
+                else:
+                    self.probers.note_lost(losses)
 
     def _read_baseline(self, prober: str, report: messages.Baseline, now: float) -> None:
         self.reports[prober] = report, now
@@ -200,6 +211,8 @@ class Watch:
         self._steady = np.vstack([[0, 0], self._steady[:-1]])
         links.fade_deaths(gear, PERIOD_S)
         links.note_swallowing_tors(gear, now)
+        self.stopped.review(now)
+        self.lossy_pods.fade(PERIOD_S)
         self.probers.review(PERIOD_S, now)
         self.health = odds_of_health(gear, self.screen, site.promise.loss, now)
         tors, decap = slice(gear.first_tor, gear.switches), gear.policers[DECAP]
@@ -248,5 +261,5 @@ class Watch:
             (rack, float(limits[rack].round(-1)))
             for rack in np.flatnonzero(limits < self.site.probing.nic_cap).tolist()
         )
-        arms = join([self._dispatcher.arms(self.scores, self._watched, now), self.hosts.arms])
+        arms = join([self._dispatcher.arms(self.scores, self._watched, now), self.hosts.arms, self.stopped.arms])
         return ArmOrders(arms, self.avoided, limited)

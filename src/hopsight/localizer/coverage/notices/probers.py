@@ -17,6 +17,8 @@ from hopsight.topology.graph import NONE, UPPER, Graph, ports_of
 
 TIMES_THE_OTHERS = 3  # chosen: a prober's losses count only beyond so many times the mean of the others'
 BEYOND_CHANCE = 4  # chosen: losses by way of one border
+WITH_ITS_SWITCH = "probes are lost by its NIC, its cable or {}, which no other prober tests"
+ON_ALL_LINKS = "probes are lost alike on all its links, likely by its own NIC or machine"
 
 
 class Probers:
@@ -60,11 +62,10 @@ class Probers:
             elif has_peers and excess.sum() > 2 * BEYOND_CHANCE and excess[:-1].sum() > BEYOND_CHANCE / 2:
                 yield Finding("prober_loss", node, "its own NIC or machine loses probes")
             elif (top := self._only_top.get(node, NONE)) != NONE and self._loses_before(top, node - len(fabric)):
-                text = f"probes are lost by its NIC, its cable or {fabric.names[top]}, which no other prober tests"
+                text = WITH_ITS_SWITCH.format(fabric.names[top])
                 yield Finding("prober_loss", node, text)
             elif self.alone_at[node] == now:
-                text = "probes are lost alike on all its links, likely by its own NIC or machine"
-                yield Finding("prober_loss", node, text)
+                yield Finding("prober_loss", node, ON_ALL_LINKS)
 
     def _loses_before(self, top: int, prober: int) -> bool:
         """What a prober's only switch drops with its copies leaves the same trace as what the prober drops. So do a

@@ -21,6 +21,8 @@ FRESH_S = 2.0  # chosen: a suspect's probes lose many in this time, if its loss 
 MOST_NAMED = 4  # switches in one text
 UNOBSERVED = "probes are being lost here, but no mirror shows by which switch"
 AMBIGUOUS = "probes are lost on its links, and its neighbours could all be the cause"
+DEAD_TWIN = "one of {} seems dead and another switched off, and no copy shows which"
+DARK_POD = "all the switches below {} are dead, or nothing is sent on to them"
 EITHER_SIDE = "all the ToRs may be at fault, or all the switches above them"
 
 
@@ -109,14 +111,14 @@ class Unlocated:
             if (self._reasons[twins] == Reason.maintenance).all():
                 continue
             names = ", ".join(map(self._site.name_of, twins[:MOST_NAMED]))
-            text = f"one of {names} seems dead and another switched off, and no copy shows which"
+            text = DEAD_TWIN.format(names)
             yield from (_lasting(twin, text) for twin in twins)
 
     def _of_pods(self, now: float) -> Iterator[Finding]:
         """One text for each switch, the widest that is true. What happened during its maintenance is no news."""
         self._worked_at[self._reasons == Reason.maintenance], texts = now, dict[int, str]()
         for node, upper in self.dark_pods(now).items():
-            texts[node] = f"all the switches below {self._site.name_of(upper)} are dead, or nothing is sent on to them"
+            texts[node] = DARK_POD.format(self._site.name_of(upper))
         troubled = self._evidence.pods.troubled()
         for kind, traffic in troubled:
             words = f"no ToR of its pod gets any {_name_of(kind)}: {EITHER_SIDE}"

@@ -8,6 +8,7 @@ from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import BEFORE, HOST, NEXT, PROBES, TAIL, Census
 from hopsight.localizer.coverage.notices.port_test import MOST_FOLLOWED, PORT_RATE, PortTest
 from hopsight.localizer.evidence.baseline import Baselines
+from hopsight.localizer.experiments.faults import LEAST_MISSED
 from hopsight.localizer.experiments.gear import SILENT_S, Gear
 from hopsight.localizer.experiments.table import events_in, missed_at
 from hopsight.localizer.experiments.tags import OWN, OWN_PORT, ROUTED, TWIN, role_of, tag_of
@@ -52,6 +53,11 @@ class HostWatch(PortTest):
     def _marked(self, nics: np.ndarray, seconds: float, now: float) -> tuple[np.ndarray, np.ndarray]:
         racks = self._site.rack_of[nics]
         return self._to_nics[nics] + self._to_racks[racks] / self._sizes[racks], self._to_racks
+
+    def _rates_beside(self, new: np.ndarray, racks: np.ndarray, sent: np.ndarray, seconds: float) -> np.ndarray:
+        """An unmarked arm loses all that the baseline does on its way."""
+        usual = super()._rates_beside(new, racks, sent, seconds)
+        return np.asarray(np.maximum(usual, usual[0] * np.isin(self._nics, self.arms["first"])))
 
     def review(self, now: float) -> None:
         kept = math.exp((self._reviewed_at - now) / SILENT_S)
@@ -98,9 +104,11 @@ def _add_passages(gear, passages, quiet, to_nics, to_racks, lost, excess):
             to_nics[row["nic"]] += counts[PROBES]
         else:
             to_racks[row["rack"]] += counts[PROBES]
-        events = max(events_in(counts) - MISSING_MARGIN * counts[NEXT] * missed_at(gear, row, BEFORE), 0)
+        # Those replies and the ones that make up for them are in different rows, so this may be negative.
+        missed = max(missed_at(gear, row, BEFORE), LEAST_MISSED)
+        events = events_in(counts) - min(MISSING_MARGIN * missed, 2.0) * counts[NEXT]
         if row["nic"] != NONE:
-            lost[row["nic"]] += events
+            lost[row["nic"]] += max(events, 0)
         if role_of(row["arm"]) != OWN_PORT:
             excess[row["node"]] += events - quiet * counts[PROBES]
 

@@ -6,7 +6,6 @@ from hopsight.base.records import Notice
 from hopsight.localizer.coverage.notices.check import Check, Rival, Source
 from hopsight.localizer.coverage.notices.hosts import Hosts
 from hopsight.localizer.coverage.notices.notices import MOST_NOTICES, Blindness
-from hopsight.localizer.experiments.design import NEW_BLOCK_S
 from hopsight.localizer.experiments.gear import LOUD, SILENT_S
 from hopsight.localizer.experiments.notices.losses import LastHop, LossyProbers, Unlocated
 from hopsight.localizer.experiments.notices.sound_gear import SoundGear
@@ -41,13 +40,6 @@ class Notices:
         floors = np.append(np.ones(self._gear.first_tor), self._watch.hosts.floors(named, now))
         floors[[spell.finding.node for spell in told[MOST_NOTICES:]]] = 1
         return self._check.notices(told[:MOST_NOTICES], now)[:MOST_NOTICES], floors.astype(np.float32)
-
-    def is_cut_off(self, now: float) -> np.ndarray:
-        """For each switch: no loopback has got to it for a while, and no routed probe dies on its way there."""
-        gear, graph = self._gear, self._site.graph
-        is_dead = np.bincount(graph.peer, gear.links["is_dead"])[: gear.switches] > 0
-        nodes = gear.nodes[: gear.switches]
-        return np.asarray(np.isinf(nodes["cost"]) & ~is_dead & (now - nodes["changed_at"] > NEW_BLOCK_S))
 
     def _note_rivals(self, now: float) -> None:
         gear, graph, nodes = self._gear, self._site.graph, self._gear.nodes

@@ -7,10 +7,11 @@ import numpy as np
 from hopsight.base.records import Reason
 from hopsight.localizer.coverage.notices.check import Finding, Rival
 from hopsight.localizer.coverage.notices.gear import NO_DECAP, OUT_OF_SERVICE, SHUT
+from hopsight.localizer.coverage.notices.spans import spans
 from hopsight.localizer.experiments.design import NEW_BLOCK_S
 from hopsight.localizer.experiments.gear import LOUD, SILENT_S
 from hopsight.localizer.experiments.watch import Watch
-from hopsight.topology.graph import NONE, ports_of
+from hopsight.topology.graph import LOWER, UPPER, ports_of
 
 BLOCKED_S = 2 * NEW_BLOCK_S  # derived: by then routed probes would have shown it dead, and a trial would have named it
 
@@ -50,25 +51,34 @@ class SoundGear:
         links = gear.links[[ports, graph.far_port[ports]]]
         return np.asarray(ports[~(links["is_dead"] | (links["loss"] > 0) | (links["routed_deaths"] > 1)).any(axis=0)])
 
-    def _without_decap(self, ports: np.ndarray, now: float) -> np.ndarray:
-        """Loopbacks get to it and never leave, while routed probes pass it."""
-        gear, graph = self._gear, self._site.graph
-        nodes = np.unique(graph.owner[ports])
-        state, reached_at = gear.nodes[nodes], np.full(len(gear.nodes), -np.inf)
-        if len(nodes):
-            ways_in = np.flatnonzero((graph.far_port != NONE) & np.isfinite(gear.links["looped_at"]))
-            np.maximum.at(reached_at, graph.peer[ways_in], gear.links["looped_at"][ways_in])
-        is_passed = (now - state["routed_at"] < SILENT_S) & (state["loss"] < LOUD) & ~state["is_mute"]
+    def _latest(self, nodes: np.ndarray, event: str, side: int, inwards: bool = False) -> np.ndarray:
+        """For each switch, the last such event on any link of that side that leaves it, or enters it."""
+        graph = self._site.graph
+        if not len(nodes):
+            return np.zeros(0)
+        ports, firsts = spans(graph.sides[2 * nodes + side], graph.sides[2 * nodes + side + 1])
         return np.asarray(
-            nodes[is_passed & (reached_at[nodes] > np.maximum(state["looped_at"], now - BLOCKED_S) + SILENT_S)]
+            np.maximum.reduceat(self._gear.links[event][graph.far_port[ports] if inwards else ports], firsts)
         )
 
+    def _without_decap(self, ports: np.ndarray, now: float) -> np.ndarray:
+        """Loopbacks get to it and never leave, while routed probes pass it both ways."""
+        gear, nodes = self._gear, np.unique(self._site.graph.owner[ports])
+        state = gear.nodes[nodes]
+        since = np.maximum(state["looped_at"], now - BLOCKED_S) + SILENT_S
+        is_so = (now - state["routed_at"] < SILENT_S) & (state["loss"] < LOUD) & ~state["is_mute"]
+        is_so &= self._latest(nodes, "looped_at", UPPER, inwards=True) > since
+        is_so &= self._latest(nodes, "routed_at", UPPER) > since
+        is_so &= (self._latest(nodes, "routed_at", LOWER) > since) | (nodes >= gear.first_tor)
+        return np.asarray(nodes[is_so])
+
     def _shut_links(self, ports: np.ndarray, now: float) -> np.ndarray:
-        """Their upper ends, and their lower ends. Both pass loopbacks on other links, which a policer or a dead switch
-        would not; and no routed probe has crossed it since loopbacks stopped."""
+        """Their upper ends, and their lower ends. Loopbacks leave the one and get to the other by other links, which a
+        policer or a dead switch would not allow; and no routed probe has crossed it since loopbacks stopped."""
         gear, graph = self._gear, self._site.graph
         ends, links = np.array([graph.owner[ports], graph.peer[ports]]), gear.links[[ports, graph.far_port[ports]]]
         since = np.maximum(gear.links["blocked_at"][ports], self._rival_at[Rival.heavy_loss][ends].max(axis=0))
         is_shut = (links["routed_at"] < since + NEW_BLOCK_S).all(axis=0) & (now - since > BLOCKED_S)
-        is_shut &= (now - gear.nodes["looped_at"][ends] < SILENT_S).all(axis=0)
-        return np.sort(ends[:, is_shut], axis=0)
+        looped_at = gear.nodes["looped_at"][ends]
+        looped_at[1] = np.maximum(looped_at[1], self._latest(ends[1], "looped_at", UPPER, inwards=True))
+        return np.sort(ends[:, is_shut & (now - looped_at < SILENT_S).all(axis=0)], axis=0)

@@ -1,0 +1,62 @@
+"""When each switch last showed a sign of life, and what it had shown by then. See `keeper.Observer`."""
+
+import numpy as np
+
+from hopsight.cluster.experiments import Census
+from hopsight.ledger.remembered import Fact
+from hopsight.localizer.experiments.gear import SILENT_S, Gear
+from hopsight.localizer.keeper import has, put
+
+STOPPED_S = 0.9  # derived: a round of the census, and the time that its news takes
+
+
+class Life:
+    """All the arrays are by switch."""
+
+    def __init__(self, gear: Gear, now: float) -> None:
+        self._nodes, self._began_at = gear.nodes[: gear.switches], now
+        self.entered_at = np.full(gear.switches, -np.inf)  # it copied a routed probe, whatever became of that
+        # Until its last sign of life: its mirror worked and it passed probes on; and it passed loopbacks.
+        self.was_mirrored, self.was_looped = np.zeros((2, gear.switches), bool)
+        self.is_off = np.zeros(gear.switches, bool)  # it has stopped, and routing was shown to go round it
+        self.is_stopped, self._was_reached = np.zeros((2, gear.switches), bool)
+        self.is_starved = np.zeros(
+            gear.switches, bool
+        )  # a ToR that passes loopbacks, and no longer copies any other probe
+        self._first_seen_at = np.inf  # any switch's sign of life, after a spell with none
+
+    def add_census(self, census: Census, now: float) -> None:
+        rows = census.mirrors
+        self.entered_at[rows["node"][rows["delivered"] + rows["undelivered"] > 0]] = now
+
+    def alive_at(self) -> np.ndarray:
+        return np.asarray(np.maximum.reduce([self._nodes["routed_at"], self._nodes["looped_at"], self.entered_at]))
+
+    def review(self, now: float) -> None:
+        nodes, alive_at = self._nodes, self.alive_at()
+        is_alive = now - alive_at < STOPPED_S
+        self._first_seen_at = min(self._first_seen_at, now) if is_alive.any() else np.inf
+        self.is_stopped = ~is_alive & (now - self._first_seen_at > STOPPED_S)
+        self.is_off &= ~is_alive
+        routed_at = np.maximum(nodes["routed_at"], self.entered_at)
+        self._was_reached |= np.isfinite(routed_at)  # or else no route may lead there yet
+        is_unreached = (now - np.maximum(routed_at, self._first_seen_at) > SILENT_S) & (nodes["silenced_at"] < now)
+        self.is_starved = is_alive & is_unreached & self._was_reached
+        since, is_settled = alive_at - SILENT_S, now - self._first_seen_at > SILENT_S
+        is_mirrored = nodes["copied_at"] > np.maximum(since, self._began_at)
+        is_mirrored &= np.maximum(nodes["routed_at"], nodes["looped_at"]) > since
+        for fact, is_so in ((self.was_mirrored, is_mirrored), (self.was_looped, nodes["looped_at"] > since)):
+            fact[is_alive] = (is_so | (fact & (not is_settled)))[is_alive]
+
+    def recall(self, facts: np.ndarray, began_at: float) -> None:
+        self.was_mirrored |= has(facts, Fact.mirrored)
+        self.was_looped |= has(facts, Fact.forwarded)
+        self._was_reached |= has(facts, Fact.reached)
+        self.is_off |= has(facts, Fact.off) & np.isinf(self.alive_at())
+
+    def note(self, facts: np.ndarray, now: float) -> bool:
+        put(facts, Fact.mirrored, self.was_mirrored, slice(None))
+        put(facts, Fact.forwarded, self.was_looped, slice(None))
+        put(facts, Fact.off, self.is_off, slice(None))
+        put(facts, Fact.reached, True, self._was_reached)
+        return bool(self._first_seen_at <= now)
