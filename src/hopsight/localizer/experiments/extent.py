@@ -151,13 +151,16 @@ def _wish(gear, asked, wishes):
     count = 0
     for row in asked:
         is_routed = row["sending"] == ROUTED or (row["node"] >= gear.first_tor and row["port"] == NONE)
+        # One NIC may be sent too few probes for all the questions at once, so its direction comes first.
+        is_at_host = row["port"] != NONE and gear.graph.far_port[row["port"]] == NONE
+        must_wait = is_at_host and (row["states"][ONLY_DOWN] == OPEN or row["states"][ONLY_UP] == OPEN)
         for sort in range(MOST_FLOWS if gear.nodes[row["node"]]["is_tried"] and row["rate"] else 0):
             rate = 0.0
             for number, (hit, spared) in enumerate(QUESTIONS):
                 state = row["states"][number] * (sort == hit or sort == spared)  # noqa: SIM109
                 shown_rate = SHOWN_RATE if sort == spared else min(row["rate"], SHOWN_RATE)
                 rate = max(rate, row["rate"] if state == OPEN else shown_rate * (state == SHOWN))
-            if rate and not (sort == UPWARD and is_routed):
+            if rate and not (sort == UPWARD and is_routed) and (sort == DOWNWARD or not must_wait):
                 _describe(gear, row, sort, is_routed, wishes[count])
                 wishes[count]["rate"], count = rate, count + 1
     return count

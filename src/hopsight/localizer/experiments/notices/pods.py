@@ -34,7 +34,7 @@ class Pods:
         is_lossy = lost > np.maximum(HEAVY * sent, LEAST_LOST)
         for pod in np.flatnonzero(np.bincount(self._pod_of, is_lossy.any(axis=(1, 2))) > 1).tolist():
             racks = np.flatnonzero(self._pod_of == pod)
-            is_spared = (lost[racks] + 1 < HEAVY * sent[racks] / 2).any(axis=0)  # by class and size
+            is_spared = np.sum(lost[racks] + 1 < HEAVY * sent[racks] / 2, axis=0) > 0  # by class and size
             is_hit = (is_lossy[racks].sum(axis=0) >= min(len(racks), LEAST_TORS)) & ~is_spared
             if is_hit.any():
                 is_large = (
