@@ -104,7 +104,9 @@ Severity = Literal["critical", "warning"]
 Growth = Literal["scope", "severity", "kind", "loss"]
 
 
-CauseKind = Literal["fault", "link", "switched_off", "hosts_and_mirror", "hosts_and_ip_in_ip", "full_queue"]
+CauseKind = Literal[
+    "fault", "link", "switched_off", "hosts_and_mirror", "hosts_and_ip_in_ip", "full_queue", "prober_link"
+]
 
 
 class Cause(BaseModel):

@@ -207,6 +207,7 @@ class Baseline(NamedTuple):
     unheard_nics: np.ndarray = np.zeros(0, np.int32)  # and those that have answered nothing just now
     noticing: np.ndarray = np.zeros(0, np.float32)  # for each rack, the share of NICs whose losses can be told just now
     idle_s: float = 0.0  # of the `seconds`: for so long none was sent
+    vanished: tuple[int, ...] = ()  # while it is deaf: the IDs of a few marked probes from rounds that had no reply
 
 
 class Boosted(NamedTuple):

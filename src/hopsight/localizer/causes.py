@@ -23,6 +23,7 @@ class Group(NamedTuple):
     above: list[int]  # that may instead be dropping everything for them
     either: Either
     rows: np.ndarray  # some of the losses
+    vanished: tuple[int, ...] = ()  # or else the IDs of probes that no switch copied
 
     @property
     def suspects(self) -> list[int]:
@@ -89,6 +90,18 @@ def cut_off(
         causes.append(_cause(site, "hosts_and_mirror", stopped, "their mirrors and hosts stopped together"))
     either = Either(seen=f"{_names(site, stopped)} are unreachable, with their racks", causes=causes)
     return Group(stopped, above, either, rows)
+
+
+def with_its_probers(site: Site, top: int, probers: list[int], vanished: tuple[int, ...]) -> Group:
+    """It is their only way in, and no other prober's probes cross it."""
+    names, its = _names(site, probers), "its link" if len(probers) == 1 else "their links"
+    causes = [
+        _cause(site, "fault", [top], "it is dead"),
+        _cause(site, "switched_off", [top], "it was switched off"),
+        Cause(kind="prober_link", switches=[site.name_of(top)], text=f"{names} lost {its} to it"),
+    ]
+    seen = f"{site.name_of(top)} is unreachable from {names}, and no other prober tests it"
+    return Group([top], [], Either(seen=seen, causes=causes), np.zeros(0), vanished)
 
 
 def looks_dead_if_off(site: Site, node: int) -> bool:

@@ -87,12 +87,14 @@ class GroupPages:
             return
         free = [name for name, node in nodes.items() if not self._is_in_work(node, now)]
         name = told.switch if told else min(free, key=lambda name: writer.open(name) is not None)
-        if len(group.rows) < LEAST_LISTED or not self._site.scope.owned[nodes[name]]:
+        lost = len(group.rows) + len(group.vanished)
+        if lost < LEAST_LISTED or not self._site.scope.owned[nodes[name]]:
             return
         event = AlertEvent(switch=name, seq=0, state="firing", at=time.time(), page=1, kind="down", either=group.either)
         event.servers_affected = self._words.naming.servers_below((group.above or group.stopped)[0])
-        event.loss = Loss.measured(len(group.rows), len(group.rows))  # of the probes that were sent the group's way
-        event.evidence = self._words.lost_probes(group.rows)
+        event.loss = Loss.measured(lost, lost)  # of the probes that were sent the group's way
+        unseen = [LostProbe(probe_id=str(probe), leg="probe", last_seen=None, next=name) for probe in group.vanished]
+        event.evidence = unseen or self._words.lost_probes(group.rows)
         if said := writer.open(name):
             event.state, event.page, event.grew = "updated", max(said.page, 1) + (not told), None if told else "scope"
         if writer.write(event, now):

@@ -6,12 +6,23 @@ Without it, a ToR whose servers only keep it as their backup would read healthy 
 import numpy as np
 
 from hopsight.cluster.messages import SORTS, BondShares
-from hopsight.plan.rounds import join, pick
+from hopsight.plan.rounds import NICS, RACKS, join, pick
 from hopsight.plan.site import Site
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import BOUNCE, WAYS
 from hopsight.topology.renumbering import Renumbering, carry
 
 HALF_LIFE_S = 3.0  # chosen: a third of the time over which a switch earns `healthy`
+
+
+def with_partners(fabric: Fabric, rows: np.ndarray) -> np.ndarray:
+    """Half of what is ordered for one ToR's bonded servers crosses the other. So as much is sent for that one too."""
+    if not fabric.has_bonds:
+        return rows
+    more, (to_nics, to_racks) = rows.copy(), (rows["kind"] == kind for kind in (NICS, RACKS))
+    more["first"][to_nics] = fabric.bond_mate[rows["first"][to_nics]]
+    more["first"][to_racks] = fabric.partner[fabric.first_tor + rows["first"][to_racks]] - fabric.first_tor
+    return join([rows, pick(more, more["first"] != rows["first"])])
 
 
 class BondCredit:

@@ -15,6 +15,8 @@ TOGETHER_S = 2.0  # two causes that begin further apart than this can be told fr
 def sound_gear_behind(record: Record, alert: Alert) -> list[Episode[Any]]:
     """The events by which one of its causes that is no fault is so; empty if none is."""
     for cause in alert.either.causes if alert.either else ():
+        if cause.kind == "prober_link" and (cuts := _lately(_cuts_of_its_prober(record, cause), alert)):
+            return cuts
         needed = [_lately(episodes, alert) for episodes in _needed_for(record, cause)]
         at_each = any if cause.kind == "full_queue" else all  # a link's queue is at one of its ends
         if needed and at_each(_began_together(needed, name) for name in cause.switches):
@@ -33,6 +35,15 @@ def is_total(fault: Episode[Any]) -> bool:
     return spec.kind != "corruption" and spec.rate == 1 and spec.queue == "any" and not spec.min_bytes
 
 
+def _cuts_of_its_prober(record: Record, cause: Cause) -> list[Episode[Any]]:
+    prober = record.layout.only_switch_of.get(cause.switches[0])
+    return [
+        it
+        for it in record.of_kind("prober_loss")
+        if it.spec.prober == prober and it.spec.rate == 1 and it.spec.direction != "up"
+    ]
+
+
 def _needed_for(record: Record, cause: Cause) -> list[list[Episode[Any]]]:
     """One event of each list. Hosts that answer late are not silent."""
     racks = [it for it in record.of_kind("host_off", "host_down", "host_firewall", "host_stall") if it.spec.rack]
@@ -40,6 +51,7 @@ def _needed_for(record: Record, cause: Cause) -> list[list[Episode[Any]]]:
     limited, tops = _places(record.of_kind("decap_limit")), {*next(iter(record.layout.tiers.values()))}
     # Probes for a switch that is off are dropped at the top, which is just where they would die if it were dead.
     is_under_top = all(tops.intersection(record.layout.neighbours(name)) for name in cause.switches)
+    is_under_top |= {*cause.switches} <= record.layout.only_switch_of.keys()  # whose prober has no other way to send
     # Loopbacks need no host, so they show a ToR to be alive unless it or a switch above it stops them.
     lacks_loopbacks = {*cause.switches} <= limited.union(*map(record.layout.below, limited))
     return {

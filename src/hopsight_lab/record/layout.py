@@ -25,6 +25,7 @@ class Layout:
         self.unmirrored = frozenset(name for glob in shape.unmirrored for name in shape.matching(glob))
         self.never_healthy = frozenset(shape.never_healthy if isinstance(shape, FabricFile) else ())
         self.only_switch_of = shape.only_switch_of if isinstance(shape, FabricFile) else {}
+        self._partners = shape.partners if isinstance(shape, FabricFile) else {}
         self.smallest_rack_nics = shape.smallest_rack_nics
 
     def neighbours(self, switch: str) -> list[str]:
@@ -54,5 +55,6 @@ class Layout:
         if host := getattr(event, "host", None):
             return frozenset(self.racks_of(host))
         if rack := getattr(event, "rack", None):
-            return frozenset(name for name in self._shape.matching(rack) if self.tier_of(name) == "tor")
+            tors = [name for name in self._shape.matching(rack) if self.tier_of(name) == "tor"]
+            return frozenset(tors).union(*(self._partners.get(tor, ()) for tor in tors))
         return frozenset(self._shape.matching(event.switch) if hasattr(event, "switch") else ())

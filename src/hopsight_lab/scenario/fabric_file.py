@@ -10,7 +10,7 @@ from pydantic import Field
 from hopsight.base.inputs import Strict
 from hopsight.topology.check import check_files
 from hopsight.topology.order import in_order
-from hopsight.topology.rules import levels_of
+from hopsight.topology.rules import levels_of, partners_in
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import Watchable, watchable
 
@@ -40,6 +40,10 @@ class FabricFile(Strict):
     @property
     def never_healthy(self) -> list[str]:
         return self._part.with_unprobed_hosts
+
+    @cached_property
+    def partners(self) -> dict[str, set[str]]:
+        return partners_in(self._part.clos)
 
     @cached_property
     def only_switch_of(self) -> dict[str, str]:

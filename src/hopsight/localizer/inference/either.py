@@ -16,6 +16,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import SHOWN, take
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
+from hopsight.localizer.own_switches import stopped_with_probers
 from hopsight.localizer.tuning import ACTIVE_S, FULL_SHARE, LOUD, PRECISE_ODDS, SHUT_S, SILENT_S
 from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
 
@@ -79,6 +80,9 @@ class Stopped:
     def groups(self, now: float) -> Iterator[Group]:
         yield from _twins(self._evidence, now)
         yield from _cut_off(self._evidence, now)
+        site, mirrors = self._evidence.site, self._evidence.mirrors
+        has_stopped = mirrors.were_working() & (mirrors.copied_at < now - COUNTED_S)
+        yield from stopped_with_probers(site, self._evidence.baselines.fresh(now), has_stopped)
 
     def is_forwarding(self, node: int, now: float) -> bool:
         return bool(self._evidence.mirrors.passed_at[node] > now - SILENT_S)
