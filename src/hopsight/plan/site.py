@@ -68,10 +68,9 @@ class Site:
         return (self.fabric.nic_switch - self.fabric.first_tor).astype(np.int32)
 
     @cached_property
-    def ways(self) -> np.ndarray:
-        """For each port of a link: it carries at least one in so many of the flows between its lower switch and the
-        level above, whether parallel links are hashed over as one or each for itself."""
-        fabric, graph = self.fabric, self.graph
+    def cables(self) -> np.ndarray:
+        """For each port, the parallel links that it stands for."""
+        fabric = self.fabric
         is_link = fabric.port_kind == TO_SWITCH
         owners = np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start))
         _, first, members = np.unique(
@@ -79,7 +78,14 @@ class Site:
         )
         by_row = np.ones(len(is_link) + 1)  # the last is for a prober's ports
         by_row[first[is_link[first]]] = members[is_link[first]]
-        cables, sides = by_row[self.listed], np.searchsorted(graph.sides, np.arange(len(graph.peer)), "right") - 1
+        return np.asarray(by_row[self.listed])
+
+    @cached_property
+    def ways(self) -> np.ndarray:
+        """For each port of a link: it carries at least one in so many of the flows between its lower switch and the
+        level above, whether parallel links are hashed over as one or each for itself."""
+        graph = self.graph
+        cables, sides = self.cables, np.searchsorted(graph.sides, np.arange(len(graph.peer)), "right") - 1
         ways = np.maximum(np.diff(graph.sides)[sides], np.bincount(sides, cables)[sides] / cables)
         return np.where(sides % 2 == UPPER, ways, ways[graph.far_port])
 

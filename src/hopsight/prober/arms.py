@@ -19,6 +19,7 @@ from hopsight.plan.rounds import (
     segments_of,
 )
 from hopsight.plan.site import Site
+from hopsight.prober.bonds import with_partners
 from hopsight.prober.orders import NO_SEGMENTS, ORDERS_LIFE_S, fair_share
 from hopsight.topology.folding import foldings_of
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards, width
@@ -42,6 +43,8 @@ class ArmBook:
         """Returns the rest of the orders, for the `OrderBook`."""
         share = self._number, position, probers, racks.start, racks.stop
         site, arms = self._site, orders.arms if orders.arms.dtype == ARM else NO_ARMS
+        if site.fabric.has_bonds:
+            arms = with_partners(self._foldings[cell].fabric if self._foldings else site.fabric, arms)
         own, marked, left_out = _own_arms(site.graph, self._numbering, site.classes, cell, arms, *share)
         self._has_changed |= bool(len(own)) or (cell in self._standing and bool(len(self._standing[cell][0])))
         self._standing[cell], self.left_out = (own, marked, now), self.left_out + left_out
@@ -107,7 +110,7 @@ def _own_arms(graph, numbering, classes, cell, arms, number, position, probers, 
             rack = rack_of_nic(graph, numbering, signed(arm["first"])) if arm["kind"] == NICS else signed(arm["first"])
             filled += first_rack <= rack < end_rack
             # The ToR's copies are what tells a silent host from a lost probe.
-            arm["unmarked"] &= (1 << min(signed(arm["hops"]), graph.level[numbering.first_tor])) - 1
+            arm["unmarked"] &= (1 << min(signed(arm["hops"]), graph.level[numbering.first_tor + rack])) - 1
     return own[:filled], marked, left_out
 
 

@@ -19,9 +19,10 @@ def with_partners(fabric: Fabric, rows: np.ndarray) -> np.ndarray:
     """Half of what is ordered for one ToR's bonded servers crosses the other. So as much is sent for that one too."""
     if not fabric.has_bonds:
         return rows
-    more, (to_nics, to_racks) = rows.copy(), (rows["kind"] == kind for kind in (NICS, RACKS))
-    more["first"][to_nics] = fabric.bond_mate[rows["first"][to_nics]]
-    more["first"][to_racks] = fabric.partner[fabric.first_tor + rows["first"][to_racks]] - fabric.first_tor
+    more, first = rows.copy(), rows["first"]
+    for kind, others in ((NICS, fabric.bond_mate), (RACKS, fabric.partner[fabric.first_tor :] - fabric.first_tor)):
+        is_such = (rows["kind"] == kind) & (first >= 0) & (first < len(others))
+        more["first"][is_such] = others[first[is_such]]
     return join([rows, pick(more, more["first"] != rows["first"])])
 
 

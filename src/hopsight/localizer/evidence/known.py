@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.jit import hot, inner
-from hopsight.cluster.messages import SORTS
+from hopsight.cluster.messages import PINNED, SORTS
 from hopsight.localizer.evidence.links import Links, State
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at, weight_of
 from hopsight.localizer.evidence.places import LEAVING, Places
@@ -14,6 +14,7 @@ from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
 ANY = -1
+UNPINNED = SORTS  # in a fault's `sort`: it spares loopbacks, which all take the same member of a bundle
 MOST_OTHERS = 7  # chosen: of a switch's further bad links, so many explain losses too
 # What a fault may be like. It acts at a `place` of its `node`, which is the one in that `slot` of any hop that it hits,
 # and is its `port`'s if it has one. `mode` is SHOWN or EATEN. It hits the cells of its `traffic` that have all the bits
@@ -54,7 +55,8 @@ class Known(NamedTuple):
 
 @inner
 def is_hit(fault, cell):
-    return not ANY != fault["traffic"] != cell // SORTS and cell & fault["sort"] == fault["sort"]
+    sort = cell % SORTS + UNPINNED * (cell & PINNED == 0)
+    return not ANY != fault["traffic"] != cell // SORTS and sort & fault["sort"] == fault["sort"]
 
 
 @inner

@@ -41,6 +41,7 @@ class Places(NamedTuple):
     is_tried: np.ndarray
     by_way: np.ndarray  # by node, way, cell and unit, since it was last cleared
     left_out: np.ndarray  # by node and cell: the probes that are not in `total`, since its mirror was not copying
+    is_bundle: np.ndarray  # for each port
 
     def own(self, node: int) -> np.ndarray:
         """That node's part of `total`."""
@@ -85,7 +86,7 @@ def build_places(site: Site) -> Places:
     return Places(
         graph, first, of_port, of_layer.reshape(-1, 2, 2), spread, share, total, recent, np.zeros(count),
         np.zeros(site.nodes, bool), np.zeros((site.nodes, WAYS, cells, 2), np.float32),
-        np.zeros((site.nodes, cells), np.float32),
+        np.zeros((site.nodes, cells), np.float32), site.cables > 1,
     )  # fmt: skip
 
 

@@ -50,10 +50,11 @@ def _loads_of(gear, arm, loads, weights, dice):
     node = np.int64(graph.owner[graph.nic_port[arm["first"]]] if arm["kind"] == NICS else gear.first_tor + arm["first"])
     nics = 1 if arm["kind"] == NICS else first_port(gear, node, LOWER + 1) - first_port(gear, node, LOWER)
     count = _put(loads, weights, count, REPLIES * nodes + node, -1 / nics)
-    for level in range(gear.levels - 1, -1, -1):
+    lowest = np.int64(graph.level[node])
+    for level in range(lowest, -1, -1):
         if not arm["marked"]:
             break
-        is_passing = arm["hops"] > 0 and level < gear.levels - 2
+        is_passing = arm["hops"] > 0 and level < lowest - 1
         copies = (1 if arm["hops"] and node < gear.first_tor else 2) + gear.nodes[node]["has_egress"]
         count = _put(loads, weights, count, COPIES * nodes + node, -1.0 * copies if is_passing else 1.0 * copies)
         first, end = first_port(gear, node, UPPER), first_port(gear, node, LOWER)

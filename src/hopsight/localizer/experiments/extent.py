@@ -13,7 +13,7 @@ from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import DAMAGED, HOST, PROBES, RUNS
 from hopsight.localizer.experiments.design import GOES_DOWN, GOES_UP, WISH
 from hopsight.localizer.experiments.faults import Fault, Faults, unnamed_loss
-from hopsight.localizer.experiments.gear import Gear, port_to, side_towards
+from hopsight.localizer.experiments.gear import Gear, is_of_reply, port_to, side_towards
 from hopsight.localizer.experiments.table import ENTRY, EXIT, OUT, events_in, is_readable
 from hopsight.localizer.experiments.tags import BELOW, EXTENT, MOST_FLOWS, ROUTED, flow_of, role_of, site_of
 from hopsight.localizer.experiments.verdict import BACKGROUND
@@ -194,7 +194,7 @@ def _port_at(gear, passage, end):
 @inner
 def _sort_of(gear, row, passage):
     """NONE if it says nothing of that fault."""
-    sort, is_reply = flow_of(passage["arm"]), passage["rack"] != NONE and passage["hop"] >= gear.levels
+    sort, is_reply = flow_of(passage["arm"]), is_of_reply(gear, passage)
     is_of_way = DOWNWARD <= sort <= UPWARD
     if row["port"] != NONE:
         enters, leaves = _port_at(gear, passage, ENTRY) == row["port"], _port_at(gear, passage, EXIT) == row["port"]

@@ -9,7 +9,7 @@ import numpy as np
 from hopsight.base.jit import hot, inner
 from hopsight.base.records import Part
 from hopsight.cluster.experiments import AFTER, DAMAGED, DIED, ENTIRE, HOST, PROBES
-from hopsight.localizer.experiments.gear import Gear, first_port
+from hopsight.localizer.experiments.gear import Gear, first_port, is_of_reply
 from hopsight.localizer.experiments.spell import CleanSpell
 from hopsight.localizer.experiments.table import EXIT, OUT, column_of, events_in, is_readable
 from hopsight.localizer.experiments.tags import FOLLOW, MOST_FLOWS, REPLAY, flow_of, role_of, site_of
@@ -196,8 +196,10 @@ def _add(gear, fault, row, now):
 def _count(gear, followed, passages, now):
     for row in passages:
         (node, sending, traffic), role = site_of(row["arm"]), role_of(row["arm"])
-        is_reply = row["rack"] != NONE and row["hop"] >= gear.levels
-        level = 2 * gear.levels - 1 - row["hop"] if is_reply else np.int64(row["hop"])
+        is_reply = is_of_reply(gear, row)
+        level = (
+            2 * gear.graph.level[gear.first_tor + row["rack"]] + 1 - row["hop"] if is_reply else np.int64(row["hop"])
+        )
         is_there = row["node"] == node or (row["node"] == NONE and level == gear.graph.level[node])
         for fault in followed[: len(followed) * (is_there and (role == FOLLOW or role == REPLAY))]:  # noqa: SIM109
             is_its_site = fault["node"] == node and fault["sending"] == sending and fault["traffic"] == traffic

@@ -118,6 +118,12 @@ def first_port(gear, node, side):
 
 
 @inner
+def is_of_reply(gear, passage):
+    """A probe has as many hops as its own rack is deep."""
+    return passage["rack"] != NONE and passage["hop"] > gear.graph.level[gear.first_tor + passage["rack"]]
+
+
+@inner
 def side_towards(gear, node, other):
     return LOWER if other == HOST or gear.graph.level[other] > gear.graph.level[node] else UPPER
 

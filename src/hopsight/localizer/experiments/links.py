@@ -16,6 +16,7 @@ from hopsight.localizer.experiments.gear import (
     Gear,
     first_port,
     is_heard,
+    is_of_reply,
     missed_share,
     port_to,
 )
@@ -130,7 +131,7 @@ def _note_routed(gear, row, now):
         gear.nodes[node]["routed_at"] = now
     if role_of(row["arm"]) != SURVEY:
         return
-    has_route, is_outward = now - gear.nodes[tor]["routed_at"] < REACHED_S, row["hop"] < gear.levels
+    has_route, is_outward = now - gear.nodes[tor]["routed_at"] < REACHED_S, not is_of_reply(gear, row)
     if row["hop"] == 0 and has_route and gear.nodes[row["behind"]]["changed_at"] > -np.inf:
         _note_routed_deaths(gear, row["behind"], LOWER, tor, row["counts"][BEFORE], now)
     is_beside_blocked = node != NONE and gear.nodes[node]["changed_at"] > -np.inf

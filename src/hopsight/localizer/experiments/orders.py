@@ -242,16 +242,16 @@ class Dispatcher:
         for fault in self._faults:
             if fault.flows is None or fault.is_black_hole is not None or now - fault.found_at > REPLAY_S:
                 continue
-            (node, sending, traffic), rows, levels = fault.site, fault.flows, self._gear.levels
+            (node, sending, traffic), rows = fault.site, fault.flows
             arms, level = self._arms_for(rows, REPLAY_RATE, 2), int(self._site.graph.level[node])
             arms["number"] = tag_of.py_func(
                 node, sending, traffic, REPLAY, 1, rows["large"].astype(int), np.arange(len(rows))
             )
             arms["port"], arms["marked"], arms["foci"] = rows["port"], True, 1 << level + 2 * (sending == BELOW)
             if sending == ROUTED:
-                is_pinned = (rows["path"][:, :levels] != NONE).all(axis=1) & np.isfinite(
-                    self._gear.nodes["cost"][rows["path"][:, levels - 2]]
-                )
+                path, levels = rows["path"], rows["outward_hops"].astype(np.uint32)
+                is_pinned = ((path != NONE) | (np.arange(path.shape[1]) >= levels[:, None])).all(axis=1)
+                is_pinned &= np.isfinite(self._gear.nodes["cost"][path[np.arange(len(rows)), levels - 2]])
                 arms["kind"], arms["first"], arms["hops"] = (
                     NICS,
                     rows["nic"],

@@ -22,7 +22,7 @@ from hopsight.cluster.experiments import (
     SEVERAL,
     TAIL,
 )
-from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, Gear, first_port, is_heard
+from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, Gear, first_port, is_heard, is_of_reply
 from hopsight.localizer.experiments.tags import has_large_probes, site_of
 from hopsight.topology.graph import LOWER, NONE, UPPER
 
@@ -75,7 +75,7 @@ def _review_sizes(gear, node, is_suspected, seconds, now):
 @hot
 def note_passages(gear, passages, now):
     for row in passages:
-        node, is_large = row["node"], has_large_probes(row["arm"]) and (row["rack"] == NONE or row["hop"] < gear.levels)
+        node, is_large = row["node"], has_large_probes(row["arm"]) and not is_of_reply(gear, row)
         for gap in (BEFORE, AFTER):
             counts = row["counts"][gap]
             near, far = (node, row["ahead"]) if gap == AFTER else (row["behind"], node)

@@ -176,9 +176,13 @@ def suspects_of(gear, loss, entries):
     if is_routed and (not loss["is_marked"] or loss["first"] <= turn <= loss["last"] + 1):
         tor = gear.graph.owner[gear.graph.nic_port[loss["nic"]]]
         is_large = loss["large"] != 0 and loss["first"] < turn + (not loss["is_marked"])
-        count = add_rack(gear, tor, loss["nic"], is_large, entries, 0)
+        count, mate = add_rack(gear, tor, loss["nic"], is_large, entries, 0), gear.graph.bond_mate[loss["nic"]]
         known = gear.links[gear.graph.nic_port[loss["nic"]]]["loss"]
         known += 0.0 if loss["is_marked"] else gear.nodes[tor]["loss"]
+        if mate != loss["nic"]:  # it, or its reply, may have crossed the bond's other ToR
+            partner = gear.graph.owner[gear.graph.nic_port[mate]]
+            count = add_rack(gear, partner, mate, is_large, entries, count)
+            known += 0.0 if loss["is_marked"] else gear.nodes[partner]["loss"]
     if is_routed and not loss["is_marked"]:
         return count, known
     for hop in range(loss["first"], loss["last"] + 1):

@@ -101,9 +101,10 @@ def lay_loop(gear, arm, behind, node, ahead, dice):
 def lay_way_to_hosts(gear, arm, leaf, tor, nic, dice):
     """By way of that leaf, and marked from there on; or else by whatever way hashing picks, and marked all along."""
     arm["kind"], arm["first"] = (RACKS, tor - gear.first_tor) if nic == NONE else (NICS, nic)
-    arm["hops"], arm["unmarked"], arm["foci"], arm["prober"] = 0, 0, (1 << 2 * gear.levels) - 1, ANY_PROBER
-    if leaf != NONE and lay_stem(gear, leaf, np.int64(NONE), arm["route"], gear.levels - 2, -1, dice) != NONE:
-        arm["hops"], arm["unmarked"], arm["foci"] = gear.levels - 1, (1 << gear.levels - 2) - 1, 3 << gear.levels - 1
+    levels = np.int64(gear.graph.level[tor]) + 1
+    arm["hops"], arm["unmarked"], arm["foci"], arm["prober"] = 0, 0, (1 << 2 * levels) - 1, ANY_PROBER
+    if leaf != NONE and lay_stem(gear, leaf, np.int64(NONE), arm["route"], levels - 2, -1, dice) != NONE:
+        arm["hops"], arm["unmarked"], arm["foci"] = levels - 1, (1 << levels - 2) - 1, 3 << levels - 1
 
 
 @hot

@@ -40,6 +40,7 @@ from hopsight.localizer.experiments.gear import (
     has_large_copies,
     is_blocked,
     is_heard,
+    is_of_reply,
     missed_share,
     port_to,
 )
@@ -242,7 +243,7 @@ def events_in(counts):
 def missed_at(gear, row, gap):
     """The share of its copies that the gap's far mirror misses."""
     counts, far = row["counts"][gap], row["ahead"] if gap == AFTER and row["ahead"] != HOST else row["node"]
-    is_large = has_large_probes(row["arm"]) and (row["rack"] == NONE or row["hop"] < gear.levels)
+    is_large = has_large_probes(row["arm"]) and not is_of_reply(gear, row)
     lately = missed_share(gear, far, is_large) if far != NONE else 0.0
     own = max(counts[MISSED] / (counts[DUE] + 10), counts[MISSED_BESIDE] / (counts[DUE_BESIDE] + 20))
     return max(lately, own) if far < gear.switches else 0.0
@@ -389,7 +390,7 @@ def _read_twin(gear, tables, slot, row, leg, gap, now):
 @inner
 def _read_unpinned(gear, tables, slot, row, now):
     """Hashing deals routed probes out at random, so all of them serve every such trial: as its own or as its twins."""
-    trial, leg = tables.trials[slot], BACK if row["hop"] >= gear.levels else OUT
+    trial, leg = tables.trials[slot], BACK if is_of_reply(gear, row) else OUT
     is_alike = has_large_probes(row["arm"]) == has_large_copies(gear, np.int64(trial["node"]))
     is_alike &= trial["traffic"] == site_of(row["arm"])[2]
     for gap in range(2 if is_alike and gear.graph.level[row["node"]] == gear.graph.level[trial["node"]] else 0):
@@ -414,7 +415,7 @@ def add_passages(gear, tables, passages, now):
         slot = signed(tables.slot_of[node, sending, traffic])
         if slot == NONE or row["node"] == NONE or gear.graph.level[row["node"]] != gear.graph.level[node]:
             continue
-        leg = BACK if row["rack"] != NONE and row["hop"] >= gear.levels else OUT
+        leg = BACK if is_of_reply(gear, row) else OUT
         if role == UPLINK:
             before, after = row["counts"][BEFORE], row["counts"][AFTER]
             _add_uplink(gear, tables, slot, row["ahead"], after[PROBES], after[RUNS], events_in(after) + after[TAIL])

@@ -255,7 +255,10 @@ class Trials:
         is_alike = np.equal(fault.site, np.transpose(site_of.py_func(rows["arm"])))
         rows = rows[is_alike[:, int(is_shared) :].all(axis=1)][::-1]
         level = int(graph.level[node])
-        hop = level + 2 * (sending == BELOW) if fault.leg == OUT else 2 * gear.levels - 1 - level
+        if fault.leg != OUT and len(rows):  # where racks differ in depth, so do the hops of their replies
+            rows = rows[rows["hops"] == np.bincount(rows["hops"]).argmax()]
+        hops = int(rows["hops"][0]) if len(rows) else 2 * gear.levels
+        hop = level + 2 * (sending == BELOW) if fault.leg == OUT else hops - 1 - level
         is_own = (rows["path"][:, hop] == node) & (rows["last"] >> 1 == hop - (fault.gap == BEFORE))
         is_own &= (rows["limit"] <= 2 * (hop + fault.gap)) & np.isin(
             rows["shape"], (*LISTED_SHAPES[fault.finding.sort], DIED)

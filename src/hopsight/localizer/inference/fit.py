@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SORTS
-from hopsight.localizer.evidence.known import ANY, FAULT, acts_at, is_hit
+from hopsight.localizer.evidence.known import ANY, FAULT, UNPINNED, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
 from hopsight.localizer.evidence.places import (
     ALL,
@@ -77,7 +77,7 @@ def probed_at_port(places: Places, fault: np.void) -> float:
 @inner
 def narrowness(fault):
     """What it costs in odds to have chosen so particular a fault."""
-    choices = (fault["traffic"] != ANY) + (fault["sort"] & LARGE != 0) + (fault["sort"] & PINNED != 0)
+    choices = (fault["traffic"] != ANY) + (fault["sort"] & LARGE != 0) + (fault["sort"] >= PINNED)
     return NARROW_COST * (choices + (fault["slot"] >= BY_CHIP) + (fault["slot"] >= BY_PORT))
 
 
@@ -148,10 +148,13 @@ def best_fault(places, node, rows, others, pattern):
                     and min(graph.level[graph.peer[port]], graph.level[node]) < 0
                 ):
                     continue  # a prober's link is not told from its NIC
+                is_bundle = port != NONE and places.is_bundle[port]
                 for option in range(16 if has_classes else 8):
                     fault["mode"], fault["sort"] = EATEN if option & 1 else SHOWN, option >> 1 & (LARGE | PINNED)
+                    if is_bundle and fault["sort"] & PINNED and not hop["cell"] & PINNED:
+                        fault["sort"] += UNPINNED - PINNED
                     fault["traffic"] = hop["cell"] // SORTS if option & 8 else ANY
-                    key = signed(fault["place"]), option, signed(fault["traffic"])
+                    key = signed(fault["place"]), option + 16 * fault["sort"], signed(fault["traffic"])
                     if hop["weights"][fault["mode"]] < 1 or not is_hit(fault, hop["cell"]) or key in tried:
                         continue
                     if is_congestion and (fault["mode"] == EATEN or fault["sort"]):

@@ -9,7 +9,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import LARGE, PINNED
-from hopsight.localizer.evidence.known import is_hit
+from hopsight.localizer.evidence.known import UNPINNED, is_hit
 from hopsight.localizer.evidence.losses import (
     ANY_SIZE,
     EATEN,
@@ -47,12 +47,11 @@ DIGIT_BITS = 10
 
 @inner
 def probed_at(row, at, slot, fault):
-    """Lately; in the fault's units, and of loopbacks alone if it hits only those."""
+    """Lately; in the fault's units, and of loopbacks or routed probes alone if it hits only those."""
     routed, pinned = row["probed"][at - row["seen_at"], slot, 0], row["probed"][at - row["seen_at"], slot, 1]
     own = 1.0 if row["loss"]["arrived"] < 2 else 0.1  # the lost probe's, in case it was not counted
-    probed = pinned[unit_of(fault["pattern"], True)] + routed[unit_of(fault["pattern"], False)] * (
-        fault["sort"] < PINNED
-    )
+    probed = pinned[unit_of(fault["pattern"], True)] * (fault["sort"] & UNPINNED == 0)
+    probed += routed[unit_of(fault["pattern"], False)] * (fault["sort"] & PINNED == 0)
     return max(probed, own)
 
 

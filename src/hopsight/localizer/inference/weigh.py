@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, PINNED, SCATTERED
-from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
+from hopsight.localizer.evidence.known import UNPINNED, Known, acts_at, is_hit, known_rate, unnamed_rate
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
 from hopsight.localizer.evidence.places import (
@@ -363,7 +363,7 @@ def weigh(
     fault, work = np.array([supposed])[0], allowance() if work is None else work
     work -= PER_WEIGHING + PER_ROW * len(rows)
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
-    numbers = np.flatnonzero((rows["loss"]["nic"] < 0) | (fault["sort"] < PINNED))
+    numbers = np.flatnonzero(fault["sort"] & np.where(rows["loss"]["nic"] < 0, UNPINNED, PINNED) == 0)
     rows, in_view = set_aside(known, fault, take(rows, numbers) if len(numbers) < len(rows) else rows)
     hops, chances = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
@@ -462,7 +462,8 @@ def _local_rate(fault, rows, hops, number, slot):
         if other != number and age_s >= 0 and (slot < BY_PORT or hop["ports"][slot & 1] == port):
             lost += hop["weights"][fault["mode"]] * earlier["loss"]["probes"] * math.exp(-age_s / RECENT_S)
     routed, pinned = row["probed"][hops[number] - row["seen_at"], slot, :, PROBES]
-    return max(lost / (pinned + routed * (fault["sort"] < PINNED) + ENOUGH), fault["rate"])
+    probed = pinned * (fault["sort"] & UNPINNED == 0) + routed * (fault["sort"] & PINNED == 0)
+    return max(lost / (probed + ENOUGH), fault["rate"])
 
 
 @kernel

@@ -243,6 +243,8 @@ class Streams:
                 if is_looped
                 else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
             )
+        if aim.port != NONE and self._evidence.places.is_bundle[aim.port] and not aim.cell & PINNED:
+            return self._routed_over(aim.port, rate, aim.cell)._replace(run=run)  # loopbacks take only one member
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
             is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE
             is_pinned = aim.port != NONE and not is_at_host and self._can_loop(node)
