@@ -70,6 +70,12 @@ def link_or_switch(site: Site, node: int, peer: int) -> Either:
     )
 
 
+def switch_or_bundle(site: Site, node: int, peers: list[int]) -> Either:
+    text = f"on one member of a bundle between it and {_names(site, peers, 'or')}"
+    member = Cause(kind="link", switches=[*map(site.name_of, (node, *peers))], text=text)
+    return Either(causes=[_cause(site, "fault", [node], "the fault is in {}"), member])
+
+
 def stopped_twins(site: Site, stopped: list[int], rows: np.ndarray) -> Group:
     """They share their traffic, and some of that dies."""
     texts = "one is dead and another was switched off", "more than one is dead"
@@ -115,7 +121,7 @@ def _cause(site: Site, kind: CauseKind, nodes: Iterable[int], text: str) -> Caus
     return Cause(kind=kind, switches=[*map(site.name_of, nodes)], text=text.format(_names(site, nodes)))
 
 
-def _names(site: Site, nodes: list[int]) -> str:
+def _names(site: Site, nodes: list[int], joiner: str = "and") -> str:
     names = [*map(site.name_of, nodes)]
     *others, last = names if len(names) <= NAMED + 1 else [*names[:NAMED], f"{len(names) - NAMED} more"]
-    return f"{', '.join(others)} and {last}" if others else last
+    return f"{', '.join(others)} {joiner} {last}" if others else last

@@ -111,3 +111,19 @@ def test_a_switch_in_uniform_mode_hands_the_outer_dscp_inward(rig, outer, early)
         packet = IP(copy[INNER_AT:])
         written, packet.chksum = packet.chksum, None
         assert IP(bytes(packet)).chksum == written
+
+
+@pytest.mark.parametrize(
+    ("in_band", "trouble", "heard"),
+    [
+        ("*", {"switch": "leaf-0-*", "kind": "congestion", "rate": 1, "drop": 1}, {"border", "spine"}),
+        ("*", {"switch": "tor-0-0", "kind": "loss", "rate": 1, "stage": "egress"}, {"border", "spine", "leaf"}),
+        ("*", {"switch": "tor-0-0", "kind": "loss", "rate": 1}, {"border", "spine", "leaf", "tor"}),
+        ("leaf-*", {"switch": "leaf-0-*", "kind": "congestion", "rate": 1, "drop": 1}, {"border", "spine", "tor"}),
+    ],
+)
+def test_copies_that_cross_the_fabric_meet_what_drops_on_the_way_up(rig, in_band, trouble, heard):
+    rig.begin(kind="in_band_copies", switch=in_band)
+    rig.begin(**trouble, direction="up")
+    replies, copies = rig.send([rig.probe()])
+    assert not replies and {rig.source(copy).split("-")[0] for copy in copies} == heard

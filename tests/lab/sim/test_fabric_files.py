@@ -103,3 +103,17 @@ def test_a_dead_member_that_no_loopback_takes_is_not_called_slight_nor_a_full_qu
     fault = {"at": 10, "kind": "loss", "switch": "spine1", "peer": "leaf2", "member": 1, "stage": "ingress", "rate": 1}
     claims = run_on("parallel-links", 16, fault, seed=105).claims
     assert claims and all(claim.loss > 0.5 / 4 and claim.either is None for claim in claims)
+
+
+def test_a_member_that_eats_replies_does_not_get_the_tor_below_it_paged_as_a_whole() -> None:
+    fault = {"at": 2, "kind": "loss", "switch": "spine1", "peer": "leaf4", "member": 0, "rate": 0.01}
+    record = run_on("parallel-links", 9, fault | {"eats_mirror": True}, seed=5)
+    assert {frozenset((alert.switch, alert.peer)) for alert in record.alerts} == {frozenset(("spine1", "leaf4"))}
+
+
+def test_a_rack_straight_under_the_spines_is_named_by_a_cell_that_does_not_have_them() -> None:
+    loss = {"at": 2, "kind": "loss", "switch": "rail2", "rate": 0.01, "direction": "down", "eats_mirror": True}
+    fields = on_topology(FILES[0].with_stem("unlike-depth")).model_dump(exclude_unset=True)
+    scenario = Scenario.model_validate(fields | {"duration": 6, "events": [loss], "probing": {"cell_size": 5}})
+    assert len((simulation := Simulation(scenario)).site.cells) == 3
+    assert {alert.switch for alert in simulation.run().alerts} == {"rail2"}

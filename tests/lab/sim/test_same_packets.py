@@ -3,6 +3,7 @@ No reading of its probes can tell them apart, so the page lists both."""
 
 import hashlib
 from collections.abc import Sequence
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -22,7 +23,8 @@ def heard(
     duration: float, *events: dict, probers: int = 2, mistakes: Sequence[dict] = (), **fabric: object
 ) -> tuple[str, str]:
     """A digest of all the packets that came while the events lasted, and what the first alert says."""
-    fields = {"seed": 1, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1, "probers": probers}, "events": events}
+    fabric = fabric if "file" in fabric else FABRIC | fabric
+    fields = {"seed": 1, "fabric": fabric, "cluster": {"analyzers": 1, "probers": probers}, "events": events}
     fields |= {"topology_mistakes": mistakes}
     simulation, digest = Simulation(Scenario.model_validate(fields | {"duration": duration})), hashlib.sha256()
     keep = ports._keep
@@ -53,6 +55,15 @@ def test_a_dead_tor_without_ip_in_ip_and_one_whose_mirror_stops_as_its_hosts_fal
     dead = heard(13, refusal, dies)
     assert dead == heard(13, refusal, dark, {"at": 4, "kind": "host_stall", "rack": TOR, "drop": 1})
     assert "its mirror and its hosts stopped together" in dead[1]
+
+
+def test_a_probers_only_switch_dead_or_off_and_that_probers_link_cut() -> None:
+    file = Path(__file__).parents[3] / "drills" / "topologies" / "two-probers-each-under-own-leaf.yaml"
+    causes = [{"kind": kind, "switch": "svc1"} for kind in ("switch_down", "switch_off")]
+    causes.append({"kind": "prober_loss", "prober": "prober-0", "rate": 1})
+    dead, off, cut = (heard(7, {"at": 1} | cause, file=file) for cause in causes)
+    assert dead == off == cut
+    assert dead[1].endswith("it was switched off, or prober-0 lost its link to it")
 
 
 def test_either_of_the_only_two_spines_dead_and_the_other_off() -> None:

@@ -44,11 +44,23 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
         return causes.link_to_only_prober(site, node, graph.peer[uplink])
     if is_link and fault["precise"] <= PRECISE_ODDS and hidden_links(evidence, fault, now):
         return causes.link_or_switch(site, int(fault["node"]), graph.peer[port])
+    if port == NONE and fault["mode"] == SHOWN and (peers := _beyond_bundles(evidence, rows, hops)):
+        return causes.switch_or_bundle(site, node, peers)
     only, *others = ports_of(graph, node, UPPER)
     if others or graph.level[node] == 0 or node >= site.fabric.first_tor or node in evidence.lifeless:
         return None
     crossed = rows["path"]["ports"][np.arange(len(rows)), hops] == only
     return causes.link_or_switch(site, node, graph.peer[only]) if is_link or crossed.any(axis=1).all() else None
+
+
+def _beyond_bundles(evidence: Evidence, rows: np.ndarray, hops: np.ndarray) -> list[int]:
+    """If no copy shows where any of those probes went next: the switches that a bundle may have taken them to.
+    Loopbacks clear only one member of each."""
+    own, ahead = (rows["path"][np.arange(len(rows)), np.minimum(hops + step, rows["hops"] - 1)] for step in (0, 1))
+    if not len(rows) or (ahead["node"] != NONE).any():
+        return []
+    ports = ports_of(evidence.site.graph, int(own["node"][0]), int(own["way"][0]) & 1)
+    return [*evidence.site.graph.peer[ports][evidence.places.is_bundle[ports]].tolist()]
 
 
 def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:

@@ -463,6 +463,7 @@ def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, 
     other links lead to a loud fault, nothing else can show that."""
     fault, rows, ports = weighing.fault, weighing.rows, own["ports"][:, LEAVING]
     are_so = (events > 0) & (rows["loss"]["nic"] >= 0) & (own["way"] == UP) & (ports != NONE)
+    are_so &= ~evidence.places.is_bundle[ports]  # loopbacks clear only the one member that they take
     is_like = fault["node"] >= evidence.site.fabric.first_tor and (fault["mode"], fault["pattern"]) == (SHOWN, RANDOM)
     if not is_like or events[are_so].sum() < FEW:
         return np.zeros(len(rows), bool)
