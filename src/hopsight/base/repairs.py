@@ -69,7 +69,9 @@ class StandingQueue(BaseModel, frozen=True):
 
     @property
     def sentence(self) -> str:
-        return f"a standing queue towards {self.peer} holds the {self.traffic_class} class for {self.added_ms:g} ms"
+        return (
+            f"a standing queue towards {self.peer} holds the {self.traffic_class} class for about {self.added_ms:g} ms"
+        )
 
 
 @dataclass(frozen=True)

@@ -31,7 +31,7 @@ from hopsight.topology.renumbering import Renumbering, carry, renumbered
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.tokens import slot_of
 
-LEAST_S, BINS_PER_DECADE, BINS = 1e-5, 12, 64
+LEAST_S, BINS_PER_DECADE, BINS = 1e-5, 12, 72
 BIN_ENDS_S = (LEAST_S * 10 ** (np.arange(BINS) / BINS_PER_DECADE)).astype(np.float32)
 FADE, WITNESSES = 0.7, 2048
 SLICE = np.dtype([("due_at", "f8"), ("began_at", "f8")])
@@ -130,7 +130,10 @@ class Delays:
         site, found, named = self._site, [], suspect * self._site.classes + late["traffic"]
         each, times = np.unique(named[is_alone], return_counts=True)
         for one in each[times >= LEAST_WITNESSES].tolist():
-            (port, queue), lag_s = divmod(one, site.classes), np.median(late["lag_s"][is_alone & (named == one)])
+            (port, queue), lag_s = (
+                divmod(one, site.classes),
+                np.quantile(late["lag_s"][is_alone & (named == one)], 0.25),
+            )
             ends = {"switch": site.name_of(site.graph.owner[port]), "peer": site.name_of(site.graph.peer[port])}
             found.append(
                 StandingQueue(

@@ -91,6 +91,15 @@ def test_an_alert_counts_for_the_hosts_whose_traffic_can_cross_its_part(scene, s
     assert [now(scene, hosts).verdict for hosts in (ONE_RACK, ONE_POD, TWO_PODS, "host-0-0-0")] == verdicts
 
 
+def test_a_fault_that_no_traffic_crosses_is_not_blamed(scene):
+    scene.alert("leaf-0-1", peer="tor-0-1", at=ZERO)
+    watch(recorder := Recorder(store := Store()), scene, 0, 10)
+    scene.notice("link_shut", "leaf-0-1", "tor-0-1")
+    watch(recorder, scene, 11, 30)
+    assert ((found := now(scene, ONE_POD)).verdict, found.events[0].kind) == ("unknown", "mitigated")
+    assert [past(store, scene, ONE_POD, start, 30).verdict for start in (5, 15)] == ["network", "unknown"]
+
+
 def test_the_worst_nics_come_first(scene):
     scene.alert("tor-1-1", peer="host-1-1-2")
     scene.notice("hosts_off", "tor-0-0", host="host-0-0-0")

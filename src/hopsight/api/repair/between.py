@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight.api.repair.happenings import is_in_service
 from hopsight.api.repair.labels import Labels, Selection
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import REWIRED, Seen
@@ -16,7 +17,7 @@ MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
 UNLOCATED = "ambiguous_loss", "unobserved_loss", "slow_replies", "standing_queue"
 UNRECORDED_S = 0.01  # less is rounding
 LEADS = {
-    "network": "Very likely. An alert names a switch or a link that they are plugged into.",
+    "network": "Very likely. An alert names one of their own ports, one of their ToRs, or its uplink.",
     "port": "It may be. Probes vanish at some of their own ports: at the switch's end, in the cable, or in the NIC.",
     "maybe": "It may be. Some of their traffic can cross a part that loses or delays probes.",
     "hosts": "hopsight cannot say. It found no fault on their paths, but some servers answer late or not at all.",
@@ -77,7 +78,7 @@ def _urgency(happening: Happening) -> tuple:
 
 def _trouble(paths: Paths, found: list[Happening], nics: list[NicReport]) -> str | None:
     fabric, kinds = paths.wiring.fabric, {happening.kind for happening in found}
-    alerted = [p for happening in found if happening.source == "alert" for p in happening.places if paths.crosses(p)]
+    alerted = [p for happening in found if is_in_service(happening) for p in happening.places if paths.crosses(p)]
     applies = {
         "network": any(
             fabric.number.get(end, -1) >= fabric.first_tor for place in alerted if place[3] for end in place[:2]

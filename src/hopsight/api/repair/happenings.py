@@ -15,6 +15,7 @@ from hopsight.ledger.repairs.stretch import SWITCH, Happening
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.names import dotted, interface_of_nic
 
+MITIGATED = "mitigated"
 HEALTHY_ON_LINKS = Reason.watched, Reason.hosts_not_probed
 OUT_OF_SIGHT = [reason for reason in Reason if reason.coverage == "unobserved" and reason != Reason.maintenance]
 
@@ -53,10 +54,21 @@ def of_alert(alert: Alert, wiring: Wiring, now: float, with_past: bool = False) 
     places = [place for claim in claims for place in _places_of(claim, wiring)]
     end = alert.last.at if alert.state == "resolved" else now
     span, text = [alert.fired.at, max(end, alert.fired.at)], describe_harm(claims[0])
+    if claims[0] is not alert.claim:
+        text = f"At its worst, {text}. It last said: {describe_harm(alert.claim)}"
     if with_past and (taken := alert.acknowledgement):
         text += f". Acknowledged by {taken.by}" + (f": {taken.note}" if taken.note else "")
     named = "alert", alert.fired.switch, str(alert.fired.seq)
     return Happening(*named, claims[0].severity, text, [span], list(dict.fromkeys(places)))
+
+
+def as_mitigated(alert: Happening, why: str, since: float, now: float) -> Happening:
+    return alert._replace(tag=f"{alert.tag}/{MITIGATED}", kind=MITIGATED, text=why, spans=[[since, now]])
+
+
+def is_in_service(happening: Happening) -> bool:
+    """Whether it is an alert whose parts carry traffic."""
+    return happening.source == "alert" and happening.kind != MITIGATED
 
 
 def _places_of(claim: AlertEvent, wiring: Wiring) -> Iterator[tuple]:

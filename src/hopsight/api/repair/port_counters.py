@@ -67,7 +67,7 @@ class Prometheus:
         known.sort(key=lambda state: (-(state.fcs_errors or 0), -(state.discards or 0), state.link == "up"))
         readings = [reading for name in whole if (reading := _power_of(name, claim, [states[p] for p in facing[name]]))]
         readings += [
-            f"{_name(state)} is {state.link}"
+            f"the port {_name(state)} is {state.link}"
             for state in map(states.__getitem__, named)
             if state.link in ("shut", "down")
         ]
@@ -123,7 +123,7 @@ def _power_of(switch: str, claim: AlertEvent, facing: list[PortState]) -> str | 
         claim.either and any(cause.kind == "switched_off" for cause in claim.either.causes)
     )
     if may_be_off and "up" in links:
-        return f"{switch} was not switched off at the last scrape: {counted(links.count('up'), 'link')} to it stayed up"
+        return f"at the last scrape {switch} was not switched off: {counted(links.count('up'), 'link')} to it stayed up"
     return None
 
 

@@ -8,6 +8,7 @@ import numpy as np
 
 from hopsight.api.coverage import STALE_AFTER_S, Picture
 from hopsight.api.repair import happenings
+from hopsight.api.repair.absences import mitigations
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.stretch import FLOORS, SWITCH, Happening, Spans, Stretch, add_happenings, joined
@@ -44,7 +45,11 @@ class Recorder:
             since, self.noted_at = self.noted_at, max(now, self.noted_at)
             if since >= now:
                 return
-            found = [*others(since), *self._alerts_to_note(alerts, wiring, now)]
+            found = [
+                *others(since),
+                *self._ended(alerts, wiring, now),
+                *_open_alerts(picture, wiring, alerts, since, now),
+            ]
             for start in range(int(since // MINUTE) * MINUTE, int(now) + 1, MINUTE):
                 seen = Stretch(start, MINUTE, picture.fabric.fingerprint, np.zeros(0), untested=picture.untested)
                 seen.switches = happenings.coverage_of(picture, seen.slots_of(since, now))
@@ -55,12 +60,12 @@ class Recorder:
             for old in sorted(self._unsaved)[:-MOST_UNSAVED]:
                 del self._unsaved[old]
 
-    def _alerts_to_note(self, alerts: AlertState, wiring: Wiring, now: float) -> Iterator[Happening]:
+    def _ended(self, alerts: AlertState, wiring: Wiring, now: float) -> Iterator[Happening]:
         ended = {
             (name, alert.fired.seq): alert.last.seq for name, alert in alerts.last.items() if name not in alerts.open
         }
         news, self._alerts = [name for (name, _), _ in ended.items() - self._alerts.items()], ended
-        return (happenings.of_alert(alerts.last[name], wiring, now, with_past=True) for name in (*alerts.open, *news))
+        return (happenings.of_alert(alerts.last[name], wiring, now, with_past=True) for name in news)
 
     def save(self) -> None:
         """Raises LedgerUnavailable."""
@@ -89,6 +94,13 @@ class Recorder:
                         identities[stretch.topology] = self._store.identities(stretch.topology)
                     stretch.switches = _renumbered(stretch, identities[stretch.topology], wiring.identities)
                 yield stretch
+
+
+def _open_alerts(picture: Picture, wiring: Wiring, alerts: AlertState, since: float, now: float) -> Iterator[Happening]:
+    mitigated = mitigations(picture, wiring, alerts)
+    for alert in alerts.worst_first():
+        found = happenings.of_alert(alert, wiring, now, with_past=since < now)
+        yield happenings.as_mitigated(found, why, since, now) if (why := mitigated.get(found.switch)) else found
 
 
 def _renumbered(stretch: Stretch, then: np.ndarray | None, now: np.ndarray) -> np.ndarray:
@@ -121,7 +133,7 @@ class Seen:
         matters: Callable[[Happening], object],
         now: float,
     ) -> "Seen":
-        found = [*(happenings.of_alert(alert, wiring, now) for alert in alerts.worst_first()), *others]
+        found = [*_open_alerts(picture, wiring, alerts, now, now), *others]
         met = {each.key: each for each in found if matters(each)}
         return cls(happenings.coverage_of(picture, np.uint64(1)), met, dict.fromkeys(picture.untested))
 

@@ -28,7 +28,7 @@ class LabelReport(BaseModel):
 
 class Event(BaseModel):
     source: str = Field(description="alert, notice, maintenance, queue, or a rule on probing")
-    kind: str = Field(description="an alert's severity, or a notice's kind")
+    kind: str = Field(description="an alert's severity, or `mitigated`; or a notice's kind")
     switch: str
     seq: int | None = Field(description="of an alert's firing event")
     text: str = Field(description="for an alert in a past span, what it said at its worst")
@@ -36,7 +36,7 @@ class Event(BaseModel):
 
     @classmethod
     def of(cls, happening: Happening) -> "Event":
-        seq = int(happening.tag) if happening.source == "alert" else None
+        seq = int(happening.tag.partition("/")[0]) if happening.source == "alert" else None
         return cls.model_validate(happening._asdict() | {"seq": seq})
 
 

@@ -21,7 +21,7 @@ function impactCard(name, { data: found, problem }) {
 
 const countersCard = ({ data: found }) => (found?.trouble || found?.ports.length > 0) && card("Its ports, by your Prometheus",
   found.trouble && quiet(`${capital(found.trouble)}.`),
-  found.readings.map((reading) => h("p", h("strong", `${reading}.`))),
+  found.readings.map((reading) => h("p", `${capital(reading)}.`)),
   table(["Switch", "Port", "Link", "Discards/s", "FCS errors/s"], found.ports.map((port) =>
     [link("switch", port.switch), port.interface, port.link ?? "?", perSecond(port.discards), perSecond(port.fcs_errors)])));
 

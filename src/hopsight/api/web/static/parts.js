@@ -67,7 +67,7 @@ export const answer = (verdict, text) => h("p.answer", mark(verdictMark(verdict)
 export const partLink = (part, words = part) => h("a.name", { href: `#/repair?${new URLSearchParams({ parts: part })}` }, words);
 
 export const queueRows = (queues) => h("ul.rows", queues.map((queue) => h("li", link("switch", queue.switch),
-  h("div", `a standing queue towards ${queue.peer} holds the ${queue.traffic_class} class for ${queue.added_ms} ms`))));
+  h("div", `a standing queue towards ${queue.peer} holds the ${queue.traffic_class} class for about ${queue.added_ms} ms`))));
 
 export const listCard = (title, texts) => texts.length > 0 && card(title, h("ul.rows", texts.map((text) => h("li", capital(text)))));
 

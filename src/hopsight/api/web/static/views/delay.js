@@ -16,7 +16,7 @@ const legend = () => h("p.legend",
 
 function content(found, isStale) {
   const classes = Object.keys(found.p99_ms);
-  const shown = { class: classes.includes(asked().class) ? asked().class : classes[0], rank: asked().rank === "p50" ? "p50" : "p99" };
+  const shown = { class: classes.includes(asked().class) ? asked().class : classes[0], rank: asked().rank === "p99" ? "p99" : "p50" };
   const racks = found.racks.map((name, at) =>
     ({ name, pod: found.pods[at], p50: isStale ? null : found.p50_ms[shown.class][at], p99: isStale ? null : found.p99_ms[shown.class][at] }));
   const tabs = (name, values) => h("nav", values.map((value) =>

@@ -9,16 +9,16 @@ import { percent } from "../words.js";
 const EVENTS = "console/lab/events";
 const FAULTS = {
   loss: "Drops packets", corruption: "Corrupts packets", blackhole: "Black-holes flows",
-  switch_down: "Goes down", mirror_off: "Stops mirroring",
+  switch_down: "Goes down", mirror_off: "Stops mirroring", link_down: "Its link is shut",
 };
-const KINDS = { ...FAULTS, host_stall: "Its servers' CPUs surge" };
+const KINDS = { ...FAULTS, host_stall: "Its servers' CPUs surge", congestion: "Its queues fill", host_off: "Is switched off" };
 
 const text = (name) => h("input", { name, required: true, spellcheck: "false", autocomplete: "off" });
 const number = (name, value, max) => h("input", { name, value, max, type: "number", min: 0, step: "any", required: true });
 
-function fault({ kind, target, share, direction, seconds }) {
-  const partial = !["switch_down", "mirror_off"].includes(kind);
-  return { kind, switch: target, for: Number(seconds), ...(partial && { rate: share / 100, direction }) };
+function fault({ kind, target, peer, share, direction, seconds }) {
+  const [partial, link] = [!["switch_down", "mirror_off", "link_down"].includes(kind), peer.trim() && { peer: peer.trim() }];
+  return { kind, switch: target, for: Number(seconds), ...link, ...(partial && { rate: share / 100, direction }) };
 }
 
 const surge = ({ target, seconds }) =>
@@ -49,7 +49,7 @@ export function labView() {
   const [running, status, targets] = [h("div"), h("p.quiet", { role: "status" }), [text("target"), text("target")]];
   const row = ([index, event]) => h("li", { "data-event": index },
     event.switch || event.rack ? link("switch", event.switch ?? event.rack) : event.host,
-    h("div", KINDS[event.kind] ?? event.kind, event.rate && `: ${percent(event.rate)}`, event.for && `, for ${event.for} s`),
+    h("div", KINDS[event.kind] ?? event.kind, event.peer && `, towards ${event.peer}`, event.rate && `: ${percent(event.rate)}`, event.for && `, for ${event.for} s`),
     h("button", { onclick: () => attempt(status, "Ended.", `${EVENTS}/${index}`, { method: "DELETE" }) }, "End"));
 
   function draw(world, events) {
@@ -60,7 +60,8 @@ export function labView() {
   const element = h("div.narrow.stack",
     h("div.title", h("h1", "Lab"), quiet("These act on the stand-in network. The probers and analyzers are not told.")),
     card("Break a switch", injector("Inject fault", fault,
-      field("Switch", targets[0]), field("Fault", choice("kind", FAULTS)), field("Percent", number("share", 0.1, 100)),
+      field("Switch", targets[0]), field("Only its link to", h("input", { name: "peer", spellcheck: "false", autocomplete: "off" })),
+      field("Fault", choice("kind", FAULTS)), field("Percent", number("share", 0.1, 100)),
       field("Direction", choice("direction", { down: "Down", up: "Up", across: "East-west", any: "Any" })))),
     card("Surge a rack's CPUs", injector("Start surge", surge, field("Its ToR", targets[1]))),
     card("Under way", running, status));

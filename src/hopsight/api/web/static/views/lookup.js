@@ -45,7 +45,7 @@ export const searchView = (text) => plainView("Search", withQuery("console/searc
 
 const portRow = (world, { interface: name, peer, peer_kind: kind, peer_interfaces: far, part, state }) => [
   name, { switch: markedSwitch(world), host: () => link("host", peer), prober: () => h("span.name", peer) }[kind](peer), far.join(", "),
-  state && h(`span.tag.${state}`, LINK_STATES[state]), kind !== "prober" && h("a.quiet", { href: hrefWith("repair", { parts: part }) }, "Drain or verify"),
+  state && h(`span.tag.${state}`, LINK_STATES[state]), kind !== "prober" && h("a", { href: hrefWith("repair", { parts: part }) }, "Drain or verify"),
 ];
 
 function switchContent(name, world, found, ports) {

@@ -34,7 +34,8 @@ function fabricCard() {
   const [legend, grid] = [h("p.legend"), fabricGrid()];
 
   function draw(world, groups) {
-    fill(legend, STATES.map((state) => h("span", mark(state), `${tally(groups, state).toLocaleString("en")} ${state}`)));
+    fill(legend, STATES.map((state) => h("span", mark(state), `${tally(groups, state).toLocaleString("en")} ${state}`)),
+      world.warned.size > 0 && h("span", mark("warned"), "only a warning"));
     grid.draw(world);
   }
   return { element: h("section.card", h("div.heading", h("h2", "Fabric"), legend), grid.element), draw };

@@ -6,13 +6,13 @@ import { fill, h } from "../dom.js";
 import { asked, question, text, wide } from "../forms.js";
 import { card, labelLinks, link, links, partLink, quiet, table } from "../parts.js";
 import { endWorks, followWorks, partOf, repairSteps } from "../repair.js";
-import { capital, count, moment } from "../words.js";
+import { byNumber, capital, count, moment } from "../words.js";
 
 const details = (found) => [
   table(["Rack", "Paths that it keeps", "Uplinks"], found.racks.map((rack) =>
     [link("switch", rack.rack), `${rack.paths.toLocaleString("en")} of ${rack.of.toLocaleString("en")}`, `${rack.uplinks} of ${rack.of_uplinks}`])),
   found.racks_affected > found.racks.length && quiet(`The worst off of ${count(found.racks_affected, "rack")}.`),
-  found.cut_off > 0 && [h("h3", `Cut off: ${count(found.cut_off, "server")}`), links(found.cut_off_servers, (host) => link("host", host), 200)],
+  found.cut_off > 0 && [h("h3", `Cut off: ${count(found.cut_off, "server")}`), links(found.cut_off_servers.toSorted(byNumber), (host) => link("host", host), 200)],
   labelLinks(found.labels),
   found.already.length > 0 && [h("h3", "Not counted on"), links(found.already, ({ part, why }) => h("span", partLink(part), ` (${why})`))],
   found.unseen.length > 0 && [h("h3", "Not shown to be healthy"), links(found.unseen, (name) => link("switch", name))],
