@@ -194,6 +194,11 @@ class Picture:
         return self._named("unobserved") + self.fabric.left_out
 
     @property
+    def off(self) -> list[str]:
+        """The switches that routing is seen to go round."""
+        return [self.fabric.names[number] for number in np.flatnonzero(self._view.is_off).tolist()]
+
+    @property
     def out_of_view(self) -> list[str]:
         """The switches that could drop everything without a page. An open alert hides that a switch's mirror is not
         known to work, and a ToR that has cut its hosts off may look like hosts that do not answer."""

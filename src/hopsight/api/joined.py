@@ -16,6 +16,7 @@ BY_SWITCH = {
     "floors": np.float32(1),
     "port_floors": np.float32(1),
     "mirrored": np.False_,
+    "is_off": np.False_,
 }
 
 

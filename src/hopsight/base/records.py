@@ -395,6 +395,8 @@ class Coverage:
     # float32, or empty: for each ToR, the most that any of its hosts' ports can lately have lost, but for those that
     # a notice names; 1 if that is not known.
     port_floors: np.ndarray = field(default_factory=lambda: np.zeros(0, np.float32), kw_only=True)
+    # Or empty: whether each switch is out of service, also where an alert or maintenance gives it another reason.
+    is_off: np.ndarray = field(default_factory=lambda: np.zeros(0, bool), kw_only=True)
     # Whether each switch's mirror worked for as long as it was seen to pass probes.
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`

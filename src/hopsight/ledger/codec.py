@@ -145,6 +145,7 @@ def encode_coverage(view: Coverage) -> bytes:
         floors=view.floors.astype("<f4").tobytes(),
         port_floors=view.port_floors.astype("<f2").tobytes(),
         mirrored=view.mirrored.tobytes(),
+        is_off=view.is_off.tobytes(),
         notices=[notice.model_dump() for notice in view.notices],
         suspects=[suspect.model_dump() for suspect in view.suspects],
         **{
@@ -167,6 +168,7 @@ def decode_coverage(data: bytes) -> Coverage:
         floors=np.frombuffer(fields["floors"], "<f4"),
         port_floors=np.frombuffer(fields.get("port_floors", b""), "<f2").astype(np.float32),
         mirrored=np.frombuffer(fields.get("mirrored", b""), bool),
+        is_off=np.frombuffer(fields.get("is_off", b""), bool),
         notices=list(_known_notices(fields["notices"])),
         suspects=[Suspect(**suspect) for suspect in fields["suspects"]],
         rechecks={switch: Tally(*counts[:2]) for switch, counts in fields["rechecks"].items()},

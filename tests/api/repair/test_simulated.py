@@ -103,6 +103,17 @@ def test_a_cable_is_mitigated_while_it_is_shut_and_fails_once_it_is_up(monkeypat
     assert [night.mitigated[at] for at in (5, 18, 21)] == [set(), {*night.alerts.last}, set()]
 
 
+def test_a_faulty_switch_that_is_switched_off_is_mitigated_and_a_dead_one_is_not(monkeypatch):
+    events = [
+        {"at": 0, "kind": "loss", "switch": "leaf-0-0", "rate": 0.004},
+        {"at": 4, "kind": "switch_off", "switch": "leaf-0-0"},
+        {"at": 0, "kind": "switch_down", "switch": "leaf-1-1"},
+    ]
+    night = Night(monkeypatch, [], duration=16, events=events)
+    assert night.alerts.open == {"leaf-0-0", "leaf-1-1"} and not night.mitigated[4]
+    assert night.mitigated[16] == set().union(*night.mitigated.values()) == {"leaf-0-0"}
+
+
 def test_one_bad_link_in_one_class_fails_its_switch_and_no_part_below_it(monkeypatch):
     fault = {"at": 0, "kind": "loss", "switch": "spine-0-0", "peer": "leaf-0-0", "rate": 0.001, "queue": "storage"}
     asks = [(5, {"part": part, "seconds": 10}) for part in ("leaf-0-0", LINK, "leaf-1-1")]

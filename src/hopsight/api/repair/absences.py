@@ -17,7 +17,7 @@ SHUT = "link_shut", "out_of_service"  # kinds of notice
 
 def shut_places(picture: Picture, wiring: Wiring) -> set[Place]:
     """Routing was seen to go round these."""
-    return {wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT}
+    return {wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT} | {*map(Place, picture.off)}
 
 
 def absences(picture: Picture, wiring: Wiring, alerts: AlertState, works: Iterable[Work]) -> dict[Place, str]:
@@ -65,7 +65,9 @@ def _why_unused(place: Place, shut: set[Place], wiring: Wiring) -> str:
     if place.peer and place in shut:
         return f"the link {place} is shut"
     for end in filter(None, place):
-        links = range(*wiring.uplinks[(number := wiring.fabric.number.get(end, 0)) : number + 2])
+        if (number := wiring.fabric.number.get(end)) is None or number >= wiring.fabric.first_tor:
+            continue  # a ToR that is off has taken its rack with it, and may have died
+        links = range(*wiring.uplinks[number : number + 2])
         if Place(end) in shut or (links and all(wiring.place_of_link(link) in shut for link in links)):
             downlinks = np.flatnonzero(wiring.upper == number).tolist()  # over which it would still join its racks
             if Place(end) in shut or sum(wiring.place_of_link(link) not in shut for link in downlinks) < 2:

@@ -122,6 +122,7 @@ class Surveyor:
                 Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()
             ],
             untested=self._untested(now),
+            is_off=np.isin(np.arange(len(site.fabric)), [*self._were_off]),
             mirrored=self._evidence.would_show_death()[: len(site.fabric)],
         )
 

@@ -59,6 +59,7 @@ class Surveyor:
                 if node not in alerted and site.scope.owned[node]
             ],
             untested=untested + [UNVISITED] * bool(np.isinf(self._gear.nodes["cost"][: self._gear.switches]).any()),
+            is_off=watch.stopped.life.is_off[own],
             mirrored=(now - self._gear.nodes["copied_at"][own] < UNHEARD_S),
         )
 
