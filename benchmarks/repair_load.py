@@ -37,7 +37,8 @@ from hopsight.api.repair.schema import LabelRequest
 from hopsight.base.records import Notice, Reason
 from hopsight.base.repairs import DelayReport
 from hopsight.ledger.etcd.calls import put
-from hopsight.ledger.repairs.stretch import SWITCH, Happening, Stretch
+from hopsight.ledger.repairs.happening import Happening
+from hopsight.ledger.repairs.stretch import SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import KEPT_S, WIDTHS, key_of
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.names import dotted

@@ -1,8 +1,10 @@
 """What may be said about each switch right now. No I/O: it is handed the ledger's readings and the time."""
 
+import itertools
 import math
 import operator
-from collections.abc import Collection, Iterable
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any, cast, get_args
@@ -23,7 +25,7 @@ READS_KEPT = 16
 NO_FRESH_VIEW = "hopsight cannot reach its ledger or has no fresh analysis"
 NO_FRESH_CELL = "no localizer has a fresh analysis of them"
 DEAF_CELL = "their localizer hears of no probes, replies or copies"
-CELLS_NAMED = 5
+CELLS_NAMED, NOTICES_OF_A_KIND = 5, 200
 # A view's floor is what the probes could have shown. Under any other reason, they may have shown more loss than that.
 WITHOUT_LOSS = Reason.watched, Reason.hosts_not_probed, Reason.too_few_probes
 LEFT_OUT, WHY_LEFT_OUT = "left_out", "it leads to no rack that is probed; see `hopsight check`"  # no view has it
@@ -262,6 +264,12 @@ class Picture:
     def switches_json(self) -> bytes:
         """A SwitchCoverage for each switch."""
         return to_json([*map(self._fields_of, range(len(self.fabric))), *map(self.left_out, self.fabric.left_out)])
+
+    @cached_property
+    def first_notices(self) -> list[Notice]:
+        """Of each kind. A large fleet has thousands, and every open page asks a few times a second."""
+        counts = defaultdict[str, Iterator[int]](itertools.count)
+        return [notice for notice in self.notices if next(counts[notice.kind]) < NOTICES_OF_A_KIND]
 
     def notices_on(self, switch: str) -> list[Notice]:
         return [notice for notice in self.notices if notice.switch == switch]

@@ -2,7 +2,8 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hopsight.ledger.repairs.stretch import SWITCH, Stretch, joined
+from hopsight.ledger.repairs.happening import joined
+from hopsight.ledger.repairs.stretch import SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import EXPIRY_SLACK_S, KEPT_S, _tiles
 
 NOW = 1_800_000_123.4

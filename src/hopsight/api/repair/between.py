@@ -10,7 +10,7 @@ from hopsight.api.repair.schema import BetweenReport, Event, Gap, NicReport
 from hopsight.api.web import host as host_page
 from hopsight.api.wording import counted, duration, percent
 from hopsight.base.records import PORT_MEMORY_S, Reason
-from hopsight.ledger.repairs.stretch import Happening, seconds_within
+from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.topology.names import dotted, interface_of_nic
 
 MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
@@ -26,7 +26,8 @@ LEADS = {
 STALE = "hopsight cannot say: it is blind, or this api node has no fresh analysis."
 UNTESTED = [
     "loss on one link between switches that is slight in the mean over its switch's links",
-    "delay: see `hopsight delay`",
+    "loss that lasted only a few seconds, or began in the last ten",
+    "delay, but for standing queues and racks that answer late",
     *host_page.UNTESTED[1:],
 ]
 _WHY = {1 << reason: (reason.name, reason.sentence) for reason in Reason if reason != Reason.watched}

@@ -9,7 +9,7 @@ from hopsight.api.coverage import Picture
 from hopsight.api.repair.schema import DelayTable
 from hopsight.base.repairs import DelayReport, StandingQueue
 from hopsight.ledger.repairs import delays
-from hopsight.ledger.repairs.stretch import Happening
+from hopsight.ledger.repairs.happening import Happening
 
 FRESH_S = 15.0  # derived: two of a prober's reports, and the time to read them
 STANDING_QUEUE = "standing_queue"

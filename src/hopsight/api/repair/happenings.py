@@ -11,7 +11,8 @@ from hopsight.api.wording import describe_harm, describe_rule
 from hopsight.base.records import AlertEvent, Notice, Reason
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import Alert
-from hopsight.ledger.repairs.stretch import SWITCH, Happening
+from hopsight.ledger.repairs.happening import Happening
+from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.names import dotted, interface_of_nic
 

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 
 import numpy as np
@@ -24,8 +24,9 @@ from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.repairs import delays, verifications
+from hopsight.ledger.repairs.happening import Happening, hashes_of
 from hopsight.ledger.repairs.labels import LabelStore
-from hopsight.ledger.repairs.stretch import SWITCH, Happening
+from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import read_works
 from hopsight.topology.fabric import Fabric
@@ -111,10 +112,11 @@ class RepairKeeper:
         yield from of_queues(self.delays.queues(picture, time.monotonic()), since, now)
 
     def seen_in(
-        self, wiring: Wiring, which: np.ndarray, span: tuple[float, float], matters: Callable[[Happening], object]
+        self, wiring: Wiring, names: Collection[str], span: tuple[float, float], matters: Callable[[Happening], object]
     ) -> Seen:
-        """Raises LedgerUnavailable."""
-        seen = Seen(np.zeros(len(wiring.fabric), SWITCH))
+        """Of those switches and hosts. Raises LedgerUnavailable."""
+        seen = Seen(np.zeros(len(wiring.fabric), SWITCH), hashes_of(names))
+        which = np.array([wiring.fabric.number[name] for name in names if name in wiring.fabric.number], int)
         for stretch in self.recorder.stretches(wiring, *span, time.time()):
             seen.add(stretch, which, *span, matters)
         return seen
@@ -142,7 +144,8 @@ class RepairKeeper:
             if time.time() > due.at + due.seconds + LAST_COUNTS_S:
                 tables, picture = verifications.read(self._etcd, due.id)[1], self._tracker.picture()
                 wiring, now = self.wiring(picture.fabric), self.note()
-                seen = self.seen_in(wiring, np.zeros(0, int), (due.at, now), lambda each: each.kind in absences.SHUT)
+                ends = {end for leg in due.legs for end in (leg.switch, leg.peer)}
+                seen = self.seen_in(wiring, ends, (due.at, now), lambda each: each.kind in absences.SHUT)
                 doubts = verify_verdict.doubts_about(due, wiring, seen, picture, now)
                 report = verify_verdict.judge(due, tables, self.delays.classes, doubts)
                 verifications.conclude(self._etcd, due.id, codec.encode_model(report))

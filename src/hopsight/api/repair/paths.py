@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from hopsight.api.repair.wiring import Wiring
-from hopsight.ledger.repairs.stretch import Happening
+from hopsight.ledger.repairs.happening import Happening
 
 
 class Paths:
@@ -21,7 +21,7 @@ class Paths:
         if len(hosts) > 1:
             self.is_crossed &= wiring.below([*self.tors, *self._turning_points()])
         self.has_link = self.is_crossed[wiring.upper] & self.is_crossed[wiring.lower]
-        self._names = {fabric.names[switch] for switch in np.flatnonzero(self.is_crossed).tolist()}
+        self.switches = {fabric.names[switch] for switch in np.flatnonzero(self.is_crossed).tolist()}
 
     def _turning_points(self) -> list[int]:
         """The switches that are above more of the racks than any one switch below them is."""
@@ -38,7 +38,7 @@ class Paths:
     def crosses(self, place: Sequence[Any]) -> bool:
         """Of a place as a Happening has it."""
         switch, peer = place[:2]
-        return peer in self.hosts or (switch in self._names and (peer is None or peer in self._names))
+        return peer in self.hosts or (switch in self.switches and (peer is None or peer in self.switches))
 
     def meets(self, happening: Happening) -> bool:
         return any(map(self.crosses, happening.places))

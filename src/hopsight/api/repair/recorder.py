@@ -11,7 +11,8 @@ from hopsight.api.repair import happenings
 from hopsight.api.repair.absences import mitigations
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.ledger.repairs.stretch import FLOORS, SWITCH, Happening, Spans, Stretch, add_happenings, joined
+from hopsight.ledger.repairs.happening import Happening, Spans, add_happenings, joined
+from hopsight.ledger.repairs.stretch import FLOORS, SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import WIDTHS, TimelineStore
 
 MINUTE = WIDTHS[-1]
@@ -118,6 +119,7 @@ class Seen:
     """What is known of some switches, at one moment or over a span."""
 
     switches: np.ndarray  # SWITCH, for the whole fabric. Of its gaps it tells only whether there were any
+    names: np.ndarray | None = None  # if given, hashes of the switches and hosts at which all that matters ends
     happenings: dict[tuple[str, str, str], Happening] = field(default_factory=dict)
     untested: dict[str, None] = field(default_factory=dict)
     recorded: Spans = ()
@@ -135,7 +137,7 @@ class Seen:
     ) -> "Seen":
         found = [*_open_alerts(picture, wiring, alerts, now, now), *others]
         met = {each.key: each for each in found if matters(each)}
-        return cls(happenings.coverage_of(picture, np.uint64(1)), met, dict.fromkeys(picture.untested))
+        return cls(happenings.coverage_of(picture, np.uint64(1)), None, met, dict.fromkeys(picture.untested))
 
     def add(
         self, stretch: Stretch, which: np.ndarray, since: float, until: float, matters: Callable[[Happening], object]
@@ -149,5 +151,8 @@ class Seen:
         self.recorded = joined([*self.recorded, *stretch.seen])
         self.with_gaps = joined([*self.with_gaps, *stretch.spans_of(int(np.bitwise_or.reduce(gaps[which])))])
         self.untested |= dict.fromkeys(stretch.untested)
-        found = (each for each in stretch.happenings.values() if matters(each))
+        found: Iterable[Happening] = stretch.happenings.values()
+        if packed := stretch.packed:
+            found = packed.unpacked(range(len(packed.rows))) if self.names is None else packed.ending_at(self.names)
+        found = filter(matters, found)
         add_happenings(self.happenings, (e for e in found if any(a <= until and since <= b for a, b in e.spans)))

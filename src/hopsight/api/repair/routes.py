@@ -113,7 +113,7 @@ def is_it_the_network(
         raise NotFound(_none_of(chosen.unknown))
     paths, now = Paths(known.wiring, chosen.hosts), time.time()
     if span:
-        seen = node.repairs.seen_in(known.wiring, paths.is_crossed, span, paths.meets)
+        seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
     else:
         seen = Seen.at_present(
             picture, known.wiring, alerts, node.repairs.besides_alerts(picture, now, now), paths.meets, now

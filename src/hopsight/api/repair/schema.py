@@ -6,7 +6,7 @@ from pydantic import BaseModel, Field
 
 from hopsight.api.schema import Signature, Stale
 from hopsight.base.repairs import StandingQueue
-from hopsight.ledger.repairs.stretch import Happening
+from hopsight.ledger.repairs.happening import Happening
 
 LabelCounts = Annotated[
     dict[str, int], Field(description="how many of the servers have each label, the commonest first")

@@ -12,7 +12,7 @@ from hopsight.api.repair.wiring import Wiring
 from hopsight.api.wording import listed, percent
 from hopsight.base.records import Loss, Reason
 from hopsight.base.repairs import COUNTS, LOST, SENT, UNANSWERED, Leg, Verification
-from hopsight.ledger.repairs.stretch import seconds_within
+from hopsight.ledger.repairs.happening import seconds_within
 
 LEAST_LOST, MOST_LEGS = 8, 20  # chosen: a switch has a hundred legs, and chance must fail none of them
 UNTESTED = ["loss that comes and goes, outside this time", "loss of single flows", "packets of more than 1,500 bytes"]

@@ -61,7 +61,7 @@ class Views:
             troubles=troubles,
             reasons=(self.picture.reasons + FIRST_LETTER).tobytes().decode(),
             alerts=[self._line(alert) for alert in self.alerts.worst_first()],
-            notices=self.picture.notices,
+            notices=self.picture.first_notices,
             suspects=self.picture.suspects,
             untested=self.picture.untested,
         )

@@ -4,13 +4,13 @@ Two records of a stretch merge to the same result in any order, and however ofte
 and a time that none of them saw stays unrecorded. Merging only ever makes a switch look worse.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, NamedTuple
 
 import numpy as np
 
 from hopsight.ledger import codec
+from hopsight.ledger.repairs.happening import PLACE, ROW, Happening, Packed, Spans, add_happenings, joined
 
 SLOTS = 60  # of a stretch, a bit for each
 STEPS_PER_DECADE = 10  # chosen: a stored bound is rounded up, by a quarter at most
@@ -18,46 +18,6 @@ STEPS_PER_DECADE = 10  # chosen: a stored bound is rounded up, by a quarter at m
 # ports had no bound. `reasons`: a bit for each Reason that it had. The floors are the highest outside those slots.
 BITS, FLOORS = ("gaps", "port_gaps", "reasons"), ("floor", "port_floor")
 SWITCH = np.dtype([*((name, "<u8") for name in BITS), *((name, "<f4") for name in FLOORS)])
-
-Spans = Sequence[Sequence[float]]  # each from and until, by the wall clock; in order, and apart
-
-
-class Happening(NamedTuple):
-    """An alert, a notice or the like, with the times at which it held. Stored, so fields are only added at the end."""
-
-    source: str  # alert, notice, maintenance, queue or rule
-    switch: str
-    tag: str  # tells it from the others of its source and switch
-    kind: str  # an alert's severity, or a notice's kind
-    text: str
-    spans: Spans
-    places: Sequence[Sequence[Any]]  # each a switch; its peer or None; the NIC's address or None; the loss or None
-
-    @property
-    def key(self) -> tuple[str, str, str]:
-        return self.source, self.switch, self.tag
-
-
-def joined(spans: Iterable[Sequence[float]]) -> list[list[float]]:
-    merged: list[list[float]] = []
-    for start, end in sorted(map(tuple, spans)):
-        if merged and start <= merged[-1][1]:
-            merged[-1][1] = max(merged[-1][1], end)
-        else:
-            merged.append([start, end])
-    return merged
-
-
-def seconds_within(spans: Spans, since: float, until: float) -> float:
-    return sum(max(0.0, min(end, until) - max(start, since)) for start, end in spans)
-
-
-def add_happenings(known: dict[tuple[str, str, str], Happening], more: Iterable[Happening]) -> None:
-    """The words are those of whichever record goes further."""
-    for new in more:
-        if (old := known.setdefault(new.key, new)) is not new:
-            later = new if new.spans[-1][1] >= old.spans[-1][1] else old
-            known[new.key] = later._replace(spans=joined([*old.spans, *new.spans]))
 
 
 @dataclass
@@ -69,6 +29,7 @@ class Stretch:
     seen: Spans = ()  # when an api node had a fresh view
     happenings: dict[tuple[str, str, str], Happening] = field(default_factory=dict)
     untested: Sequence[str] = ()
+    packed: Packed | None = None  # in place of `happenings`, in one that was read from the ledger
 
     def slots_of(self, since: float, until: float) -> np.uint64:
         """The bits of the slots that the time touches."""
@@ -101,12 +62,15 @@ class Stretch:
         self.seen = joined([*self.seen, *other.seen])
         self.untested = sorted({*self.untested, *other.untested})
         add_happenings(self.happenings, other.happenings.values())
+        if other.packed:
+            add_happenings(self.happenings, other.packed.unpacked(range(len(other.packed.rows))))
 
     def encode(self) -> bytes:
         columns = {name: self.switches[name].tobytes() for name in BITS}
         columns |= {name: _steps_below_one(self.switches[name]).tobytes() for name in FLOORS}
         plain = {name: getattr(self, name) for name in ("start", "width", "topology", "seen", "untested")}
-        return codec.pack(**columns, **plain, happenings=list(self.happenings.values()))
+        rows, table, places = self.packed or Packed.of(self.happenings.values())
+        return codec.pack(**columns, **plain, rows=rows, table=table.tobytes(), places=places.tobytes())
 
     @classmethod
     def decode(cls, stored: bytes) -> "Stretch":
@@ -116,9 +80,9 @@ class Stretch:
             switches[name] = np.frombuffer(fields[name], "<u8")
         for name in FLOORS:
             switches[name] = _FLOOR_OF_STEP[np.frombuffer(fields[name], np.uint8)]
-        rows = (Happening._make(row[: len(Happening._fields)]) for row in fields["happenings"])
+        packed = Packed(fields["rows"], np.frombuffer(fields["table"], ROW), np.frombuffer(fields["places"], PLACE))
         head = fields["start"], fields["width"], fields["topology"]
-        return cls(*head, switches, fields["seen"], {row.key: row for row in rows}, fields["untested"])
+        return cls(*head, switches, fields["seen"], {}, fields["untested"], packed)
 
 
 _FLOOR_OF_STEP = np.append(10 ** (-np.arange(255) / STEPS_PER_DECADE), 0)

@@ -47,7 +47,7 @@ export function noticeRows(notices, most = 20) {
   const row = ([notice, ...alike]) => h("li", subject(notice), h("div", h("p", notice.text),
     alike.length > 0 && quiet("Likewise at ", alike.map((each) => [subject(each), " "])), notice.since && quiet(`Since ${moment(notice.since)}`)));
   return h("ul.rows", groups.slice(0, most).map(row),
-    groups.length > most && h("li", h("a", { href: "#/timeline?since=10s" }, `And ${(groups.length - most).toLocaleString("en")} more`)));
+    groups.length > most && h("li", h("a", { href: "#/timeline?since=10s" }, "The timeline has more")));
 }
 
 export const untestedRows = (untested) => untested.length > 0 && [

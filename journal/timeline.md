@@ -1,0 +1,27 @@
+# A history that can answer for 1,024 hosts over a day
+
+Each api node notes what it sees once a second, and merges that into three records in the ledger: the minute's, the ten minutes' and the hour's.
+A merge is a union or a maximum, so it needs no leader, can be repeated, and only ever makes a switch look worse. Time that no node saw stays unrecorded.
+A day is then some fifty records, of which a question decodes only the notices on its own paths.
+
+**The problem.** Nothing kept coverage or notices, so nobody could say whether a rack had been watched at 03:00. Without that, the absence of an alert means nothing.
+
+| where the past comes from | why not, or why |
+| --- | --- |
+| the archive of outcomes | it is worked out at a million rows a second, and a day of Larkfield has two million million |
+| the localizers write it | they are the scarce core, there are two kinds of them, and a cell without an owner would write nothing about that |
+| the operator's Prometheus | optional, and it would take a series for each of 12,000 switches |
+| one elected api node | a gap at each failover, and an election to get right |
+| **every api node, by merging** | twice the writes: six in 15 s |
+
+**Across topologies.** A record has only numbers. Reading it by its own topology would load 24 of them for a day in which NetBox changes hourly. So each topology leaves
+one hash for each switch, of its name, its uplinks and its hosts, and a switch whose hash has changed counts as a gap. That also keeps a server that was added at noon
+from being cleared for the morning. The price: its neighbours in the rack are not cleared either.
+
+**Paths.** The host's page takes all that is above a host. For a job inside one pod, that would blame any spine's fault. A switch is on the paths among some racks if it is
+above more of them than any one switch below it is, or lies under such a switch.
+
+**Labels** are in the ledger and not in the topology, because jobs begin every few seconds. In Alertmanager a label is a part of an alert's identity, so `team` or `scope`
+must not change under an open page: it would page again, after a false all-clear. They are taken off and put back around the notifier (`notify/routing.py`), whose own logic is unchanged.
+
+**Wrong guesses.** FIGURES

@@ -1,0 +1,93 @@
+"""The timeline's alerts, notices and the like. No I/O.
+
+A large fleet has thousands at any time, and a question is about a few. So they are stored with an index, and each is
+decoded only if it is wanted.
+"""
+
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import google_crc32c
+import msgpack
+import numpy as np
+
+ROW = np.dtype([("key", "<u8"), ("began", "<f8"), ("ended", "<f8"), ("is_notice", "?")])
+PLACE = np.dtype([("row", "<u4"), ("switch", "<u4"), ("far_end", "<u4")])  # hashes; the last of its peer, if it has one
+
+Spans = Sequence[Sequence[float]]  # each from and until, by the wall clock; in order, and apart
+
+
+class Happening(NamedTuple):
+    """An alert, a notice or the like, with the times at which it held. Stored, so fields are only added at the end."""
+
+    source: str  # alert, notice, maintenance, queue or rule
+    switch: str
+    tag: str  # tells it from the others of its source and switch
+    kind: str  # an alert's severity, or a notice's kind
+    text: str
+    spans: Spans
+    places: Sequence[Sequence[Any]]  # each a switch; its peer or None; the NIC's address or None; the loss or None
+
+    @property
+    def key(self) -> tuple[str, str, str]:
+        return self.source, self.switch, self.tag
+
+
+def joined(spans: Iterable[Sequence[float]]) -> list[list[float]]:
+    merged: list[list[float]] = []
+    for start, end in sorted(map(tuple, spans)):
+        if merged and start <= merged[-1][1]:
+            merged[-1][1] = max(merged[-1][1], end)
+        else:
+            merged.append([start, end])
+    return merged
+
+
+def seconds_within(spans: Spans, since: float, until: float) -> float:
+    return sum(max(0.0, min(end, until) - max(start, since)) for start, end in spans)
+
+
+def add_happenings(known: dict[tuple[str, str, str], Happening], more: Iterable[Happening]) -> None:
+    """The words are those of whichever record goes further."""
+    for new in more:
+        if (old := known.setdefault(new.key, new)) is not new:
+            later = new if new.spans[-1][1] >= old.spans[-1][1] else old
+            known[new.key] = later._replace(spans=joined([*old.spans, *new.spans]))
+
+
+def hashes_of(names: Iterable[str]) -> np.ndarray:
+    return np.fromiter(map(zlib.crc32, map(str.encode, names)), np.uint32)
+
+
+class Packed(NamedTuple):
+    rows: list[bytes]
+    table: np.ndarray  # ROW
+    places: np.ndarray  # PLACE
+
+    @classmethod
+    def of(cls, happenings: Iterable[Happening]) -> "Packed":
+        rows, table, places, pack = list[bytes](), [], [], msgpack.Packer().pack
+        for each in happenings:
+            for switch, peer, *_ in each.places:
+                places.append((len(rows), zlib.crc32(switch.encode()), zlib.crc32((peer or switch).encode())))
+            key = "\0".join(each.key).encode()
+            table.append(
+                (
+                    zlib.crc32(key) << 32 | google_crc32c.value(key),
+                    each.spans[0][0],
+                    each.spans[-1][1],
+                    each.source == "notice",
+                )
+            )
+            rows.append(pack(each))
+        return cls(rows, np.array(table, ROW), np.array(places, PLACE))
+
+    def unpacked(self, rows: Iterable[int]) -> Iterator[Happening]:
+        return (
+            Happening._make(msgpack.unpackb(self.rows[row], use_list=False)[: len(Happening._fields)]) for row in rows
+        )
+
+    def ending_at(self, names: np.ndarray) -> Iterator[Happening]:
+        """Among them is each with a place that is one of those switches, or a link to one of those peers."""
+        return self.unpacked(np.unique(self.places["row"][np.isin(self.places["far_end"], names)]).tolist())
