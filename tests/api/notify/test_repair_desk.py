@@ -145,7 +145,7 @@ def test_a_notice_is_a_warning_for_tickets_until_it_ends_and_is_then_in_the_time
 
     def is_saved() -> bool:
         stretches = TimelineStore(desk.ledger.etcd).stretches(began, time.time(), time.time())
-        return any(each.kind == cable.kind for stretch in stretches for each in stretch.happenings.values())
+        return any(b"its cable" in row for stretch in stretches for row in stretch.packed.rows)
 
     desk.until(is_saved, LONG_S)
     desk.supervisor.kill("api-0", "api-1")
