@@ -140,8 +140,9 @@ class Alerting:
         if said and faults and not any(fault.said for fault in going_on):
             self._writer.resolve(name, now, self._events.why_unproved(faults[0].node, said))
             return
-        if said and len(faults) == 1 and self._is_far_ends(faults[0], said, now):
-            if self._writer.resolve(name, now, f"its losses are {said.peer}'s, which loses on its other links too"):
+        if len(faults) == 1 and self._is_far_ends(faults[0], now):
+            note = said and f"its losses are {said.peer}'s, which loses on its other links too"
+            if not note or self._writer.resolve(name, now, note):
                 self._faults.remove(faults[0])
             return
         news = {fault: part for fault in going_on if (part := self._news_of(name, fault, now))}
@@ -170,20 +171,26 @@ class Alerting:
         is_doubted = now - self._watch.trials.doubted_at[fault.node] < ACTIVE_S
         return fault.is_over and not (is_doubted and fault.clean_s + fault.spell.gaps_s < LONGEST_QUIET_S)
 
-    def _is_far_ends(self, fault: Fault, said: AlertEvent, now: float) -> bool:
+    def _is_far_ends(self, fault: Fault, now: float) -> bool:
         """A switch's fault may first show on one of its links, and be named from the sound end. A link that was alerted
         well before its far end has a fault of its own."""
-        theirs = self._writer.open(said.peer or "")
-        if not theirs or theirs.peer or theirs.is_of_group or now - fault.found_at > ACTIVE_S or theirs.at < said.at:
+        if fault.port == NONE or now - fault.found_at > ACTIVE_S or fault.finding.place.end != fault.gap:
             return False
-        is_as_grave = theirs.kind != "congestion" and theirs.severity in ("critical", said.severity)
-        return is_as_grave and theirs.state == "firing" and ALIKE_FACTOR * theirs.share_lost > said.share_lost
+        peer = int(self._site.graph.peer[fault.port])
+        theirs = self._writer.open(self._site.name_of(peer))
+        if not theirs or theirs.peer or theirs.is_of_group or theirs.kind == "congestion":
+            return False
+        is_as_grave = theirs.severity == "critical" or not fault.finding.is_critical
+        is_there = theirs.chip in (None, self._site.graph.chip[self._site.graph.far_port[fault.port]])
+        return is_as_grave and is_there and ALIKE_FACTOR * theirs.share_lost > fault.finding.rate
 
     def _news_of(self, name: str, fault: Fault, now: float) -> Part | None:
         """What its alert should say of it, if that is not what it does."""
         old, found, is_fresh = fault.said, fault.finding, now - fault.proved_at < FRESH_S
         if old and not is_fresh:
-            is_unproved = fault.proved_at == -math.inf and fault.was_seen and name not in self._stood
+            is_unproved = (
+                fault.proved_at == -math.inf and fault.was_seen and (name not in self._stood or old.kind == "blackhole")
+            )
             is_untold = found.is_critical > (old.severity == "critical") or self._has_moved(fault, old)
             if fault.is_active(now) and (is_unproved or is_untold) and name not in self._writer.maintenance:
                 self._watch.trials.refine(fault, now)
@@ -202,7 +209,7 @@ class Alerting:
         )
         if old and new.kind in ("loss", "blackhole") and old.kind in ("blackhole", "down") and is_as_before:
             new.kind, new.either = old.kind, old.either
-        if not old or old.severity != new.severity:
+        if not old or old.severity != new.severity or (self._has_moved(fault, old) and fault.port != NONE):
             if wait := self._held_for(name, fault, True, now):
                 self.held[fault.node] = wait
                 return None
@@ -222,7 +229,12 @@ class Alerting:
         """With the kind and the details that have been shown since its verdict. Those need no new one. Details that
         are shown at about one time make one update."""
         extents, kind, changes = self._watch.extents, self._events.kind(fault, now), dict[str, Any]()
-        if kind in ("blackhole", "down") and old.kind not in (kind, "down") and fault.is_active(now):
+        is_shown = kind in ("blackhole", "down") or (old.kind, kind, fault.is_black_hole) == (
+            "blackhole",
+            "loss",
+            False,
+        )
+        if is_shown and old.kind not in (kind, "down") and fault.is_active(now):
             changes = {"kind": kind, "either": self._events.either(fault, kind, now), "congestion_ruled_out": True}
         shown = extents.shown(fault) if old.signature == self._events.signature(fault) else {}
         if details := {field: value for field, value in shown.items() if getattr(old, field) != value}:

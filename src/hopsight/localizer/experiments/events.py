@@ -75,6 +75,8 @@ class Events:
         ends = [self._site.name_of(fault.node), part.peer] if part.peer else []
         link = {"link": ends[::-1] if fault.finding.place.end == ENTRY else ends}
         probes = [probe.model_copy(update=link) for probe in self.lost_probes(rows)]
+        for probe in probes if ends and (fault.finding.place.end, fault.gap) == (ENTRY, AFTER) else ():
+            probe.next = probe.last_seen  # a port that drops what it has just copied passes it to no other switch
         return part.model_copy(update={"evidence": probes, "ruled_out": self._ruled_out(part, fault, rows)})
 
     def _ruled_out(self, part: Part, fault: Fault, rows: np.ndarray) -> list[str]:

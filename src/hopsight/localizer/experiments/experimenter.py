@@ -24,6 +24,7 @@ class Experimenter(Decider):
     def _set_up(self) -> None:
         self._ordered_at = -math.inf
         self._waiting: Received = []
+        self._waits: set[tuple[str, str]] = set()  # each suspect of the last view, and what it waited for
         self._keeper = Keeper(self._site, self._ledger_client, self._site.scope.own_switches)
         self._strays = Strays(folding) if (folding := self._site.scope.folding) else None
         self._unseen_s = RESTART_S  # before it began afresh, unless another localizer was in charge
@@ -80,6 +81,9 @@ class Experimenter(Decider):
         number = self._site.fabric.number
         maintenance = [number[name] for name in sorted(self._writer.maintenance) if name in number]
         view = self._surveyor.report(self._alerting.alerted(), maintenance, self._alerting.held, now)
+        waits, before = {(it.switch, it.waiting_for) for it in view.suspects}, self._waits
+        self.counters.update(f"waited_for_{wait}" for _, wait in waits - before)
+        self._waits = waits
         view = replace(
             view,
             notices=self._strays.named(view.notices) if self._strays else view.notices,

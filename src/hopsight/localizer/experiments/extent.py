@@ -105,6 +105,7 @@ class Extents:
             is_said = [said.large_packets, *ways, *[said.traffic_class is not None] * (len(states) - NOT_CLASS)]
             is_kept = (states == OPEN) & is_said
             states[:] = np.where(is_kept, SHOWN, states * (fault.proved_at > -math.inf))
+            states[[NOT_DOWN, NOT_UP]] *= not is_kept[[ONLY_DOWN, ONLY_UP]].any()
             rows["odds"] = SHOWN_ODDS * is_kept
         return rows[0]
 
@@ -115,7 +116,7 @@ class Extents:
             return {}
         is_shown, traffic = (self._asked["states"][at] == SHOWN).tolist(), fault.site[2]
         # What goes one way may lose more than what goes the other, to another cause, and yet far less than the fault's.
-        is_hit = (self._asked["odds"][at] <= 0).tolist()
+        is_hit = ((self._asked["odds"][at] <= 0) & (self._asked["states"][at] == CLOSED)).tolist()
         ways = {"down": is_shown[ONLY_DOWN] & is_hit[NOT_DOWN], "up": is_shown[ONLY_UP] & is_hit[NOT_UP]}
         ways["across"] = is_shown[NOT_DOWN] & is_shown[NOT_UP]
         is_one_class = 0 < sum(is_shown[NOT_CLASS:]) == len(self._classes) - 1

@@ -14,6 +14,8 @@ ALIKE_FACTOR = 4.0  # given: by which an estimate of a rate may be out
 def take_in(gear: Gear, faults: Faults, known: Fault | None, new: Fault, refined: list[Fault], now: float) -> Fault:
     """Returns the fault that now stands for it. `refined` are those that have a trial."""
     others = faults.at(new.node)
+    if known and NONE not in (known.port, new.port) and known.port != new.port:  # a trial may come on another link
+        known = next((it for it in others if it.port == new.port), None)
     if known and known in others:
         _renew(known, new, now)
     elif wide := next((it for it in others if it.is_merged and it.is_active(now) and _are_alike(it, new)), None):

@@ -37,6 +37,10 @@ class Setting(NamedTuple):
 
         lower = neighbours(alike := np.array([node]), LOWER)
         alike = neighbours(lower[:1], UPPER) if len(lower) else alike
+        if len(lower) and is_stopped[lower].all() and gear.graph.level[node] > 0:  # then only probes show the shares
+            wider = neighbours((upper := gear.neighbours(node, UPPER))[~is_stopped[upper]][:1], LOWER)
+            wider = wider[wider < gear.first_tor]
+            alike = np.union1d(alike, wider[(gear.ancestors[wider] & gear.ancestors[node]).any(axis=1)])
         stopped, working = alike[is_stopped[alike]], alike[~is_stopped[alike]]
         above = (upper := neighbours(stopped, UPPER))[~is_stopped[upper]]
         beside = neighbours(above, LOWER)
@@ -54,7 +58,8 @@ class Count:
     routed: float = 0.0  # that got beyond the first switch
     # By the neighbour above: those that got to it, and those that were last seen there.
     down: dict[int, np.ndarray] = field(default_factory=dict)
-    # Replies that left a neighbour below: those that died at once, and those that passed one working switch.
+    # Replies that left a neighbour below, or if there is none, probes that left one above: those that died at once,
+    # and those that passed one working switch.
     died: float = 0.0
     each: float = 0.0
     unnamed: float = 0.0  # that passed a switch which did not copy them
@@ -83,22 +88,26 @@ class Count:
             counts = rows["counts"][is_there, AFTER if level else BEFORE].sum(axis=0)
             self.down[upper] = self.down.get(upper, 0) + counts[[PROBES, DIED]]
         is_reply = rows["hop"] > gear.graph.level[gear.first_tor + rows["rack"]]
-        for lower in {*rows["node"][is_reply].tolist()}.intersection(setting.below):
-            counts = after[is_there := is_reply & (rows["node"] == lower)].sum(axis=0).tolist()
+        is_shared = is_reply if setting.below else rows["hop"] == level - 1
+        for node in {*rows["node"][is_shared].tolist()}.intersection(
+            setting.below or setting.above * bool(setting.working)
+        ):
+            counts = after[is_there := is_shared & (rows["node"] == node)].sum(axis=0).tolist()
             self.died += counts[DIED]
-            self.each += (counts[PROBES] - counts[DIED]) / self._ways_from(gear, lower)
+            self.each += (counts[PROBES] - counts[DIED]) / self._ways_from(gear, node)
             self.whole_runs, self.cut_runs = self.whole_runs + counts[ENTIRE], self.cut_runs + counts[PARTIAL]
             unnamed = after[is_there & (rows["ahead"] == NONE)].sum(axis=0)
             self.unnamed += float(unnamed[PROBES] - unnamed[DIED])
         hops = losses["last"] >> 1
         self.probes = np.append(self.probes, losses[hops == level - 1])[-8 * MOST_LISTED :]
         self.replies = np.append(self.replies, losses[hops == losses["hops"].astype(int) - level - 2])[-MOST_LISTED:]
+        self.replies = self.replies if setting.below else self.probes[-MOST_LISTED:]
 
-    def _ways_from(self, gear: Gear, lower: int) -> int:
-        """Its uplinks to the working switches, but for any that is shut."""
-        ports = np.array(ports_of(gear.graph, lower, UPPER))
-        down = gear.links[gear.graph.far_port[ports]]
-        is_used = np.isinf(down["blocked_at"]) | (gear.links["routed_at"][ports] > down["blocked_at"])
+    def _ways_from(self, gear: Gear, node: int) -> int:
+        """Its links to the working switches, but for any that is shut."""
+        ports = np.array(ports_of(gear.graph, node))
+        blocked_at = gear.links["blocked_at"][[ports, gear.graph.far_port[ports]]].min(axis=0)
+        is_used = np.isinf(blocked_at) | (gear.links["routed_at"][ports] > blocked_at)
         return int(np.sum(is_used & np.isin(gear.graph.peer[ports], self.setting.working))) or 1
 
     def going_down(self) -> tuple[float, float]:

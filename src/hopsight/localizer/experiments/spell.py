@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 QUIET_S = 30.0  # chosen: an alert resolves after this long without its loss, so a flapping fault is one alert
 LONGEST_QUIET_S = 50.0  # derived: the 60 s in which an alert is to resolve, less the 10 s in which loss may be noticed
-PROBED_S = 1.0  # chosen: time counts as clean while no longer than this passes between probes
+PROBED_S = 0.5  # chosen: over two of a standby's passes. A longer time without probes is a gap
 
 
 @dataclass

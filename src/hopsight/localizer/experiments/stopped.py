@@ -145,7 +145,7 @@ class Stopped:
         )
         arms["marked"], arms["foci"], arms["every"] = True, (1 << 2 * gear.levels) - 1, EVERY_MS
         arms["run"], arms["rate"] = (
-            RUN if setting.below else 1,
+            RUN if setting.working else 1,
             SHARE_RATES[setting in self._found] * sharing / len(tors),
         )
         return join([arms, self._test_of_mirror(setting, arms[:1].copy())]) if self.life.is_starved[node] else arms
@@ -189,11 +189,19 @@ class Stopped:
                 self._call_dead(node, count.replies if len(dead) + len(known_dead) == 1 else self._lost_at(node), now)
             if len(dead) > 1 and not self._dead.issuperset(dead):
                 self._found[setting] = self._twins(dead, count.replies)
+        elif len(named := self._sent_to(count, others)) == round(shares) > 0:
+            for node, rows in named.items():
+                self._call_dead(node, rows, now)
         elif 1 - slack < shares < len(others):
             self._found[setting] = self._twins(unknown if shares < len(unknown) else others, count.replies)
         else:
             del self._found[setting]  # the count spans a change
         return True
+
+    def _sent_to(self, count: Count, nodes: list[int]) -> dict[int, np.ndarray]:
+        """The lost probes that egress copies show to have been sent to each."""
+        ahead = count.probes["path"][:, self._gear.graph.level[nodes[0]]]
+        return {node: count.probes[ahead == node][-MOST_LISTED:] for node in nodes if (ahead == node).any()}
 
     def _has_no_rival(self, count: Count) -> bool:
         """Probes die on their way down too; and no switch or link that works could be taking as many."""
