@@ -60,6 +60,9 @@ class Events:
                 peer for peer in site.graph.peer[fault.port : fault.port + 1].tolist() if peer < len(site.fabric)
             ]
             return causes.outages_or_queue(site, [node, *far_ends])
+        live = self._gear.switches + np.flatnonzero(~self._gear.nodes["is_away"][self._gear.switches :])
+        if fault.port != NONE and live.tolist() == [site.graph.peer[fault.port]]:
+            return causes.link_to_only_prober(site, node, int(live[0]))
         return None
 
     def signature(self, fault: Fault) -> list[int]:

@@ -5,9 +5,9 @@ from dataclasses import replace
 
 from hopsight.base.records import Coverage
 from hopsight.cluster.experiments import Census, Readings
-from hopsight.cluster.messages import PROBER, MirrorHealth
+from hopsight.cluster.messages import ANALYZER, PROBER, MirrorHealth
 from hopsight.cluster.shared import Shared
-from hopsight.localizer.decider import RESTART_S, WARM_UP_S, Decider, Received
+from hopsight.localizer.decider import PASS_S, RESTART_S, WARM_UP_S, Decider, Received
 from hopsight.localizer.experiments.alerting import Alerting
 from hopsight.localizer.experiments.coverage import Surveyor
 from hopsight.localizer.experiments.sharing import Sharing
@@ -25,6 +25,7 @@ class Experimenter(Decider):
         self._ordered_at = -math.inf
         self._waiting: Received = []
         self._waits: set[tuple[str, str]] = set()  # each suspect of the last view, and what it waited for
+        self._live: set[str] = set()  # probers and analyzers, at the last pass
         self._keeper = Keeper(self._site, self._ledger_client, self._site.scope.own_switches)
         self._strays = Strays(folding) if (folding := self._site.scope.folding) else None
         self._unseen_s = RESTART_S  # before it began afresh, unless another localizer was in charge
@@ -51,6 +52,10 @@ class Experimenter(Decider):
                 if isinstance(message, Shared):
                     self._sharing.hear(message, now)
             self._sharing.review(now)
+        live, were_live = {*self._peers.live(PROBER), *self._peers.live(ANALYZER)}, self._live
+        self._live = live
+        for fault in self.watch.faults if were_live - live else ():  # some probes or copies were lost with that node
+            fault.spell.note_gap(PASS_S)
         self.watch.read(received, now)
         self.watch.advance(now)
         self._keeper.tick(now)

@@ -1,5 +1,7 @@
 """Fits a new finding in with the faults that its switch is already known to have."""
 
+import math
+
 import numpy as np
 
 from hopsight.localizer.experiments.faults import Fault, Faults
@@ -14,8 +16,11 @@ ALIKE_FACTOR = 4.0  # given: by which an estimate of a rate may be out
 def take_in(gear: Gear, faults: Faults, known: Fault | None, new: Fault, refined: list[Fault], now: float) -> Fault:
     """Returns the fault that now stands for it. `refined` are those that have a trial."""
     others = faults.at(new.node)
-    if known and NONE not in (known.port, new.port) and known.port != new.port:  # a trial may come on another link
-        known = next((it for it in others if it.port == new.port), None)
+    # A trial may come on another link; or on a bad link of a switch whose fault was shown to be all over it.
+    is_placed = known and (known.port != NONE or (known.finding.is_settled and known.proved_at > -math.inf))
+    if known and is_placed and new.port != NONE and known.finding.place.chip == NONE and known.is_active(now):
+        known = None
+    known = next((it for it in others if it.port == new.port), known)
     if known and known in others:
         _renew(known, new, now)
     elif wide := next((it for it in others if it.is_merged and it.is_active(now) and _are_alike(it, new)), None):

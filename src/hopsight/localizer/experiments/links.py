@@ -12,8 +12,6 @@ from hopsight.base.jit import hot, inner
 from hopsight.cluster.experiments import AFTER, BEFORE, DIED, DUE, ENTIRE, HOST, LONG, NEXT, PARTIAL, PROBES, RUNS, TAIL
 from hopsight.localizer.experiments.gear import (
     LOUD,
-    SILENT_S,
-    Gear,
     first_port,
     is_heard,
     is_of_reply,
@@ -21,7 +19,7 @@ from hopsight.localizer.experiments.gear import (
     port_to,
 )
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, SURVEY, role_of
-from hopsight.topology.graph import LOWER, NONE, UPPER, is_above, ports_of
+from hopsight.topology.graph import LOWER, NONE, UPPER, is_above
 
 BLOCKING_RUNS, BLOCKING_S = 4, 0.12  # chosen: so many die, over three rounds, with none passing; an outage is shorter
 DEAD_PROBES, DEAD_S = 10, 0.5  # chosen: so many routed ones die, for longer than routing takes to go round a shut link
@@ -189,16 +187,3 @@ def suspect_blocked(gear, ports, scores, new_s, score, now):
         if not (link["loss"] or gear.nodes[lower]["loss"] > LOUD or gear.nodes[upper]["loss"] > LOUD):
             scores[lower, ABOVE, 0] = max(scores[lower, ABOVE, 0], score + DEAD_SCORE * link["is_dead"])
             scores[upper, BELOW, 0] = max(scores[upper, BELOW, 0], (score + DEAD_SCORE / 2) * link["is_dead"])
-
-
-def note_swallowing_tors(gear: Gear, now: float) -> None:
-    """A ToR that drops all that it is sent copies each probe first, so routed ones seem to reach hosts that are off.
-    The control is the moment: its loopbacks and all its hosts stopped together."""
-    tors = gear.nodes[gear.first_tor : gear.switches]
-    is_stopped = (tors["silenced_at"] <= now) & np.isinf(tors["cost"]) & (now - tors["copied_at"] < SILENT_S)
-    for rack in np.flatnonzero(is_stopped).tolist():
-        ports = ports_of(gear.graph, gear.first_tor + rack, UPPER)
-        uplinks = gear.links[ports.start : ports.stop]
-        stopped_at = uplinks["dying_at"][np.isfinite(uplinks["dying_at"])].max(initial=-np.inf)
-        if tors["looped_at"][rack] > -np.inf and abs(tors["silenced_at"][rack] - stopped_at) < SILENT_S:
-            uplinks["is_dead"] = np.isfinite(uplinks["blocked_at"])

@@ -25,6 +25,7 @@ class Probers:
         self._sent, self._lost = np.zeros((2, count))  # since the last review
         self._fading = np.zeros((2, count))  # the same two
         self.losses = np.zeros(count)  # the share that each is known to lose
+        self._alone_s = np.zeros(count)  # since another last told of sending
         self.lossy_since = np.full(count, np.inf)
         # Fading: the marked loopbacks that each lost to each top switch and back, amid witnesses.
         self.at_own_end = np.zeros((count, tops))
@@ -52,6 +53,9 @@ class Probers:
         self._sending_s = 0.0 if self._idle_s > IDLE_S else self._sending_s + seconds
         shared = np.median(np.sort(self._lost)[:-1]) if len(self._lost) > 1 else 0
         new = np.array([self._sent, self._lost]) * MOST_SHARED / max(shared, MOST_SHARED)
+        is_alone = np.bincount(self._alike, self._sent)[self._alike] == self._sent
+        self._alone_s = (self._alone_s + seconds) * is_alone
+        has_control = ~is_alone | ((self.losses > 0) & (self._alone_s < IDLE_S))  # of the same moments
         self._fading = self._fading * math.exp(-seconds / MEMORY_S) + new
         self._fading[1] *= self._sending_s > SETTLING_S
         (sent, lost), self._sent[:], self._lost[:] = self._fading, 0, 0
@@ -59,6 +63,6 @@ class Probers:
         others = (all_lost - lost + 1) / (all_sent - sent + 1)
         expected = LEAST_RATIO * others * (sent + sent.max() / 2) / 1.5 + 1e-9
         odds = np.where(lost > expected, lost * np.log((lost + 1e-9) / expected) - lost + expected, 0)
-        is_lossy = odds > np.where(self.losses > 0, SOUND_ODDS, LOSSY_ODDS)
+        is_lossy = (odds > np.where(self.losses > 0, SOUND_ODDS, LOSSY_ODDS)) & has_control
         self.losses = np.where(is_lossy, lost / (sent + 1) - others, 0).clip(0, 1)
         self.lossy_since = np.where(is_lossy, np.minimum(self.lossy_since, now), np.inf)

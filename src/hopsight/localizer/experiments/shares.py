@@ -37,7 +37,8 @@ class Setting(NamedTuple):
 
         lower = neighbours(alike := np.array([node]), LOWER)
         alike = neighbours(lower[:1], UPPER) if len(lower) else alike
-        if len(lower) and is_stopped[lower].all() and gear.graph.level[node] > 0:  # then only probes show the shares
+        if len(lower) and is_stopped[alike].all() and gear.graph.level[node] > 0:  # then only probes show the shares
+            lower = lower[:0]
             wider = neighbours((upper := gear.neighbours(node, UPPER))[~is_stopped[upper]][:1], LOWER)
             wider = wider[wider < gear.first_tor]
             alike = np.union1d(alike, wider[(gear.ancestors[wider] & gear.ancestors[node]).any(axis=1)])

@@ -70,7 +70,8 @@ class Stopped:
         """Whether probes that vanish before it copies them say nothing of it. Late replies show that it forwards."""
         is_heard = self._gear.nodes["copied_at"][node] > max(now - SILENT_S, self._began_at)
         is_heard &= not self.life.is_stopped[node]
-        return not is_heard and (not self.life.was_mirrored[node] or now - self._late_reply_at[node] < STOPPED_S)
+        has_late_replies = now - self._late_reply_at[node] < STOPPED_S and np.isinf(self._gear.nodes["cost"][node])
+        return bool(has_late_replies or not (is_heard or self.life.was_mirrored[node]))
 
     def either(self, node: int) -> Either | None:
         """What else would look as this switch does, if it is dead."""
@@ -84,6 +85,9 @@ class Stopped:
     def review(self, now: float) -> None:
         self._read(now)
         self.life.review(now)
+        for tor in self.life.swallowing(now).tolist():  # so that a trial counts the loopbacks that die there
+            uplinks = ports_of(self._gear.graph, tor, UPPER)
+            self._gear.links["is_dead"][uplinks] = np.isfinite(self._gear.links["blocked_at"][uplinks])
         self._counts = {it: self._counts.get(it) or Count(it, now) for it in self._settings()}
         self._found = {setting: found for setting, found in self._found.items() if setting in self._counts}
         self._dead = {
@@ -189,19 +193,11 @@ class Stopped:
                 self._call_dead(node, count.replies if len(dead) + len(known_dead) == 1 else self._lost_at(node), now)
             if len(dead) > 1 and not self._dead.issuperset(dead):
                 self._found[setting] = self._twins(dead, count.replies)
-        elif len(named := self._sent_to(count, others)) == round(shares) > 0:
-            for node, rows in named.items():
-                self._call_dead(node, rows, now)
         elif 1 - slack < shares < len(others):
             self._found[setting] = self._twins(unknown if shares < len(unknown) else others, count.replies)
         else:
             del self._found[setting]  # the count spans a change
         return True
-
-    def _sent_to(self, count: Count, nodes: list[int]) -> dict[int, np.ndarray]:
-        """The lost probes that egress copies show to have been sent to each."""
-        ahead = count.probes["path"][:, self._gear.graph.level[nodes[0]]]
-        return {node: count.probes[ahead == node][-MOST_LISTED:] for node in nodes if (ahead == node).any()}
 
     def _has_no_rival(self, count: Count) -> bool:
         """Probes die on their way down too; and no switch or link that works could be taking as many."""
@@ -234,6 +230,8 @@ class Stopped:
         if not arrived:
             is_unrouted = count.routed < (1 - NEARLY_ALL) * count.sent
             life.is_off[stopped] |= is_unrouted
+            if is_unrouted and not setting.working:  # it may come back before its mirror and its hosts do
+                life.was_mirrored[stopped] &= life.was_looped[stopped]
             self._found |= {setting: None} if is_unrouted or not setting.working else {}
             return not setting.working
         if arrived < LEAST_PROBES or died < arrived or count.each > 0:

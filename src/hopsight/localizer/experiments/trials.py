@@ -231,7 +231,6 @@ class Trials:
             is_cut_off = math.isinf(gear.nodes["cost"][site[0]]) and now - trial["counted_from"] < CUT_OFF_S
             if is_cut_off and found.sort is Sort.outage:
                 return Wait.link
-            port = port if peer < gear.switches else NONE
         cleared = tuple(graph.peer[first + np.flatnonzero(counts.odds[:-1] > 0)].tolist())
         new = Fault(site, leg, gap, found, port, now, now, now, float(trial["counted_from"]), cleared)
         others = self._faults.at(site[0])

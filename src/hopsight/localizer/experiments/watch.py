@@ -210,7 +210,6 @@ class Watch:
         self.screen.hop_loss[0] = np.clip(((lost + 2) / (hops + 1)).min(), *HOP_LOSSES)
         self._steady = np.vstack([[0, 0], self._steady[:-1]])
         links.fade_deaths(gear, PERIOD_S)
-        links.note_swallowing_tors(gear, now)
         self.stopped.review(now)
         self.lossy_pods.fade(PERIOD_S)
         self.probers.review(PERIOD_S, now)
