@@ -94,10 +94,17 @@ def _apply(node: ApiNode, encoded: bytes, signed: Signed, allow_removals: bool, 
     if not allow_removals:
         _refuse_large_removals(running, new)
     since, replaced = node.ledger.revision_at(as_of), [running.fingerprint, filed]
-    after = running.fingerprint * is_small_step(running, new, node.config.probing.cell_size)
+    before = _last_applied(node) or running
+    after = before.fingerprint * is_small_step(before, new, node.config.probing.cell_size)
     if last := applied.apply(node.ledger.etcd, new.fingerprint, encoded, signed, replaced, since, after):
         return _report(node, last)
     raise Overtaken("somebody has applied another topology meanwhile: see `hopsight topology show`, and ask again")
+
+
+def _last_applied(node: ApiNode) -> Fabric | None:
+    """If the nodes are to run that, though this one may not yet have seen them do so."""
+    last = node.ledger.read_applied()
+    return node.tracker.fabric_of(last.in_place_of(node.fabric.fingerprint)) if last else None
 
 
 def _refuse_large_removals(old: Fabric, new: Fabric) -> None:

@@ -8,6 +8,8 @@ over for the newest. A node that starts, or comes back, fetches whatever the pro
 import math
 from collections.abc import Callable
 
+import structlog
+
 from hopsight.cluster.holders import VersionsHeld
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER, Peers
 from hopsight.cluster.versions import Version, Versions
@@ -19,6 +21,8 @@ LEAST_REST_S, LONGEST_REST_S = 0.5, 10.0  # chosen: between one change and the c
 REST_PER_PREPARING = 4  # chosen: so that preparing takes at most a fifth of any node's time
 ROLES = PROBER, ANALYZER, LOCALIZER
 
+log = structlog.get_logger()
+
 
 class Rollout:
     def __init__(self, versions: Versions, peers: Peers, role: str, fetch: Callable[[int], Version | None]) -> None:
@@ -29,7 +33,7 @@ class Rollout:
         self._needed_at: dict[int, float] = {}
         self._announced: object = None
         self._reviewed_at = self._announced_at = self._chosen_at = self._rests_until = -math.inf
-        self._preparing_s = 0.0
+        self._preparing_s, self._awaited = 0.0, list[str]()
 
     def tick(self, received: list[tuple[str, tuple]], applied: int, now: float) -> None:
         """`applied` is the fingerprint of the version that the cluster is to run; 0 if that is not of this base."""
@@ -78,10 +82,13 @@ class Rollout:
         if self.wanted == versions.current.fingerprint:
             return versions.current
         others = ((role, name) for role in ROLES for name in self._peers.live(role) if (role, name) != own)
-        held = [versions.held, *(self._said[node].held if node in self._said else () for node in others)]
-        if all(self.wanted in each for each in held):
+        lacking = ["/".join(it) for it in others if it not in self._said or self.wanted not in self._said[it].held]
+        if self.wanted in versions.held and not lacking:
             return versions.held[self.wanted]
         self._preparing_s = now - self._chosen_at
+        if LONGEST_REST_S < self._preparing_s < math.inf and lacking != self._awaited:
+            self._awaited = lacking
+            log.warning("keeping the old topology until more nodes have fetched the new one", waiting_for=lacking)
         return None
 
     def _announce(self, now: float) -> None:

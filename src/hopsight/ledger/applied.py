@@ -1,6 +1,6 @@
 """Applying a topology to the cluster: storing it, and noting which of the machines' own files it stands in for."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from hopsight.base.controls import Applied, Signed
 from hopsight.ledger import codec, keys, topologies
@@ -11,10 +11,10 @@ STEPS_KEPT = 16  # chosen: the probers may be half a minute behind, with a chang
 
 
 def apply(
-    etcd: Etcd, fingerprint: int, encoded: bytes, signed: Signed, replaced: Iterable[int], since: int, after: int = 0
+    etcd: Etcd, fingerprint: int, encoded: bytes, signed: Signed, replaced: Sequence[int], since: int, after: int = 0
 ) -> Applied | None:
     """None if another was applied after the revision `since`. A repeat returns the first. Raises LedgerUnavailable.
-    `after` is the fingerprint of the topology that is being watched, if this one is a small step from it."""
+    `after` is the fingerprint of the topology before it, if this one is a small step from it."""
     while True:
         topologies.store(etcd, fingerprint, encoded)
         (stored,) = etcd.read(get(keys.APPLIED))
@@ -28,7 +28,7 @@ def apply(
         if stored and stored[0].mod_revision > since:
             return None
         number = last.number + 1 if last else 1
-        base, steps = _descent(last, after)
+        base, steps = _descent(last, after, replaced)
         applied = Applied(
             number=number, fingerprint=fingerprint, supersedes=supersedes, base=base, steps=steps, **dict(signed)
         )
@@ -41,9 +41,9 @@ def apply(
                 return applied
 
 
-def _descent(last: Applied | None, after: int) -> tuple[int, tuple[int, ...]]:
-    """The one that is being watched stays among the steps, however many are applied before the probers change."""
-    if not (last and after and (base := last.base_of(after)) == last.base_of(last.fingerprint)):
+def _descent(last: Applied | None, after: int, in_use: Sequence[int]) -> tuple[int, tuple[int, ...]]:
+    """Its base and steps. Those `in_use` stay among the steps, however many are applied before the probers change."""
+    if not last or after != last.fingerprint:
         return after, ()
-    steps = [each for each in dict.fromkeys((*last.steps, last.fingerprint)) if each != after]
-    return base, (*steps[1 - STEPS_KEPT :], after)
+    steps = sorted(dict.fromkeys((*last.steps, after)), key=lambda each: each in (after, *in_use))
+    return last.base_of(after), tuple(steps[-STEPS_KEPT:])

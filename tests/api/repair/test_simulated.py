@@ -18,7 +18,9 @@ from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.prober.errands import Errands
 from hopsight.prober.prober import Prober
 from hopsight.wire.probe import IP_IN_IP
+from hopsight_lab.network.churn import Edit, Step
 from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim import simulation
 from hopsight_lab.sim.ports import SimulatedWire
 from hopsight_lab.sim.simulation import Simulation
 
@@ -112,6 +114,20 @@ def test_a_faulty_switch_that_is_switched_off_is_mitigated_and_a_dead_one_is_not
     night = Night(monkeypatch, [], duration=16, events=events)
     assert night.alerts.open == {"leaf-0-0", "leaf-1-1"} and not night.mitigated[4]
     assert night.mitigated[16] == set().union(*night.mitigated.values()) == {"leaf-0-0"}
+
+
+def test_a_verification_and_the_round_trips_go_on_while_the_topology_changes(monkeypatch):
+    monkeypatch.setattr(Night, "_watch", lambda *_: None)
+    monkeypatch.setattr(simulation, "steps_of", lambda _: [Step(2, (Edit("tor-0-0"),))])
+    site = Simulation(Scenario.model_validate({"fabric": FABRIC, "duration": 1})).site
+    request = VerifyRequest(by="ada", part=LINK, seconds=10)
+    asked, follow = plan(request, Wiring(site.fabric), AlertState(), site.promise, site.probing, 0), Errands._follow
+    monkeypatch.setattr(Errands, "_follow", lambda errands, prober, _: follow(errands, prober, [asked]))
+    fault = {"at": 4, "kind": "loss", "rate": 0.004} | CABLE  # after the change
+    night = Night(monkeypatch, [], duration=9, events=[fault], topology_churn={})
+    assert judge(asked, [*night._counts.values()], ["default"], ([], [])).verdict == "failed"
+    assert {report.topology for report in night.delays.values()}.isdisjoint([site.fabric.fingerprint])
+    assert sum(np.isfinite(report.p50_s).sum() for report in night.delays.values()) == 3
 
 
 def test_one_bad_link_in_one_class_fails_its_switch_and_no_part_below_it(monkeypatch):

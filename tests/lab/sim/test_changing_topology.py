@@ -26,6 +26,11 @@ def loss(at: float, seconds: float, switch: str, rate: float = 0.01) -> dict:
     return {"at": at, "for": seconds, "kind": "loss", "switch": switch, "rate": rate, "direction": "down"}
 
 
+@pytest.fixture
+def no_tail(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Simulation, "_length_s", lambda run: run.scenario.duration)
+
+
 def test_hosts_come_go_and_move_with_no_gap_in_probing_and_no_switch_the_worse_for_it():
     run = simulation(18, THREE_CELLS, churn={"host_every": 2})
     steps = steps_of(run.scenario)
@@ -58,6 +63,7 @@ def test_faults_are_paged_in_time_while_switches_and_hosts_change_and_nodes_fail
 
 
 @pytest.mark.parametrize("probing", [ONE_CELL, THREE_CELLS], ids=["one cell", "three cells"])
+@pytest.mark.usefixtures("no_tail")
 def test_a_faulty_switch_that_is_removed_loses_its_alert_and_is_not_healthy_when_it_is_added_again(probing: dict):
     run, healthy_at = simulation(38, probing, loss(0, 38, "tor-1-1")), []
     run.change_topology(3, Edit(gone="tor-1-1"))
@@ -76,6 +82,7 @@ def test_a_faulty_switch_that_is_removed_loses_its_alert_and_is_not_healthy_when
     assert not [at for at in healthy_at if 2 < at < 38]
 
 
+@pytest.mark.usefixtures("no_tail")
 def test_a_decider_that_knows_none_of_a_racks_hosts_gives_its_tor_no_all_clear():
     """The losses of probes to hosts that it does not know never reach it."""
     run, hosts = simulation(30, ONE_CELL, loss(15, 15, "tor-0-0") | {"stage": "egress"}), range(12)
@@ -84,6 +91,7 @@ def test_a_decider_that_knows_none_of_a_racks_hosts_gives_its_tor_no_all_clear()
     assert not [alert for alert in run.run().alerts if alert.state == "resolved" and alert.seen_at < 30]
 
 
+@pytest.mark.usefixtures("no_tail")
 def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is_watched_again():
     fields = {"duration": 26, "fabric": FABRIC | {"pods": 4}, "probing": ONE_CELL | {"cell_size": 14}}
     run = Simulation(Scenario.model_validate(fields | {"topology_churn": {}, "events": [loss(0, 26, "tor-2-1")]}))

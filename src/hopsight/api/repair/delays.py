@@ -10,8 +10,11 @@ from hopsight.api.repair.schema import DelayTable
 from hopsight.base.repairs import DelayReport, StandingQueue
 from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.happening import Happening
+from hopsight.topology.graph import NONE
+from hopsight.topology.renumbering import carry
 
 FRESH_S = 15.0  # derived: two of a prober's reports, and the time to read them
+TOPOLOGIES_KEPT = 16  # derived: for that long, with a change every second
 STANDING_QUEUE = "standing_queue"
 
 
@@ -21,6 +24,7 @@ class Delays:
     def __init__(self, classes: Sequence[str]) -> None:
         self.classes, self._read_at = classes, -math.inf
         self._reports: dict[str, tuple[int, float, DelayReport]] = {}  # each with its revision, and its least age
+        self._racks: dict[int, list[str]] = {}  # their names, in each of the last topologies that were shown
 
     def take(self, records: dict[str, tuple[int, bytes]], asked_at: float) -> None:
         """A record is known only to be younger than the last reading that lacked it."""
@@ -33,19 +37,29 @@ class Delays:
         }
         self._read_at = asked_at
 
-    def _fresh(self, picture: Picture, now: float) -> list[DelayReport]:
+    def _fresh(self, picture: Picture, now: float) -> list[tuple[DelayReport, list[str]]]:
+        """Each with the racks of its topology."""
         reports = sorted(self._reports.values(), key=lambda each: each[0])
-        return [r for _, at, r in reports if now - at < FRESH_S and r.topology == picture.fabric.fingerprint]
+        if (fabric := picture.fabric).fingerprint not in (known := self._racks):
+            kept = [*known.items()][1 - TOPOLOGIES_KEPT :]
+            self._racks = known = dict([*kept, (fabric.fingerprint, fabric.names[fabric.first_tor :])])
+        return [(r, known[r.topology]) for _, at, r in reports if now - at < FRESH_S and r.topology in known]
 
     def seconds(self, picture: Picture, now: float) -> np.ndarray:
         """The p50 and the p99, by rack and class; NaN where they are not known."""
         table = np.full((2, len(picture.fabric) - picture.fabric.first_tor, len(self.classes)), np.nan)
-        for report in (each for each in self._fresh(picture, now) if each.p50_s.shape[1] == len(self.classes)):
-            table[:, report.first_rack : report.first_rack + len(report.p50_s)] = report.p50_s, report.p99_s
+        number = {name: rack for rack, name in enumerate(picture.fabric.names[picture.fabric.first_tor :])}
+        for report, racks in self._fresh(picture, now):
+            if report.p50_s.shape[1] == len(self.classes):
+                own = np.array([number.get(name, NONE) for name in racks[report.first_rack :][: len(report.p50_s)]])
+                carry(own, report.p50_s, table[0])
+                carry(own, report.p99_s, table[1])
         return table
 
     def queues(self, picture: Picture, now: float) -> list[StandingQueue]:
-        found = {(q.switch, q.peer, q.traffic_class): q for report in self._fresh(picture, now) for q in report.queues}
+        queues = (queue for report, _ in self._fresh(picture, now) for queue in report.queues)
+        kept = (q for q in queues if q.switch in picture.fabric.number or q.switch in picture.fabric.prober_names)
+        found = {(q.switch, q.peer, q.traffic_class): q for q in kept}
         return [found[key] for key in sorted(found)]
 
     def table(self, picture: Picture, now: float) -> DelayTable:
