@@ -134,7 +134,7 @@ def main(folder: Path, events: int) -> None:
         first = times_written(*ledger.etcd.read(get(keys.ALERT_COUNTER)))
         fill(ledger, switches, events, first)
         print(f"filled: the store holds {ledger.room().used_bytes >> 20} MB", flush=True)
-        print(f"the first start, which writes the summaries: {start_s(nodes, client):.0f} s", flush=True)
+        print(f"the first start, without summaries: {start_s(nodes, client):.0f} s", flush=True)
         began = time.monotonic()
         while keys.number_held(*ledger.etcd.read(get(keys.ALERTS_MOVED))) < events - KEPT_PAGES * PAGE:
             time.sleep(1)

@@ -1,10 +1,12 @@
 # CHG2: Analyzers do not follow a minority of the probers, even if no other runs
 
-- **State:** open
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/topology/test_two_topologies.py::test_an_analyzer_with_no_prober_follows_those_on_another_topology[half]`
-- **Known issue:** If half of the probers or fewer come back with a topology file that no analyzer has, and no other prober runs, nothing is watched until the analyzers have it. So too if they come back with an older file.
+- **Test:** `tests/cluster/test_following.py::test_the_longer_it_has_had_no_prober_the_fewer_it_follows`
 
-**Cause.** Analyzers that start before their own probers would join a stray one, and strand the rest. So they follow only over half. It pages as `HopsightBlind`, and does not arise with `topology apply`.
+**Cause.** Analyzers that start before their own probers would join a stray one, and strand the rest. So they followed only over half, and never an older file.
 
-**Not tried.** Following any prober after a long wait, and then leaving it again for a larger group.
+**Fix.** The longer a node has had no prober, the fewer it follows: over half at once, half after 5 s, and any one after 30 s, whatever its file's date.
+It returns to its own topology once as many probers run that, so a stray strands nobody. A localizer that only follows resolves no alert for a switch that the probers' file lacks.
+
+The rule is tested in virtual time. The return was not run on real processes.

@@ -106,11 +106,15 @@ def test_entries_are_carried_to_their_places():
 
 @pytest.mark.parametrize(
     ("gone", "is_small"),
-    [("leaf-1-0", True), ("spine-0-0", True), ("border-0", False), ("tor-2-0 tor-2-1 tor-2-2", False)],
-    ids=["a cell's first switch", "a spine", "a prober's own switch", "a cell"],
+    [("leaf-1-0", True), ("spine-0-0", True), ("border-0", False)],
+    ids=["a cell's first switch", "a spine", "a prober's own switch"],
 )
 def test_which_changes_need_no_restart(gone: str, is_small: bool):
-    assert is_small_step(OLD.site.fabric, site_with(*map(Edit, gone.split())).fabric, 1) == is_small
+    assert is_small_step(OLD.site.fabric, site_with(Edit(gone)).fabric, 1) == is_small
+
+
+def test_a_change_of_the_number_of_cells_needs_no_restart():
+    assert is_small_step(OLD.site.fabric, site_with(*map(Edit, ["tor-2-0", "tor-2-1", "tor-2-2"])).fabric, 1)
 
 
 def test_the_topology_that_is_run_keeps_its_base_however_many_follow_it():

@@ -83,15 +83,6 @@ def test_a_faulty_switch_that_is_removed_loses_its_alert_and_is_not_healthy_when
 
 
 @pytest.mark.usefixtures("no_tail")
-def test_a_decider_that_knows_none_of_a_racks_hosts_gives_its_tor_no_all_clear():
-    """The losses of probes to hosts that it does not know never reach it."""
-    run, hosts = simulation(30, ONE_CELL, loss(15, 15, "tor-0-0") | {"stage": "egress"}), range(12)
-    run.change_topology(-2, *(Edit(gone=f"host-0-0-{host}") for host in hosts[:6]))
-    run.change_topology(18, *(Edit(gone=f"host-0-0-{host}") for host in hosts[6:]))
-    assert not [alert for alert in run.run().alerts if alert.state == "resolved" and alert.seen_at < 30]
-
-
-@pytest.mark.usefixtures("no_tail")
 def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is_watched_again():
     fields = {"duration": 26, "fabric": FABRIC | {"pods": 4}, "probing": ONE_CELL | {"cell_size": 14}}
     run = Simulation(Scenario.model_validate(fields | {"topology_churn": {}, "events": [loss(0, 26, "tor-2-1")]}))

@@ -1,0 +1,56 @@
+# Nodes take a change of topology in while they run
+
+Each applied version of the topology keeps dense numbers of its own, and every round, view and message says which version it is of.
+A decider stays on the version on which it began, behind a translation. Where a change touches its cell, a successor learns beside it for 12 s and takes over.
+No hot loop changed, neither decider knows of versions, and a fleet whose topology never changes sends the same probes as before.
+
+**The problem** is [CHG1](bugs/CHG1.md). A number is a position: a rack is a range of NICs, a level a range of switches, and all evidence is kept in arrays by those. So one
+added host restarted every prober, analyzer and localizer, and nothing was watched for 10 s at 12,000 switches.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| slots: the ledger hands out numbers in blocks with room to spare, each with a `start` and a `count` | This was the plan. It changes every loop that draws a NIC and every table by NIC or port, in the prober, the analyzer and both deciders. A full block still restarts, and each decider needs code to forget a slot. Not built |
+| spare slots as excluded hosts | it cuts every rack's stream into its own rows: 10,000, where a plan has about 30 |
+| start the touched cell afresh, one holder after the other | a cell needs 9 s to call a switch healthy, and changes come every 2 s |
+| a second prober beside the first, for the new version | it would forget what each NIC has lately got, and which are silent; and both would parse every reply |
+| **versions, translation and successors** | it lives in the shell, and treats hosts, switches and links alike |
+
+So switches and NICs keep their numbers only within a decider, for as long as that lives. Nothing that people see has a number.
+
+## How each role changes
+
+- **Agreement.** The first live prober picks the version, or each of eight would pick another while changes keep coming. It waits until every live node holds it, with no time
+  limit: an analyzer without the version could trace none of its rounds. It then rests four times as long as that took, so changes that come faster are taken together.
+- **Prober.** The next baseline round is planned by the new version and committed ahead, as any is. At its first slice every part is made anew and takes over its forerunner's entries.
+  The rows of probes in flight are renumbered. A removed NIC keeps a row for 20 s, or its last replies would match nothing and read as lost.
+- **Analyzer.** It keeps a set of tables for each version that has rounds, over one ring of traces. A copy does not say of which version its round is, so each set is offered it.
+- **Localizer.** Translation leaves out any row that names what the other side lacks, so a loss at a new switch is never put on an old one.
+  The probes that such a path carried still count, which understates loss. So where over a quarter of the ports on one side of a switch are new, or any link between two known switches,
+  the old decider may still page, but the switch reads `partial` and its alert cannot end.
+- **Successors.** One begins at once for a switch or a link. For hosts alone the decider must be 40 s old: some notices need half a minute of evidence, and a successor doubles the cell's cost.
+  A cell that nothing touched is renewed after 5 minutes, since the losses of other cells' new hosts are withheld from it.
+
+## Measured
+
+`benchmarks/changing_topology.py`, CPU time on one core, for a ToR and a host added at 12,000 switches:
+
+| | on another thread | holding up the node |
+| --- | --- | --- |
+| every node: decoding 2.3 MB, and its tables | 0.12 s | |
+| prober | 0.28 s | 27 ms, and more for the probes in flight |
+| analyzer | 0.49 s | 2 ms |
+| localizer, for each cell | 0.28 s | 1 ms; 250 ms if a successor begins |
+| api node | 5 to 7 s to check and build the file, in another process; 0.2 s to compare it | 0.09 s to divide it, twice |
+
+**So at that size `topology apply` takes one change in 6 s at best, not one in 2 s.** It is given the whole file. A call that takes only the difference was not built, and nor was storing only that.
+
+
+
+## What went wrong on the way
+
+- A cell is named after its first switch, and nodes compared those names. So removing the first leaf of a cell restarted the fleet. They now compare the number of cells and `cell_size`.
+- Cells are filled with whole pods in order, so one new switch can push a pod into the next cell. That was first left to restart. It is now a removal in one cell and an addition in the other.
+- The first cell resolves the alerts of switches that the topology lacks. Its decider may be minutes old, and would have resolved those of new switches. The shell now answers for it.
+- A simulated test that an old decider gives no false all-clear passed with the guard taken out, since the successor came first. The guard is tested by itself instead.
