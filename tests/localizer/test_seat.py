@@ -37,7 +37,8 @@ def test_only_a_change_in_its_own_cell_soon_replaces_it(added: str, age_s: float
 
 def test_what_it_cannot_judge_is_neither_healthy_nor_mended():
     seat, versions = seated(POD_0, ["tor-0-1", "host-0-3-0", "host-0-3-1", "host-0-4-0"], [])
-    view = seat.view(Coverage(np.zeros(6, np.uint8), np.zeros(6, np.float32)))
+    view = seat.view(Coverage(np.zeros(6, np.uint8), np.zeros(6, np.float32), is_off=np.zeros(6, bool)))
+    assert len(view.is_off) == len(view.floors) == 7
     names = [versions.current.site.name_of(switch) for switch in versions.current.site.cells.switches(POD_0)]
     doubted = {name: reason for name, reason in zip(names, view.reasons, strict=True) if reason}
     assert doubted == {"tor-0-1": Reason.not_probed, "tor-0-3": Reason.too_few_probes}

@@ -27,8 +27,8 @@ from hopsight.plan.rounds import NICS, OF_ARM, RACKS, SWITCHES, Avoided, join, p
 from hopsight.topology.graph import NONE, WAYS
 from hopsight.topology.renumbering import Renumbering, carry, remaining, renumbered
 
-# The fields of a view that have an entry for each switch, and what stands there for one that its decider lacks.
-NOT_YET_WATCHED = {"reasons": Reason.not_probed, "floors": 1, "port_floors": 1, "mirrored": False}
+# Each array of a view has an entry for each switch. For one that its decider lacks that is 0, or else as here.
+NOT_YET_WATCHED = {"reasons": Reason.not_probed, "floors": 1, "port_floors": 1}
 
 
 def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int) -> Any:
@@ -88,9 +88,9 @@ def view_in(view: Coverage, names: list[str], new_names: list[str], topology: in
     number = {name: number for number, name in enumerate(new_names)}
     table, gone = np.array([number.get(name, NONE) for name in names]), set(names).difference(new_names)
     changes: dict[str, Any] = {
-        field: carry(table, entries, np.full(len(new_names), blank, entries.dtype))
-        for field, blank in NOT_YET_WATCHED.items()
-        if len(entries := getattr(view, field))
+        field: carry(table, entries, np.full(len(new_names), NOT_YET_WATCHED.get(field, 0), entries.dtype))
+        for field, entries in vars(view).items()
+        if isinstance(entries, np.ndarray) and len(entries)
     }
     changes["notices"] = [notice for notice in view.notices if notice.switch not in gone]
     changes["suspects"] = [suspect for suspect in view.suspects if suspect.switch not in gone]
