@@ -113,3 +113,18 @@ def test_analyzers_run_ahead_of_the_probers_that_load_them(tmp_path):
         leaders = [psutil.Process(group) for group in nodes.process_groups()]
         nice = {leader.cmdline()[3]: leader.nice() for leader in leaders}
     assert nice["analyzer"] < nice["prober"]
+
+
+def test_without_root_a_full_machines_probers_make_way_instead(tmp_path, monkeypatch):
+    asked: dict[int, int] = {}
+
+    def as_a_user(leader: int, nice: int) -> bool:
+        asked[leader] = nice
+        return nice >= 0
+
+    monkeypatch.setattr("hopsight.cluster.supervisor.set_nice", as_a_user)
+    with Cluster(Scenario.model_validate({"duration": 1, "fabric": SHAPE}), tmp_path).nodes as nodes:
+        nodes.fills_machine = True
+        nodes.start("analyzer-0", "prober-0")
+        (prober,) = (group for group, name in nodes.process_groups().items() if name == "prober-0")
+    assert asked[prober] > os.nice(0)

@@ -15,12 +15,11 @@ from typing import Self
 import psutil
 
 from hopsight.base.config import load_config
+from hopsight.cluster.priority import ANALYZERS_LEAD, set_nice
 
 ROLES = "store", "api", "analyzer", "prober"
 STOP_GRACE_S = 3.0
 POLL_S = 0.005
-# Measured (journal/analyzers-first.md). A prober that is short of CPU sends less, but an analyzer can only fall behind.
-ANALYZER_NICE = -10
 
 
 def group_members(groups: Collection[int]) -> dict[int, list[psutil.Process]]:
@@ -87,12 +86,6 @@ class ProcessGroup:
             start_new_session=True,
         )
 
-    def favour(self, nice: int) -> None:
-        """Lets it run ahead of others, if we may. Linux may share the CPU among sessions first, so both are set."""
-        with suppress(OSError):
-            os.setpriority(os.PRIO_PGRP, self.id, nice)
-            Path(f"/proc/{self.id}/autogroup").write_text(str(nice))
-
     def send(self, number: signal.Signals) -> None:
         with suppress(ProcessLookupError):
             os.killpg(self.id, number)
@@ -130,6 +123,7 @@ class Supervisor:
         self._listed = {name for name, analyzer in config.analyzers.items() if analyzer.more_localizers is not None}
         self._config_path, self._log_dir, self._environment = config_path.absolute(), log_dir, environment
         self.checkout: Path | None = None  # nodes that start from now on run its code, and not this process's
+        self.fills_machine = self._are_analyzers_ahead = False
         self._groups: dict[tuple[str, str], ProcessGroup] = {}  # by node and command
         self._cpu_of_dead_s: dict[tuple[str, str], float] = defaultdict(float)
         self._peak_rss_mb: dict[tuple[str, str], float] = defaultdict(float)
@@ -198,6 +192,11 @@ class Supervisor:
                 self._spawn(name, command)
             return list(crashed.values())
 
+    def keep_behind_analyzers(self, leader: int) -> None:
+        """Where they may not be put ahead, for want of root, that process's group makes way for them."""
+        if self.fills_machine and not self._are_analyzers_ahead:
+            set_nice(leader, os.nice(0) + ANALYZERS_LEAD)
+
     def process_groups(self) -> dict[int, str]:
         """The node that each running process group belongs to."""
         return {group.id: name for (name, _), group in self._groups.copy().items()}
@@ -235,7 +234,9 @@ class Supervisor:
         }
         self._groups[name, command] = ProcessGroup(arguments, self._log_dir / f"{log}.log", environment)
         if role == "analyzer":
-            self._groups[name, command].favour(ANALYZER_NICE)
+            self._are_analyzers_ahead = set_nice(self._groups[name, command].id, -ANALYZERS_LEAD)
+        elif role in ("prober", "localizer"):
+            self.keep_behind_analyzers(self._groups[name, command].id)
 
     def _keys(self, names: Collection[str]) -> list[tuple[str, str]]:
         return [key for key in self._groups if not names or key[0] in names]

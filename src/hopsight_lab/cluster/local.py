@@ -12,6 +12,7 @@ import yaml
 
 from hopsight.api.client import ApiUnavailable, Client
 from hopsight.base.config import load_config
+from hopsight.cluster.holders import SWITCHES_PER_LOCALIZER
 from hopsight.cluster.supervisor import Supervisor
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.topology.schema import TopologyFile
@@ -106,6 +107,7 @@ class Cluster:
         self.lab = Lab(scenario, self.config, self.folder)
         token, environment = (self.lockdown.token, self.lockdown.objects.environment) if self.lockdown else (None, None)
         self.nodes = Supervisor(self.config_path, self._log_dir, environment)
+        self.nodes.fills_machine = len(scenario.fabric.switches()) > SWITCHES_PER_LOCALIZER
         self.new_client = partial(Client.of, self.config, token)
         self.client = self.new_client()
         self._relay = Relay(self.nodes.process_groups)
@@ -122,6 +124,8 @@ class Cluster:
             # The ledger forms while the lab loads. Probes sent before the lab listens would be lost for no reason.
             self.nodes.start(*self.config.stores, *self.config.apis, *self.config.analyzers)
             self.lab.start()
+            for pid in self.lab.pids:
+                self.nodes.keep_behind_analyzers(pid)
             self.nodes.start()
             self._running = started.pop_all()
         return self
