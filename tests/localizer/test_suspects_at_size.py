@@ -206,3 +206,55 @@ def test_what_a_link_took_before_it_was_known_to_be_blocked_is_forgotten_at_its_
     bench.evidence.unreachable = [bench.number["leaf-3-1"]]
     list(bench.rounds(0.25))
     assert not odds[node, BOUNCE].any() and odds[node, DOWN].all()
+
+
+def test_one_lost_run_of_loopbacks_gets_one_boost_and_makes_no_suspect(new_bench):
+    bench = new_bench(**FLEET)
+    look = look_at(bench, bench.loopbacks(FAULTY)[:1], 4, 2, REPEAT)
+    look.losses["key"] = 77
+    bench.watch.read("analyzer-0", look, bench.now)
+    assert len(bench.watch.screen.leads) == 1 and not bench.watch.screen.suspects(LOUDER, 0)
+
+
+def test_once_a_fault_is_proved_the_leaves_beside_it_give_up_their_places(new_bench):
+    bench = new_bench(searching=True, **FLEET)
+    odds, beside = bench.watch.screen.tables.tests["odds"], [bench.number[leaf] for leaf in ("leaf-3-1", "leaf-4-1")]
+    odds[beside, BOUNCE], trial = 30, suspect(bench, FAULTY)
+    bench.drop(FAULTY, 0.001, ahead="host")
+    bench.probe(bench.to_hosts(FAULTY), 2)
+    assert trial.fault is not None and odds[beside, BOUNCE].any(axis=(1, 2, 3)).tolist() == [False, True]
+
+
+def test_a_lossy_link_makes_no_strong_suspect_further_along_its_loopbacks(new_bench):
+    bench = new_bench(**FLEET)
+    route = bench.loopbacks(FAULTY)[0]
+    bench.drop(route[0], 0.02, ahead=route[1])
+    bench.probe([route], 1, run=2)
+    assert [bench.watch.screen.is_strong(bench.number[name]) for name in (route[0], FAULTY)] == [True, False]
+
+
+def test_a_fault_whose_first_losses_were_taken_for_noise_still_makes_a_strong_suspect(new_bench):
+    bench = new_bench(**FLEET, hosts_per_tor=16)
+    screen, node = bench.watch.screen, bench.number[FAULTY]
+    for number in with_baseline(bench, 24):
+        if number % 4 == 0:
+            lose_at_hosts(bench, FAULTY, [number // 4 % 16])
+        if number < 100:
+            screen.clear(node, LOUDER)
+    assert screen.is_strong(node)
+
+
+def test_a_strong_suspect_whose_losses_pause_is_counted_again_before_it_is_cleared(new_bench):
+    bench = new_bench(searching=True, **FLEET)
+    trial, routes = suspect(bench, FAULTY), bench.to_hosts(FAULTY)
+    bench.watch.screen.is_strong, bench.watch.screen.likeliest = lambda node: True, lambda node: (DOWN, 0)
+    bench.drop(FAULTY, 0.001, ahead="host")
+    bench.probe(routes, 0.125)
+    assert trial.is_promising and trial.fault is None
+    trial.is_strong = True
+    bench.drops.clear()
+    while not trial.was_recounted:
+        bench.probe(routes, 0.125)
+        assert bench.watch.trials[trial.node].stage is Stage.suspect and bench.now < 120
+    bench.probe(routes, 1)
+    assert trial.node not in bench.watch.trials

@@ -16,6 +16,7 @@ from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.links import worst_link
 from hopsight.localizer.evidence.losses import is_placed, weight_of
 from hopsight.localizer.evidence.places import PROBES
+from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.tuning import (
     BACKGROUND,
     ENOUGH,
@@ -34,10 +35,15 @@ MOST_LEADS = 16  # chosen: routes that wait for a boost. FEW times as many in a 
 MOST_ODDS = 4  # chosen: times those that make a suspect
 STRONG_ODDS = 2.0  # chosen: about one more loss
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
-ROUTE_ODDS = 5.5  # derived: for each loss of that one, so that one makes a weak suspect and two a strong one
+# Derived: with these of its losses counted, a route's boost does nothing on average for a faulty ToR's `healthy`.
+AGAINST_CREDIT = 2, 3
+LOOPED_SHARE = 0.6  # measured: of a lost loopback's odds, towards a strong suspect; its boosts will show where
+ROUTE_ODDS = 6.5  # derived: for each loss of that one, so that one makes a weak suspect and two a strong one
 LOSSES_PER_NIC = 2  # chosen: a NIC's share of its rack's losses is measured over so many for each NIC
 UNSEEN_LOSSES = 0.2  # chosen: in that share, for a NIC that has had none
 REPEAT_NOISE = 5e-4  # chosen: the noise that a port is given for each loss beyond its share
+# Derived. For a strong suspect, a ToR's noise counts no higher, or a fault that was slow to show stays hidden.
+MOST_TOR_NOISE = SOUGHT[LOUDER] / FEW
 LONGER_MEMORY = 6  # measured: a large fleet has many noisy racks, so it measures noise over this many times the losses
 BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
 LONGEST_BATCH_S = 0.6  # derived: after a longer tick a localizer counts as stalled
@@ -60,6 +66,7 @@ class Tables(NamedTuple):
     needed: float
     is_crowded: bool  # the fleet is large
     at_nics: np.ndarray  # for each NIC, its unmarked losses, fading with those of its rack
+    is_tor: np.ndarray  # for each node
 
 
 class Screen:
@@ -69,31 +76,37 @@ class Screen:
             np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
             np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(FEW)),
             evidence.site.scope.fleet_nodes > LARGE_FLEET, np.zeros(len(evidence.site.graph.nic_port), np.float32),
+            np.isin(range(nodes), range(evidence.site.fabric.first_tor, len(evidence.site.fabric))),
         )  # fmt: skip
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
         self._read_at, self._batch_s = now, BATCH_S
 
     def add(self, rows: np.ndarray, now: float) -> np.ndarray:
-        """Returns which rows are not of a route's boost. What that loses would make a suspect of every switch on the
-        route, so it only calls for a marked boost, which shows where."""
+        """Returns which rows count against `healthy`. What a route's boost loses would make a suspect of every switch
+        on the route, so it calls for a marked boost, which shows where."""
+        (takes_credit, is_same_run), runs = np.zeros((2, len(rows)), bool), set[int]()
         losses, is_steady, is_lead = rows["loss"], np.ones(len(rows), bool), np.zeros(len(rows), bool)
         for number in np.flatnonzero((losses["nic"] < 0) & (losses["flags"] == UNMARKED)).tolist():
             if (key := int(losses["key"][number])) in self._boosted:
                 is_steady[number], self._boosted[key] = False, self._boosted[key] + 1
                 self.leads += [(losses[number].copy(), True)] * (self._boosted[key] == MARKED_AFTER)
+                takes_credit[number] = self._evidence.site.rates.is_busy and self._boosted[key] in AGAINST_CREDIT
+            elif self.tables.is_crowded:  # or one run that a shut link took would make suspects of its whole route
+                is_same_run[number] = key in runs
+                runs.add(key)
         priors, most_leads = self._odds_of_routes(losses), MOST_LEADS * (FEW if self.tables.is_crowded else 1)
         if now > self._read_at and self.tables.is_crowded:  # a localizer that is behind reads many rounds at one moment
             self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
         seconds = now - self._reviewed_at
-        counted = is_steady & ~self._were_bound_for_unreachable(rows)
+        counted = is_steady & ~is_same_run & ~self._were_bound_for_unreachable(rows)
         _add(self._evidence.known, self.tables, rows, counted, priors, seconds, self._batch_s, now, is_lead)
         for number in np.flatnonzero(is_lead)[: max(most_leads - len(self.leads), 0)].tolist():
             self.leads.append((losses[number].copy(), False))
             self._boosted[int(losses["key"][number])] = 0
             if len(self._boosted) > 100 * most_leads:
                 del self._boosted[next(iter(self._boosted))]
-        return is_steady
+        return is_steady | takes_credit
 
     def _were_bound_for_unreachable(self, rows: np.ndarray) -> np.ndarray:
         """The loopbacks that test the links of a switch that is off. In a large fleet it has a hundred, and their
@@ -235,6 +248,15 @@ def _weight_at(row, node):
 
 
 @inner
+def _suspected(known, tables, node):
+    """The loss that it may turn out to have. A fault is proved on the way and class that were tried, and often takes
+    others too. In a large fleet what it takes there would make suspects of its whole pod, for as long as it lasts."""
+    fault = known.faults[node]
+    may_be_wider = tables.is_crowded and fault["port"] == NONE and fault["pattern"] != QUEUE
+    return max(tables.suspected[node], min(fault["rate"], SOUGHT[LOUDER]) * may_be_wider)
+
+
+@inner
 def _noise_at_nic(graph, at_nics, row):
     """Counts an unmarked loss against its NIC. Returns the noise that the NIC's earlier losses point to, and how much
     of its rack's noise it has had."""
@@ -286,9 +308,11 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
             for size in range(1 + (hop["cell"] & LARGE) if _weight(row, hop) else 0):
                 noise = _advance(known, tables, hop, size, seconds, batch_s)["noise"] * is_noise
                 least, most = min(least, noise), max(most, noise)
-                at_port = max(at_port, noise * (of_rack if hop["node"] == path[loss["outward_hops"]]["node"] else 1))
-            suspected += _weight(row, hop) * tables.suspected[hop["node"]]
+                noise *= of_rack if hop["node"] == path[loss["outward_hops"]]["node"] else 1
+                at_port = max(at_port, min(noise, MOST_TOR_NOISE) if tables.is_tor[hop["node"]] else noise)
+            suspected += _weight(row, hop) * _suspected(known, tables, hop["node"])
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
+        strength = LOOPED_SHARE if loss["nic"] < 0 and loss["flags"] & UNMARKED else 1.0
         lowest, gap = _gap_at_lowest(known.places.graph, tables, row)
         for tier in range(len(SOUGHT)):
             noise, best = (
@@ -298,21 +322,26 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                 -np.inf,
             )
             for turn in range(2):  # only the likeliest on its path become suspects
-                for hop in path:
+                for at, hop in enumerate(path):
                     node, way, traffic, weight = hop["node"], hop["way"], hop["cell"] // SORTS, _weight(row, hop)
+                    # A policer may have taken every later copy of a run's last probe, but seldom has.
+                    is_near = at <= row["seen_at"] + 1 or not is_placed(row)
                     for size in range(hop["cell"] & LARGE if weight else -1, -1, -1):
                         test, others = tables.tests[node, way, traffic, size], noise + causes
                         if not turn:
-                            own = _weight_at(row, node) if tables.is_crowded and tables.suspected[node] else weight
-                            others += max(suspected - own * tables.suspected[node], 0)
+                            its_loss = _suspected(known, tables, node)
+                            own = _weight_at(row, node) if tables.is_crowded and its_loss else weight
+                            others += max(suspected - own * its_loss, 0)
                             share = _share(test, gap) if known.places.graph.level[node] < lowest else 1.0
                             test["odds"][tier] += share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
-                            prior = priors[number] * (tier == LOUDER and causes < SOUGHT[LOUDER])
+                            prior = priors[number] * (tier == LOUDER and causes < SOUGHT[LOUDER] and is_near)
                             test["odds"][tier] = min(test["odds"][tier] + prior, MOST_ODDS * tables.needed)
                             if tier == LOUDER:
                                 others += at_nic + at_port - most
                                 gain = share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
-                                test["spread"] = min(test["spread"] + gain + prior, MOST_ODDS * tables.needed)
+                                test["spread"] = min(
+                                    test["spread"] + is_near * strength * gain + prior, MOST_ODDS * tables.needed
+                                )
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
                         # A busy test has more chances to pass any threshold.

@@ -71,6 +71,7 @@ class Trial:
     is_screened: bool = True  # whether the screen still suspects it
     was_screened: bool = False  # and whether it ever did: a trial may be opened for a dead link instead
     is_strong: bool = False  # in a large fleet: whether it does so far past its bar
+    was_recounted: bool = False  # it has seemed clear once, against the signs
     aimed_until: float = -math.inf  # its aim is not the screen's to change
     surest: tuple[int, float] = (NONE, 0.0)  # a lead's place, and the most that it has surely lost: see `has_fallen`
     # Since its counts began

@@ -563,6 +563,8 @@ class Trials(dict[int, Trial]):
         if is_new:
             self._evidence.flows.count_afresh(trial.node, now)
             self._reopen_links_beside(trial.node, now)
+        if is_new and self.is_crowded and fault["pattern"] != QUEUE and fault["rate"] > SOUGHT[LOUDER] / 2:
+            self._withdraw_suspects_beside(trial.node)
         self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
         is_settled = is_sure and is_precise and may_rest
         trial.move(Stage.followed if is_settled and not is_news else Stage.proved, now)
@@ -620,6 +622,13 @@ class Trials(dict[int, Trial]):
             if node in graph.peer[hidden_links(self._evidence, trial.fault, now)]:
                 trial.move(Stage.proved, now)
 
+    def _withdraw_suspects_beside(self, node: int) -> None:
+        """Until its fault was proved, its losses counted against its pod's leaves, and the ToRs on its loopbacks. In a
+        large fleet their trials would take the probes of new faults. One that is faulty too is soon suspected again."""
+        area = np.flatnonzero(np.equal(self.area_of[: len(self._site.fabric)], self.area_of[node]))
+        losing = [other for other, trial in self.items() if trial.is_promising or trial.fault is not None]
+        self._screen.forget_loopbacks(np.setdiff1d(area, losing))
+
     def _drop_bystanders(self, node: int) -> None:
         for other in self._screen.forget_loud(node).tolist():
             self._cleared_at[other] = -math.inf
@@ -657,6 +666,9 @@ class Trials(dict[int, Trial]):
         if trial.stage is Stage.lingering and now - trial.staged_at > ACTIVE_S:
             self._cleared_at[node, tier] = -math.inf
             self.end(node)
+        elif is_clear and tier == LOUDER and self._is_due_second_count(trial):
+            trial.was_recounted, trial.outage_at = True, now if trial.outage_at > -math.inf else -math.inf
+            self._aim_afresh(trial, now)
         elif is_clear and tier == LOUDER and self._may_eat_replies(trial):
             trial.aim, trial.aimed_until = Aim(BOUNCE, trial.aim.cell | PINNED), now + ACTIVE_S / 2
             self.count_afresh(trial, now)
@@ -683,6 +695,11 @@ class Trials(dict[int, Trial]):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
+
+    def _is_due_second_count(self, trial: Trial) -> bool:
+        """Both the screen and its own first losses pointed to it. Its count may span a gap between two outages, or one
+        in the copies, as when an analyzer dies; and once it is cleared, its loss is taken for noise."""
+        return trial.is_strong and trial.lost_at > trial.staged_at and not (trial.was_recounted or trial.is_congested)
 
     def _was_doubted_for_known_fault(self, trial: Trial) -> bool:
         """In its present count, by losses that a faulty neighbour could have had. By chance those are now and then
