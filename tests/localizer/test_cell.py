@@ -32,6 +32,7 @@ def work_of_a_cell(pods: int) -> Counter[str]:
     fleet = Fleet(site, draw_world(site, scenario, random), random, in_turns=False)
     owner = Owner(site, len(site.cells) - 1, fleet, agenda, [])
     owner.share = lambda *_: None
+    fleet.take_orders = lambda *_: None  # one chance suspect's probes would outweigh all else, in either fleet
 
     def count_call(*_: object) -> None:
         work["calls"] += 1

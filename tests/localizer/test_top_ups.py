@@ -1,16 +1,22 @@
 """A busy prober's baseline has little room for background loss, so the localizer orders unmarked probes to make up."""
 
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE
 from hopsight.localizer.coverage.healthy import is_bounded
-from hopsight.plan.rounds import BOOST, SEGMENT, SWITCHES, segment
-from hopsight.prober.boosts import crossings_of
+from hopsight.plan.rates import BUSY_KEPT_SHARE
+from hopsight.plan.rounds import BOOST, NICS, SEGMENT, SWITCHES, Plan, segment
+from hopsight.prober.boosts import Boosts, crossings_of
 from hopsight.topology.graph import BOUNCE
 
 BUSY, TOR, ROUND_S = {"pods": 5, "tors_per_pod": 40}, "tor-0-0", 0.125
+LOST_TO_HOST = segment(NICS, 0, 1, marked=False, large=True)
 
 
 def timeline(bench, seconds: float, is_looped: bool, lost_in_round) -> tuple[list[bool], float]:
@@ -51,9 +57,63 @@ def test_top_ups_do_not_make_up_for_the_promised_loss(new_bench, is_looped):
     assert passed[onset - 1] and not any(passed[2 * onset :])
 
 
-def test_loopbacks_count_only_if_each_took_a_new_route_and_its_loss_would_be_followed_up(new_bench):
+def test_loopbacks_count_as_far_as_their_loss_would_be_followed_up_and_half_if_all_took_one_route(new_bench):
     bench = new_bench(**BUSY)
     sent = np.array([segment(SWITCHES, bench.number[TOR], 100, purpose=BOOST, marked=False, visits=1)], SEGMENT)
     assert [crossings_of(bench.site, sent, share)["probes"].sum() for share in (1, 0.5, 0)] == [100, 50, 0]
     sent["stride"] = 0
-    assert not len(crossings_of(bench.site, sent))
+    assert [crossings_of(bench.site, sent, share)["probes"].sum() for share in (1, 0.5, 0)] == [50, 25, 0]
+    assert not len(crossings_of(replace(bench.site, rates=replace(bench.site.rates, is_busy=False)), sent))
+
+
+def at_lean_pace(bench, seconds: float) -> Iterator[int]:
+    fabric, rate = bench.site.fabric, BUSY_KEPT_SHARE * bench.site.rates.needed
+    looped, routed = bench.unmarked(0), np.zeros((len(fabric) - fabric.first_tor, bench.site.classes, 2))
+    looped[fabric.first_tor :, BOUNCE, :, LARGE] = routed[..., LARGE] = rate
+    for number, _ in enumerate(bench.rounds(seconds)):
+        bench.report_unmarked(looped, routed)
+        yield number
+
+
+def passes(bench) -> bool:
+    return bool(is_bounded(bench.watch.bounds.odds()[0])[bench.number[TOR]])
+
+
+def test_at_the_lean_pace_a_fleet_that_loses_nothing_is_healthy_with_no_top_up_and_no_marked_watch(new_bench):
+    bench = new_bench(**BUSY)
+    list(at_lean_pace(bench, 11))
+    assert passes(bench) and not len(bench.watch.dispatcher.orders([], bench.now).streams)
+    assert not len(bench.watch.dispatcher.orders([(bench.number[TOR], BOUNCE, 0)], bench.now).streams)
+
+
+@pytest.mark.parametrize(("lost", "at_once"), [(1, True), (2, False)])
+def test_one_lost_probe_and_no_more_has_a_second_for_its_boost(new_bench, lost, at_once):
+    bench = new_bench(**BUSY)
+    list(at_lean_pace(bench, 10))
+    bench.lose_unmarked(bench.to_hosts(TOR), lost, large=True)
+    assert passes(bench) == at_once
+    list(at_lean_pace(bench, 1))
+    assert not passes(bench)
+
+
+@pytest.mark.parametrize(("lost_of_boost", "is_made_up_for"), [(0, True), (1, True), (2, False), (5, False)])
+def test_a_routes_boost_makes_up_for_its_lost_loopback_unless_it_loses_too(new_bench, lost_of_boost, is_made_up_for):
+    bench = new_bench(**BUSY)
+    list(at_lean_pace(bench, 10))
+    for _ in range(1 + lost_of_boost):
+        bench.lose_unmarked(bench.loopbacks(TOR)[:1], 1, large=True, key=77)
+    (boosts := Boosts(bench.site, Counter())).add_routes(bench.watch.dispatcher.boosts())
+    bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boosts.flows)), bench.now)
+    list(at_lean_pace(bench, 2))
+    assert passes(bench) == is_made_up_for
+
+
+def test_a_racks_first_boost_makes_up_for_its_lost_probe(new_bench):
+    bench = new_bench(**BUSY)
+    list(at_lean_pace(bench, 10))
+    (boosts := Boosts(bench.site, Counter())).add_racks(Plan.of(0, [LOST_TO_HOST]).segments, bench.now)
+    before = bench.watch.bounds.odds()[0][0, bench.number[TOR]]
+    bench.lose_unmarked(bench.to_hosts(TOR), 1, large=True)
+    bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boosts.flows)), bench.now)
+    list(at_lean_pace(bench, 2))
+    assert (bench.watch.bounds.odds()[0][0, bench.number[TOR]] < before + 0.01).all()

@@ -8,7 +8,7 @@ import pytest
 from hopsight.plan.rounds import SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet
-from hopsight.prober.pacer import Pacer
+from hopsight.prober.pacer import BusyPacer, Pacer
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.sender import WINDOW_SLICES, Sender
 from hopsight.prober.tuning import DEAF_S, SLICE_STEPS
@@ -116,10 +116,39 @@ def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():
     assert pacer.pace == 0.5 and paces_under(pacer, [0] * 6)[-1] == 1.0
 
 
-def test_a_prober_that_cannot_keep_switches_healthy_leaves_the_machine_room_for_alerts():
-    pacer = Pacer(lean_pace=0.65, sparing_pace=0.26)
-    assert [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(20)][-1] == 0.65
-    assert 0.26 < paces_under(pacer, [0.5] * 4)[-1] < 0.5
-    assert [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(40)][-20:] == [0.26] * 20
+def paces_with_room_for(pacer: Pacer, most: float, reviews: int) -> list[float]:
+    """It falls behind at any pace over `most`, and catches up at any other."""
+    paces, late_s = [], 0.0
+    for _ in range(reviews):
+        late_s = min(max(late_s + 0.5 * (1 - most / pacer.pace), 0), 0.25)
+        paces += paces_under(pacer, [late_s])
+    return paces
+
+
+@pytest.mark.parametrize("most", [0.2, 0.55, 0.8])
+def test_a_busy_prober_sends_nearly_all_that_it_has_room_for(most):
+    pacer = BusyPacer(lean_pace=0.7)
+    paces = paces_with_room_for(pacer, most, 100)[40:]
+    assert sum(paces) / len(paces) == pytest.approx(most, rel=0.1) and min(paces) > most - 0.1
+    assert paces_with_room_for(pacer, 2, 60)[-1] == 1.0
+
+
+def test_on_a_full_machine_a_busy_prober_keeps_the_pace_that_healthy_needs():
+    pacer = BusyPacer(lean_pace=0.7)
     assert [pacer.review(0.0, load=0.5) or pacer.pace for _ in range(60)][-1] == 1.0
-    assert [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(20)][-1] == 0.65
+    assert [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(40)][-20:] == [0.7] * 20
+
+
+@pytest.mark.parametrize(("load", "shares_a_machine"), [(0.5, False), (1.3, True)])
+def test_a_busy_prober_makes_way_for_analyzers_while_they_lag(load, shares_a_machine):
+    pacer = BusyPacer(lean_pace=0.7)
+
+    def after_looks_of(waited_s: float, reviews: int) -> tuple[bool, bool]:
+        for _ in range(reviews):
+            pacer.note_look(waited_s)
+            pacer.review(0.0, load)
+        return pacer.marked_share < 0.5, pacer.pace < 0.55
+
+    assert after_looks_of(0.3, 8) == (False, False)
+    assert after_looks_of(0.8, 12) == (True, shares_a_machine)
+    assert after_looks_of(0.3, 30) == (False, False)

@@ -106,7 +106,8 @@ class Decider(ABC):
             self._cut_off_at = now
         self._writer.tick(now)
         self.in_charge = in_charge = self._is_in_charge(now)
-        if now >= self._passed_at + (PASS_S if in_charge else ORDERS_S):
+        pass_s = PASS_S * self._site.batching if in_charge else ORDERS_S
+        if now >= self._passed_at + pass_s:
             self._passed_at = now
             self._pass(now)
         predecessor = self._publisher.refused_for(now)
@@ -123,7 +124,7 @@ class Decider(ABC):
         if is_due and now - self._active_since >= WARM_UP_S and not self._publisher.busy:
             self._published_at = now
             self._publish(now)
-        return self._passed_at + (PASS_S if in_charge else ORDERS_S)
+        return self._passed_at + pass_s
 
     def _is_in_charge(self, now: float) -> bool:
         """One that has just come back, from a restart or from being cut off, knows too little to say what is healthy;

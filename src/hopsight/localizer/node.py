@@ -79,7 +79,7 @@ class LocalizerNode:
         self._stopwatch, self._survives_errors = stopwatch, survives_errors
         self._holders = Holders(peers, len(site.cells))
         self._share = Share(peers, self._holders, len(site.cells))
-        self._gather_s = PASS_S if len(site.cells) > 1 else 0.0  # for how long a cell's messages wait for company
+        self._gather_s = PASS_S * site.batching * (len(site.cells) > 1)  # a cell's messages wait so long for company
         self._now = -math.inf
         self.counters: Counter[str] = Counter()
         self.cells: dict[int, HeldCell] = {}

@@ -33,8 +33,7 @@ HEADROOM_SHARE = 0.68  # measured: of `max_rate`; headroom is bought only up to 
 LOOPBACK_HEADROOM = 1.4  # chosen: at most, since switches may police loopbacks; a busy prober has none at the ToRs
 KEPT_LARGE_SHARE = 0.75  # derived: a switch is healthy with two thirds of its large probes, and some hosts are off
 LEAST_LARGE_SHARE = 0.25  # chosen: with so many, bit errors at a ToR still drop one in 3 s on average
-SPARING_LARGE_SHARE = 0.1  # measured: on a full machine a prober does the work of the needed rate with so many large
-SPARING_SHARE = 0.85  # measured: on a full machine, the last probes make more alerts late than they find faults
+BUSY_KEPT_SHARE = 0.7  # derived: the same from a busy prober, whose top-ups make up for those hosts
 
 
 @dataclass(frozen=True)
@@ -150,19 +149,21 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     )
 
 
-def _pace_for(rates: Rates, large_share: float) -> float:
-    least = min(rates.needed, rates.small + rates.large) + (LARGE_COST - 1) * large_share * rates.large
+def lean_pace(rates: Rates) -> float:
+    """The least pace at which `kept_at` leaves enough for switches to read healthy."""
+    if rates.is_busy:
+        return min(1.0, BUSY_KEPT_SHARE * rates.needed / (rates.small + rates.large + 1e-9))
+    least = min(rates.needed, rates.small + rates.large) + (LARGE_COST - 1) * KEPT_LARGE_SHARE * rates.large
     return min(1.0, least / (rates.small + LARGE_COST * rates.large + 1e-9))
 
 
-def lean_pace(rates: Rates) -> float:
-    """The least pace at which `shed` leaves enough for switches to read healthy."""
-    return _pace_for(rates, KEPT_LARGE_SHARE)
-
-
-def sparing_pace(rates: Rates) -> float:
-    """For a busy prober, most of the needed rate, a quarter of it large. Any other would spare too little."""
-    return SPARING_SHARE * _pace_for(rates, SPARING_LARGE_SHARE) if rates.is_busy else lean_pace(rates)
+def kept_at(rates: Rates, small: float, large: float, pace: float) -> tuple[float, float]:
+    """Of so many small and large probes, those sent at that pace. Both sizes cost a busy prober about the same, and
+    the large find more, so it sheds all the small ones first."""
+    if not rates.is_busy:
+        return shed(small, large, rates.needed, pace)
+    kept = pace * (small + large)
+    return max(kept - large, 0.0), min(kept, large)
 
 
 def shed(small: float, large: float, needed: float, pace: float) -> tuple[float, float]:

@@ -63,6 +63,12 @@ class Site:
         return divide(self.fabric, self.graph, self.probing.cell_size)
 
     @cached_property
+    def batching(self) -> int:
+        """A large fleet's follow-up rounds, shuffles and passes take so many times as long. Much of their cost is the
+        same whatever their size (journal/one-machine.md)."""
+        return 2 if self.rates.is_busy and len(self.cells) > 1 else 1
+
+    @cached_property
     def rack_of(self) -> np.ndarray:
         """For each NIC."""
         return (self.fabric.nic_switch - self.fabric.first_tor).astype(np.int32)

@@ -7,7 +7,8 @@ import numpy as np
 from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import COUNT, SORTS, cell_of
 from hopsight.cluster.translation import segments_in
-from hopsight.plan.rounds import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
+from hopsight.plan.arms import NO_ARMS
+from hopsight.plan.rounds import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, aim, join, pick
 from hopsight.plan.site import Site
 from hopsight.prober.tuning import (
     BOOST_DROPS,
@@ -21,6 +22,11 @@ from hopsight.prober.tuning import (
 )
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP, WAYS
 from hopsight.topology.renumbering import Renumbering, carry
+from hopsight.topology.routes import MAX_HOPS
+
+# Derived. A route's boost is all one flow, so towards `healthy` it may only make up for the loss that caused it.
+ROUTE_CREDIT = 0.5
+NOTHING_AVOIDED = Avoided()
 
 
 def flows_in(change: Renumbering, flows: np.ndarray) -> np.ndarray:
@@ -99,15 +105,20 @@ def _take_credit(racks, is_tried, owed_until, now, each_s, saved):
     return chosen
 
 
-def crossings_of(site: Site, segments: np.ndarray, looped_share: float = 1.0) -> np.ndarray:
+def crossings_of(
+    site: Site, segments: np.ndarray, looped_share: float = 1.0, avoided: Avoided = NOTHING_AVOIDED
+) -> np.ndarray:
     """The `crossings` of messages.Boosted. `looped_share` is the share of lost loopbacks that would be followed up."""
-    return _crossings(site.fabric.first_tor, site.rack_of, segments, site.classes, float(looped_share))
+    routing, shares = (site.graph, *site.routing.left(avoided), NO_ARMS), (1.0, ROUTE_CREDIT * site.rates.is_busy)
+    return _crossings(
+        *routing, site.fabric.first_tor, site.rack_of, segments, site.classes, *(looped_share * it for it in shares)
+    )
 
 
 @kernel
-def _crossings(first_tor, rack_of, segments, classes, looped_share):
-    """A route's boost is all one flow, and is not counted. A ToR's top-up takes a new route each time."""
-    found, filled = np.zeros(2 * len(segments), COUNT), 0
+def _crossings(graph, is_open, is_usable, arms, first_tor, rack_of, segments, classes, looped_share, route_share):
+    """A ToR's top-up takes a new route each time. Of a route's boost, only `route_share` is counted."""
+    found, filled, route = np.zeros(MAX_HOPS // 2 * len(segments), COUNT), 0, np.zeros(MAX_HOPS, np.int32)
     for row in segments:
         if row["purpose"] == BOOST and row["kind"] != SWITCHES:
             rack = signed(row["first"] if row["kind"] == RACKS else rack_of[row["first"]])
@@ -119,4 +130,10 @@ def _crossings(first_tor, rack_of, segments, classes, looped_share):
             cell = cell_of(row["traffic"], True, row["large"] != 0)
             found[filled]["key"] = (row["first"] * WAYS + BOUNCE) * classes * SORTS + cell
             found[filled]["probes"], filled = row["runs"] * looped_share, filled + 1
+        elif row["purpose"] == BOOST and not (row["stride"] or row["marked"]) and route_share:
+            cell = cell_of(row["traffic"], True, row["large"] != 0)
+            for node in route[: aim(graph, is_open, is_usable, arms, row, signed(row["key"]), route)[1]]:
+                if node >= first_tor:
+                    found[filled]["key"] = (node * WAYS + BOUNCE) * classes * SORTS + cell
+                    found[filled]["probes"], filled = row["runs"] * route_share, filled + 1
     return found[:filled]

@@ -112,7 +112,7 @@ class NicCaps:
             spare - LONGEST_DEBT_S * load.highest_rate
         )  # a pause may put it among the slices that are owed
         room["rate"] = np.minimum(share * (load.limit - load.rate), room["in_second"]).clip(0)
-        room["ahead_s"] = np.where(load.limit < load.cap, 1, 3) * FOLLOW_UP_S
+        room["ahead_s"] = (self._site.batching + np.where(load.limit < load.cap, 0, 2)) * FOLLOW_UP_S
         return room["rate"].copy()
 
     def lend(self, nic: int, wanted: int, seconds: float, now: float) -> int:

@@ -40,6 +40,7 @@ class Round:
     looked_over: int = 0
     looks: int = 0  # how often its owner has been asked for one
     look_at: float = math.inf
+    asked_at: float = 0.0  # for its last look
     is_reported: bool = False
 
     @property

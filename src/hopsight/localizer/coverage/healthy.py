@@ -36,6 +36,7 @@ PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
 # Derived from Poisson's tail: a likelihood ratio is cautious. With its odds scaled by this, the promised loss still
 # passes a test with a chance under exp(-HEALTHY_ODDS), however many probes there are.
 SHARPNESS = 1.2
+NEWEST = np.arange(2)  # the ages of the periods in which a loss may not have had its boost yet
 MOST_REVISED = 4000 * REVISED  # rows; a switch that dies loses most of these in the second before it is known
 # The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
 TESTS, TOR_TESTS = ((BOUNCE, DOWN), (BOUNCE, UP), (ACROSS,)), (DOWN, UP, BOUNCE)
@@ -170,7 +171,19 @@ class LossBounds:
                 credit = (self._rates[1] - self._rates[0]) * self._probes[where]
                 by_way[where[1:]] -= credit + np.minimum(policed, self._gains[where])
             odds[0] = np.minimum(odds[0], self._by_test(by_way[0]) + math.log(2))
+        elif self._evidence.site.rates.is_busy:  # the window may end before one new loss, whose boost is under way
+            odds[0] -= self._unmarked_odds(NEWEST).clip(0, self.odds_of_a_loss)
         return odds, clean
+
+    def _unmarked_odds(self, ages: np.ndarray) -> np.ndarray:
+        """By switch, class and test, from the periods of those ages."""
+        periods = (self._period - ages) % PERIODS
+        each = (self._rates[1] - self._rates[0]) * self._probes[periods, 0] + self._gains[periods, 0]
+        return self._by_test(each.sum(axis=0))
+
+    def expiring(self) -> np.ndarray:
+        """By switch, class and test: the odds from unmarked probes that will leave the window in the next second."""
+        return self._unmarked_odds(PERIODS - 1 - NEWEST)
 
     def losing_tops(self, odds: np.ndarray) -> np.ndarray:
         """The top switches whose marked probes keep speaking for the promised loss. Unmarked ones can miss outages,
@@ -182,9 +195,7 @@ class LossBounds:
 
     def outlook(self) -> np.ndarray:
         """By switch, class and test: the odds from unmarked probes, if a whole window were like its last part."""
-        periods = (self._period - 1 - np.arange(FEW)) % PERIODS
-        latest = (self._rates[1] - self._rates[0]) * self._probes[periods, 0] + self._gains[periods, 0]
-        return self._by_test(PERIODS * latest.mean(axis=0))
+        return PERIODS / FEW * self._unmarked_odds(1 + np.arange(FEW))
 
     def _by_test(self, odds: np.ndarray) -> np.ndarray:
         """Its last three axes are node, way and class."""

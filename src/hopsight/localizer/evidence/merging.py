@@ -21,7 +21,7 @@ Letters = list[tuple[str, tuple]]
 
 class Merger:
     def __init__(self, site: Site) -> None:
-        self._is_needed = site.scope.fleet_nodes > LARGE_FLEET
+        self._is_needed, self._together_s = site.scope.fleet_nodes > LARGE_FLEET, TOGETHER_S * site.batching
         self._row_of = np.zeros(site.nodes * TALLIES, np.int32)  # scratch: all 0 between calls
 
     def merged(self, received: Letters) -> Letters:
@@ -31,8 +31,8 @@ class Merger:
         groups = defaultdict[object, list](list)
         for number, (sender, message) in enumerate(received):
             key: object = Boosted if isinstance(message, Boosted) else number
-            if isinstance(message, Evidence) and message.seconds <= TOGETHER_S:
-                key = Evidence, message.age_s // TOGETHER_S
+            if isinstance(message, Evidence) and message.seconds <= self._together_s:
+                key = Evidence, message.age_s // self._together_s
             groups[key].append((sender, message))
         return [(group[0][0], self.joined([message for _, message in group])) for group in groups.values()]
 

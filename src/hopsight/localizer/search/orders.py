@@ -64,13 +64,14 @@ class Dispatcher:
             self._give_to_new_pages({node: urgent.pop(node) for node in [*urgent] if self._trials[node].may_page}, fade)
             self._give(by_stage[Stage.followed], STEADY_SHARE, site.rates.marked / 2)  # or alerts would resolve late
             by_stage[Stage.followed].clear()
-            half = site.rates.marked / 2  # the other half of a cell's share is for whichever cells are likely to page
-            self._left = half if site.scope.folding else max(self._left, half)
+            half = site.rates.marked / 2  # the rest of a cell's share is for whichever cells are likely to page
+            self._left = half / 2 if site.scope.folding else max(self._left, half)
         self._give(streams.of_overdue(now), 1 - STEADY_SHARE, self._left / FEW)
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
         leisure = self._trials.leisure_rate(now)
         self._left /= 1 + self._trials.is_starved(now)
+        watched = self._top_ups.others(watched)
         watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
         given = self._give(watches, STEADY_SHARE / 2, self._left / FEW)
         self._give_by_need(urgent, fade)

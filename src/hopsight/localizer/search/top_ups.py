@@ -1,19 +1,21 @@
-"""Orders more unmarked probes for the ToRs that one more loss would keep from reading healthy.
+"""Orders more unmarked probes for the ToRs that are about to stop reading healthy for want of a few.
 
-A busy prober's baseline leaves each of a ToR's tests room for two lost probes in a window, and background takes a third
-from one ToR in ten. Marked watches are too dear for so many. A top-up is probes like the baseline's, spread as evenly,
-which count in the same test, with their losses. It makes up for background, and never for the promised loss.
+A busy prober's baseline leaves a ToR's tests little to spare. A boost makes up for each lost probe, but not for hosts
+that are off, nor for a boost that was cut short. Marked watches are too dear for so many. A top-up is probes like the
+baseline's, spread as evenly, which count in the same test, with their losses: it never makes up for the promised loss.
 """
 
 import numpy as np
 
 from hopsight.localizer.coverage.healthy import LossBounds, best_of
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.mirrors import LOSSY_SHARE
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, WATCH_RATE, WINDOW_S
 from hopsight.plan.rounds import BOOST, RACKS, SEGMENT, SWITCHES, segment
 
-MOST_SHARE = 0.25  # measured: of the baseline's large probes to racks (journal/top-ups.md)
+MARGIN = 0.5  # derived: in odds, what one period's probes earn; a test that has just had a loss must do without those
+MOST_SHARE = 0.08  # measured: of the baseline's large probes to racks (journal/top-ups.md)
 LEAST_TELLING = 0.75  # chosen: of a rack's probes, the share whose loss must be told from a slow or silent host
 KINDS = np.array(
     [
@@ -31,27 +33,44 @@ class TopUps:
         racks = np.count_nonzero(self._site.scope.owned[self._tors])
         self._most = int(MOST_SHARE * racks * self._site.classes * self._site.rates.large / WATCH_RATE)
         self._period, self._streams = 0, KINDS[:0]
+        self._is_covered = np.zeros(self._site.nodes, bool)  # by unmarked probes, so that it needs no marked watch
 
     def streams(self, now: float) -> np.ndarray:
-        """Rows of SEGMENT. There are none while the baseline itself is too thin for switches to read healthy."""
-        rates = self._site.rates
-        if self._period != (period := int(now / RECENT_S)):
-            is_of_use = self._most and rates.is_busy and not self._evidence.baselines.is_shed(now)
-            self._period, self._streams = period, self._choose(now) if is_of_use else KINDS[:0]
+        """Rows of SEGMENT."""
+        if self._period != (period := int(now / RECENT_S)) and self._most and self._site.rates.is_busy:
+            self._period, self._streams = period, self._choose(now)
         return self._streams
 
+    def others(self, watched: list[tuple[int, int, int]]) -> list[tuple[int, int, int]]:
+        """Of the tests that want marked probes, by node, way and class: those for which top-ups cannot stand in."""
+        return [each for each in watched if not self._is_covered[each[0]]]
+
     def _choose(self, now: float) -> np.ndarray:
-        """The tests nearest to the bar come first. One that speaks for the promised loss is left to the search."""
-        tests = best_of(self._bounds.odds()[0][:, self._tors])
-        odds = np.stack([np.maximum(tests[..., 0], tests[..., 1]), tests[..., 2]])  # by kind, rack and class
+        """By the odds as they will be in a second. The tests nearest to the bar come first, and one that speaks for the
+        promised loss is left to the search. None gets more to spare than the usual ToR has."""
+        (odds, clean), expiring = (each[:, self._tors] for each in self._bounds.odds()), self._bounds.expiring()
+        is_own, expiring = self._site.scope.owned[self._tors], expiring[self._tors]
+        odds[0] += np.median(expiring[is_own], axis=0) - expiring
+        odds, usual = _by_kind(best_of(odds)), -np.median(_by_kind(clean[0, is_own]), axis=(1, 2), keepdims=True)
+        spare = (usual - self._bounds.odds_of_a_loss / 2 - HEALTHY_ODDS).clip(MARGIN, self._bounds.odds_of_a_loss)
         ripe = min((now - self._started_at) / WINDOW_S, 1)
-        needed = HEALTHY_ODDS + self._bounds.odds_of_a_loss - 2 * HEALTHY_ODDS * (1 - ripe)
-        wanted = np.flatnonzero((-needed < odds) & (odds < 0) & self._are_possible()[..., None])
+        needed = np.minimum(HEALTHY_ODDS * (2 * ripe - 1) + spare, usual - MARGIN / 2) * (usual > HEALTHY_ODDS * ripe)
+        self._note_covered(are_possible := self._are_possible())
+        wanted = np.flatnonzero((-needed < odds) & (odds < 0) & are_possible[..., None])
         wanted = wanted[np.argsort(abs(odds.ravel()[wanted] + HEALTHY_ODDS), kind="stable")[: self._most]]
         is_looped, racks, traffic = np.unravel_index(wanted, odds.shape)
         streams = KINDS.take(is_looped)
         streams["first"], streams["traffic"] = racks + is_looped * self._tors.start, traffic
         return streams
+
+    def _note_covered(self, are_possible: np.ndarray) -> None:
+        """Above its ToRs a cell has marked probes for only two switches of hundreds, all of which get many times the
+        unmarked ones that they need."""
+        evidence, is_covered = self._evidence, self._is_covered
+        is_covered[: self._tors.start] = bool(self._site.scope.folding)
+        is_covered[self._tors] = are_possible.all(axis=0)
+        is_covered &= evidence.can_loop & np.isinf(evidence.policers.limits[LOOPBACKS])
+        is_covered &= evidence.mirrors.shares.max(axis=(1, 2)) < LOSSY_SHARE
 
     def _are_possible(self) -> np.ndarray:
         """By kind and rack: whether the probes would meet no policer, and their loss would be noticed."""
@@ -59,3 +78,8 @@ class TopUps:
         are_told = np.stack([evidence.baselines.telling > LEAST_TELLING, evidence.can_loop[tors]])
         is_sound = self._site.scope.owned[tors] & (evidence.known.faults["rate"][tors] == 0)
         return np.asarray(are_told & np.isinf(evidence.policers.limits[[REPLIES, LOOPBACKS], tors]) & is_sound)
+
+
+def _by_kind(tests: np.ndarray) -> np.ndarray:
+    """From odds by rack, class and test to those by kind, rack and class."""
+    return np.stack([np.maximum(tests[..., 0], tests[..., 1]), tests[..., 2]])
