@@ -9,7 +9,7 @@ from hopsight.topology.fabric import Fabric
 from hopsight_lab.network.dataplane import tables as t
 from hopsight_lab.network.event_rows import TRAITS, row_of
 from hopsight_lab.network.targets import Targets, distinct
-from hopsight_lab.network.wiring import zeros
+from hopsight_lab.network.wiring import link_rows, zeros
 from hopsight_lab.scenario.conditions import PlannedWork
 from hopsight_lab.scenario.schema import Garbage, LabEvent, Scenario
 
@@ -34,6 +34,8 @@ class Events:
         self.garbage_per_second = zeros(1, np.float64, shared=True)
         self._seed, self._workers, self._tables = scenario.seed, workers, workers[0]
         self._targets = Targets(scenario.fabric, fabric, self._tables)
+        nics, self._is_to_host = len(fabric) + np.arange(len(fabric.nic_switch)), np.zeros(len(fabric.port_peer), bool)
+        self._is_to_host[link_rows(self._tables.nodes, self._tables.listed, fabric.nic_switch, nics)] = True
         self._footprints: dict[int, _Footprint] = {}
 
     def begin(self, index: int, event: LabEvent, now: float) -> None:
@@ -76,7 +78,8 @@ class Events:
         if kind == "congestion":
             link_bits = (1 << slots[np.searchsorted(nodes, owners)]).astype(np.uint16)
             self._tables.links["congested"][links] |= link_bits
-        traits = [(t.PORT_EVENTS, distinct(owners))] + ([(TRAITS[kind], nodes)] if kind in TRAITS else [])
+        traits = [(t.PORT_EVENTS, distinct(owners)), (t.LINK_EVENTS, distinct(owners[~self._is_to_host[links]]))]
+        traits += [(TRAITS[kind], nodes)] if kind in TRAITS else []
         self._footprints[index] = _Footprint(kind, nodes, slots, links, link_bits, traits)
         self._refresh(self._footprints[index])
 
@@ -104,6 +107,9 @@ class Events:
             tables.settings["shut_events"] = sum(each.kind in SHUTTING[1:] for each in under_way.values())
         elif changed.kind.startswith("host"):
             tables.links["host_trouble"][changed.links] = tables.nodes["events"][changed.nodes] > 0
+        if len(changed.links):
+            is_eventful = (tables.links["shut_by"] | tables.links["congested"] > 0) | tables.links["host_trouble"]
+            tables.eventful[: -(-len(is_eventful) // 8)] = np.packbits(is_eventful, bitorder="little")
         traits = np.zeros(int(tables.settings["first_nic"][0]), np.uint16)
         for trait, switches in (pair for each in under_way.values() for pair in each.traits):
             traits[switches] |= trait

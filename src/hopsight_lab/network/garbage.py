@@ -4,6 +4,8 @@ import random
 from collections import defaultdict
 from collections.abc import Iterator
 
+import numpy as np
+
 from hopsight.wire.trains import Packets, pack
 
 REMEMBERED, PERIOD_S = 1024, 0.01
@@ -17,9 +19,12 @@ class GarbageMaker:
 
     def overhear(self, receiver: str, packets: Packets) -> None:
         """Keeps one of the real packets, to spoil or replay at any later time."""
-        offset, size, count, *_ = packets.trains[self._chance.randrange(len(packets.trains))].tolist()
-        start, seen = offset + size * self._chance.randrange(count), self._seen[receiver]
-        packet = packets.data[start : start + size].tobytes()
+        offset, size, count, _, tail, gap = packets.trains[self._chance.randrange(len(packets.trains))].tolist()
+        start, seen = offset + (size - tail + gap) * self._chance.randrange(count), self._seen[receiver]
+        packet = packets.data[start : start + size - tail].tobytes()
+        if tail:
+            place = packets.data[start + size - tail :][:gap].view(np.int64).item()
+            packet += packets.data[place : place + tail].tobytes()
         if len(seen) < REMEMBERED:
             seen.append(packet)
         else:

@@ -25,6 +25,7 @@ CHRONIC_SHARE, CHRONIC_FACTOR = 0.05, 10  # these few hosts are stalled this man
 FRESH_ROWS = 8192  # more than DISPATCH_EVERY and the copies of the longest journey together
 # Limits, not sizes: only the part that is used takes memory.
 HEAP_BYTES, WAITING_COPIES, WAITING_REPLIES, QUEUED_PACKETS = 1 << 30, 1 << 23, 1 << 24, 1 << 18
+MOST_WATCHED = t.LANE_PACKETS * t.MAX_PACKET_BYTES // 20
 REPLY_BYTES, REPLY_TRAINS, TRUTH_ROWS = 1 << 28, 1 << 21, 1 << 19
 COPY_BYTES = 1 << 22  # what leaves in one go; copies come in dozens of sizes, and each needs a train for each analyzer
 NOT_LISTED = t.Listed(
@@ -64,6 +65,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
         "nodes": nodes,
         "node_at": node_at,
         "links": _links(fabric, nodes, listed),
+        "eventful": zeros(len(fabric.port_peer) // 8 + 1, np.uint8, shared=True),
         "sessions": zeros(len(fabric) * SESSION_WORDS, np.int64, shared=True),
         "analyzer_of": zeros(len(fabric), np.uint8, shared=True),
         "delays": _delays(*scenario.noise.mirror_delay_ms),
@@ -74,6 +76,8 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
         "search": np.zeros(UNREACHABLE, t.SEARCH_STEP),
         "wire_free_at": np.zeros(len(fabric.prober_names)),
         "lane": zeros(1, t.LANE),
+        "watched": zeros(MOST_WATCHED, t.PASSAGE),
+        "met": zeros(MOST_WATCHED * t.EVENTS_PER_NODE, t.MEETING),
         "frame": zeros(t.MAX_PACKET_BYTES + 64, np.uint8),
         "probe": zeros(1, t.TRUTH),
         "hosts": _hosts(scenario.noise.busy_hosts, fabric, origin, chance),
@@ -262,4 +266,5 @@ def _wheel(entries: int, origin: float) -> t.Wheel:
 
 
 def _outbox(size: int, trains: int) -> t.Outbox:
-    return t.Outbox(zeros(size, np.uint8), zeros(trains, TRAIN), zeros(trains, np.int32), np.zeros(2, np.int64))
+    used, tails = np.zeros(3, np.int64), np.zeros(t.KEPT_TAILS, t.KEPT_TAIL)
+    return t.Outbox(zeros(size, np.uint8), zeros(trains, TRAIN), zeros(trains, np.int32), used, tails)

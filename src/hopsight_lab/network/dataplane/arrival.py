@@ -15,7 +15,7 @@ def _deliver(net, prober, data, start, size, at):
     outbox = net.to_probers
     if has_room(outbox, size):
         copy_bytes(outbox.data, outbox.used[0], data, start, size)
-        add_trains(outbox, prober, size, 1, at)
+        add_trains(outbox, prober, size, 0, 1, at)
     else:
         net.tally[0].out_of_memory += 1
 

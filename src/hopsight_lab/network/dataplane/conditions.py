@@ -1,7 +1,7 @@
 """What sound gear does to a packet: queues that fill, policers, and a prober's own NIC that loses some."""
 
 from hopsight.base.jit import inner
-from hopsight.wire.octets import mix
+from hopsight.wire.octets import get8, mix
 from hopsight_lab.network.dataplane.dice import happens, is_in_burst
 from hopsight_lab.network.dataplane.tables import (
     ANY,
@@ -21,6 +21,12 @@ FRAMING_BYTES, SMALLEST_FRAME_BYTES, PREAMBLE_AND_GAP_BYTES = 18, 64, 20
 def event_in(net, node, slot):
     """The index of the event in one of a node's slots, or NONE."""
     return net.node_events[node * EVENTS_PER_NODE + slot] if net.nodes[node].events >> slot & 1 else NONE
+
+
+@inner
+def has_events(net, link):
+    """1 or 0. These bits stay in the cache, where the ports' own rows do not."""
+    return get8(net.eventful, link >> 3) >> (link & 7) & 1
 
 
 @inner
@@ -79,7 +85,7 @@ def is_full(congestion, link, at):
 @inner
 def pass_queue(net, here, link, queue):
     """The event whose full queue drops the packet at that port, or NONE. A full queue holds those that it keeps."""
-    current, slots, slot = net.current[0], net.links[link].congested, 0
+    current, slots, slot = net.current[0], net.links[link].congested if has_events(net, link) else 0, 0
     while slots >> slot:
         index = net.node_events[here * EVENTS_PER_NODE + slot]
         congestion = net.events[index]

@@ -10,8 +10,11 @@ import numpy as np
 
 from hopsight.base.jit import inner, signed
 from hopsight.base.memory import expect
-from hopsight.wire.octets import fold, get64, put64, raw32, word_sum
-from hopsight_lab.network.dataplane.conditions import is_full, is_mark, queue_of, wire_seconds
+from hopsight.wire.octets import fold, get64, put64, word_sum
+from hopsight.wire.shared_rings import PLACE_BYTES
+from hopsight_lab.network.dataplane.conditions import queue_of
+from hopsight_lab.network.dataplane.express_loopbacks import unwrap, watch_routes
+from hopsight_lab.network.dataplane.express_ports import pass_watched, watch
 from hopsight_lab.network.dataplane.headers import (
     DONT_FRAGMENT,
     FIRST_TTL,
@@ -20,33 +23,26 @@ from hopsight_lab.network.dataplane.headers import (
     SMALLEST_PROBE_BYTES,
     TCP,
     TCP_BYTES,
-    dscp,
     five_tuple_hash,
-    is_sound,
-    lower_ttl,
-    payload_start,
     protocol,
-    ttl,
 )
 from hopsight_lab.network.dataplane.hosts import ACK, RESET_BYTES, RST, SYN, calm_ticks
-from hopsight_lab.network.dataplane.lot import copy_packet, start_of
+from hopsight_lab.network.dataplane.lot import start_of
 from hopsight_lab.network.dataplane.outbox import add_trains, has_room
-from hopsight_lab.network.dataplane.routing import addressee, choose, is_only_way, link_to
+from hopsight_lab.network.dataplane.routing import addressee, choose
 from hopsight_lab.network.dataplane.tables import (
-    EVENTS_PER_NODE,
     FAULTY,
     FIRST_ADDRESS,
-    LIMITS_DECAP,
+    LINK_EVENTS,
     NONE,
     OFF,
-    PORT_EVENTS,
     SPRAYS,
     TIERS,
 )
 from hopsight_lab.network.dataplane.truth import is_recorded, is_sampled, keep, start_probe
 
 LOW = 0xFFFFFFFF
-READ_AHEAD, LINE_BYTES = 24, 64  # packets
+READ_AHEAD = 24  # packets
 TAILS_APART = 16  # packets so far apart mostly share their tail
 
 
@@ -56,11 +52,12 @@ def _halves(word):
 
 
 @inner
-def _read_words(lane, lot):
+def _read_words(lane, lot, calm_hosts):
     for packet in range(lot.packets):
         expect(lot.data, start_of(lot, packet + READ_AHEAD))
         for word in range(SMALLEST_PROBE_BYTES // 8):
             lane.words[word, packet] = get64(lot.data, start_of(lot, packet) + 8 * word)
+        expect(calm_hosts, (lane.words[2, packet] >> 32 & LOW) - FIRST_ADDRESS)
     for packet in range(lot.packets):
         lane.payload_sums[packet] = 0
     for packet in range(lot.packets if lot.size > SMALLEST_PROBE_BYTES else 0):
@@ -121,149 +118,79 @@ def _find_hosts(lane, calm_hosts, count, now):
 
 
 @inner
-def _watch(lane, packet, watched, switch, link):
-    """Notes the port if its switch has events on any. Without a branch, it is written either way."""
-    lane.watched[packet, np.uint32(watched)] = signed(switch.switch) << 32 | link
-    return watched + (switch.traits & PORT_EVENTS != 0)
+def _follow_paths(lane, nodes, shape, count, prober):
+    """Each switch chooses the next, down to the host and up again. In short loops, many packets' hops overlap."""
+    borders, planes, spines, first_leaf = shape.borders, shape.planes, shape.spines_per_plane, shape.first_leaf
+    path, out, back = lane.paths, lane.flows_out, lane.flows_back
+    for packet in range(count):
+        tor, border = nodes[np.uint32(lane.places[packet])], np.uint32(choose(prober, out[packet], borders))
+        pod_leaves = first_leaf + max(tor.pod, 0) * planes
+        path[0, packet], path[1, packet] = border, borders + choose(nodes[border], out[packet], planes * spines)
+        path[2, packet], path[3, packet] = pod_leaves, lane.places[packet]
+        path[4, packet] = pod_leaves + choose(tor, back[packet], planes)
+    for packet in range(count):
+        leaf = nodes[path[4, packet]]
+        path[2, packet] += nodes[path[1, packet]].plane
+        path[5, packet] = borders + leaf.plane * spines + choose(leaf, back[packet], spines)
+    for packet in range(count):
+        path[6, packet], path[7, packet] = choose(nodes[path[5, packet]], back[packet], borders), prober.switch
 
 
 @inner
-def _follow_paths(lane, nodes, shape, count, prober):
-    """Each switch chooses the next, down to the host and up again."""
-    borders, planes, spines, first_leaf = shape.borders, shape.planes, shape.spines_per_plane, shape.first_leaf
+def _watch_paths(net, count):
+    """Notes the ports on them that have events. Returns how many."""
+    lane, nodes, path, watched, others = net.lane[0], net.nodes, net.lane[0].paths, 0, np.uint64(0)
     for packet in range(count):
-        out, back, tor = lane.flows_out[packet], lane.flows_back[packet], nodes[np.uint32(lane.places[packet])]
-        pod_leaves = first_leaf + max(tor.pod, 0) * planes
-        border = nodes[np.uint32(choose(prober, out, borders))]
-        spine = nodes[np.uint32(borders + choose(border, out, planes * spines))]
-        leaf = nodes[np.uint32(pod_leaves + spine.plane)]
-        plane_back = choose(tor, back, planes)
-        leaf_back = nodes[np.uint32(pod_leaves + plane_back)]
-        spine_back = nodes[np.uint32(borders + plane_back * spines + choose(leaf_back, back, spines))]
-        border_back = nodes[np.uint32(choose(spine_back, back, borders))]
-        above = border.traits | spine.traits | leaf.traits | leaf_back.traits | spine_back.traits | border_back.traits
-        lane.clear[packet] &= (above | tor.traits) & (FAULTY | SPRAYS | OFF) == 0
-        watched = _watch(lane, packet, 0, tor, lane.last_links[packet])
-        watched = _watch(lane, packet, watched, tor, tor.first_link + plane_back)
-        if above & PORT_EVENTS:
-            for switch, below in ((border, spine), (spine, leaf), (leaf, tor)):
-                watched = _watch(lane, packet, watched, switch, switch.first_link + switch.uplinks + below.place_below)
-            for switch, upper in ((leaf_back, spine_back), (spine_back, border_back), (border_back, prober)):
-                watched = _watch(lane, packet, watched, switch, switch.first_link + upper.place_above)
-        lane.watched_counts[packet] = watched
+        traits = 0
+        for hop in range(2 * TIERS - 1):
+            traits |= nodes[path[hop, packet]].traits
+        is_clear = lane.clear[packet] & (traits & (FAULTY | SPRAYS | OFF) == 0)
+        lane.clear[packet], lane.queues[packet] = is_clear, queue_of(lane.words[0, packet] >> 50 & 0x3F)
+        watched = watch(net, watched, packet, 1, lane.queues[packet], lane.places[packet], lane.last_links[packet])
+        lane.chosen[others], others = packet, others + np.uint64(is_clear & (traits & LINK_EVENTS != 0))
+    for packet in lane.chosen[:others]:
+        for hop in range(2 * TIERS - 1):
+            here, ahead = nodes[path[hop, packet]], nodes[path[hop + 1, packet]]
+            link = here.first_link + (here.uplinks + ahead.place_below if hop < TIERS - 1 else ahead.place_above)
+            watched = watch(net, watched, signed(packet), 1, lane.queues[packet], signed(here.switch), link)
+    return watched
 
 
 @inner
 def _expect_others(net, lot):
-    """Starts fetching the watched ports, and the rows that the general way will need for the packets left to it."""
-    lane = net.lane[0]
+    """Starts fetching the rows that the general way will need for the packets left to it."""
+    lane, others = net.lane[0], np.uint64(0)
     for packet in range(lot.packets):
-        for number in range(lane.watched_counts[packet]):
-            expect(net.links, lane.watched[packet, number] & LOW)
-        if not lane.clear[packet]:
-            nic = addressee(net, lot.data, start_of(lot, packet))
-            expect(net.nodes, nic)
-            expect(net.hosts, nic - net.settings[0].first_nic)
+        lane.chosen[others], others = packet, others + np.uint64(1 - lane.clear[packet])
+    for packet in lane.chosen[:others]:
+        nic = addressee(net, lot.data, start_of(lot, signed(packet)))
+        expect(net.nodes, nic)
+        expect(net.hosts, nic - net.settings[0].first_nic)
 
 
 @inner
-def _pass_port(net, switch, link, queue, wire_at, met):
-    """Adds the port's congestions to the first `met` of `lane.met`, and says how many that makes.
-    NONE if anything would happen to the packet there."""
-    port, slot = net.links[np.uint32(link)], 0
-    if port.shut_by or port.host_trouble:
-        return NONE
-    while port.congested >> slot:
-        index = net.node_events[np.uint32(switch * EVENTS_PER_NODE + slot)]
-        congestion = net.events[np.uint32(index)]
-        if port.congested >> slot & 1 and congestion.queues & queue:
-            if is_full(congestion, link, wire_at):
-                return NONE
-            net.lane[0].met[np.uint32(met)], met = index, met + 1
-        slot += 1
-    return met
-
-
-@inner
-def _pass_watched(net, packet, wire_at):
-    """As `_pass_port`, for the whole way to a host and back."""
-    lane, met = net.lane[0], 0
-    if not lane.clear[packet]:
-        return NONE
-    queue = queue_of(lane.words[0, packet] >> 50 & 0x3F)
-    for number in range(lane.watched_counts[packet]):
-        port = lane.watched[packet, number]
-        met = _pass_port(net, port >> 32, port & LOW, queue, wire_at, met)
-        if met == NONE:
-            break
-    return met
-
-
-@inner
-def _pass_layers(net, sender, data, start, size, layers, wire_at):
-    """As `_pass_port`, for a loopback probe. Each switch must take off a layer, and find a neighbour's address
-    on the next. The last one is the prober's."""
-    here, met, end, shape = sender, 0, start + size, net.settings[0]
-    for layer in range(layers + 1):
-        at = start + layer * IP_BYTES
-        goal = addressee(net, data, at)
-        if layer < layers:
-            fits = protocol(data, at) == IP_IN_IP and 0 <= goal < shape.first_nic
-            fits = fits and not net.nodes[np.uint32(goal)].traits & (FAULTY | LIMITS_DECAP | OFF)
-        else:
-            fits = protocol(data, at) == TCP and goal == sender and payload_start(data, at) == at + RESET_BYTES
-        fits = fits and is_sound(data, at, end) and not is_mark(shape.marks, dscp(data, at)) and ttl(data, at) > 1
-        if not (fits and is_only_way(net, here, goal)):
-            return NONE
-        if net.nodes[np.uint32(here)].traits & PORT_EVENTS:
-            met = _pass_port(net, here, link_to(net, here, goal), queue_of(dscp(data, at)), wire_at, met)
-            if met == NONE:
-                break
-        here = goal
-    return met
-
-
-@inner
-def _expect_routes(net, lot, layers):
-    """Starts fetching the ports on each route. Notes in `lane.clear` each packet whose headers are those of the one
-    before, as far as switches read them."""
-    data, lane = lot.data, net.lane[0]
-    for packet in range(lot.packets):
-        at, difference, here = start_of(lot, packet), int(packet == 0), NONE
-        for line in range(0, layers * IP_BYTES + SMALLEST_PROBE_BYTES, LINE_BYTES):
-            expect(data, start_of(lot, packet + READ_AHEAD // 3) + line)
-        if packet:
-            for word in range(IP_BYTES // 4 * (layers + 1)):
-                difference |= raw32(data, at + 4 * word) ^ raw32(data, at - lot.stride + 4 * word)
-            innermost = at + layers * IP_BYTES
-            difference |= payload_start(data, innermost) - lot.stride - payload_start(data, innermost - lot.stride)
-        lane.clear[packet] = difference == 0
-        for layer in range(layers if difference else 0):
-            goal = addressee(net, data, at + layer * IP_BYTES)
-            if min(here, goal) >= 0 and not net.settings[0].is_listed and net.nodes[here].traits & PORT_EVENTS:
-                expect(net.links, link_to(net, here, goal))
-            here = goal
-
-
-@inner
-def look_over(net, sender, lot, now):
-    """Says how many layers the first packet has. If none, notes in the lane each packet's way, and its reset.
+def look_over(net, prober, lot, now):
+    """Says how many layers the first packet has, and notes in the lane which packets are clear, and any resets.
     NONE if the packets are not for the express way."""
-    lane, shape, prober, layers = net.lane[0], net.settings[0], net.nodes[sender], 0
+    lane, shape, layers = net.lane[0], net.settings[0], 0
+    sender = net.nodes[shape.first_prober + prober]
     while (layers + 1) * IP_BYTES + SMALLEST_PROBE_BYTES <= lot.size - lot.tail:
         if protocol(lot.data, lot.start + layers * IP_BYTES) != IP_IN_IP:
             break
         layers += 1
     if layers:
-        _expect_routes(net, lot, layers)
+        watched = watch_routes(net, shape.first_prober + prober, lot, layers)
     elif shape.is_listed or (lot.tail and lot.size - lot.tail != SMALLEST_PROBE_BYTES):
         return NONE  # the stages know only a generated Clos, and a pattern that is in one piece
     else:
-        _read_words(lane, lot)
-        _check_headers(lane, lot.size, lot.packets, signed(prober.address), shape.marks, len(net.calm_hosts))
-        _make_resets(lane, lot.size, lot.packets, signed(prober.address))
+        _read_words(lane, lot, net.calm_hosts)
+        _check_headers(lane, lot.size, lot.packets, signed(sender.address), shape.marks, len(net.calm_hosts))
+        _make_resets(lane, lot.size, lot.packets, signed(sender.address))
         _find_hosts(lane, net.calm_hosts, lot.packets, now)
-        _follow_paths(lane, net.nodes, shape, lot.packets, prober)
+        _follow_paths(lane, net.nodes, shape, lot.packets, sender)
+        watched = _watch_paths(net, lot.packets)
+    pass_watched(net, lot, watched, net.wire_free_at[prober])
+    if not layers:
         _expect_others(net, lot)
     return layers
 
@@ -288,31 +215,20 @@ def bring_home(net, prober, lot, layers, first, sent_at, now):
     """Delivers packets from `first` on. Returns the first that is not clear, or that background loss will hit."""
     lane, current, outbox, size = net.lane[0], net.current[0], net.to_probers, lot.size
     hops, home_size = (layers, size - layers * IP_BYTES) if layers else (2 * TIERS, RESET_BYTES)
-    sender, gap_s = net.settings[0].first_prober + prober, wire_seconds(size)
-    most = min(lot.packets - first, (current.hops_until_loss - 1) // hops)
-    done, to, wire_at, met = 0, outbox.used[0], net.wire_free_at[prober], NONE
-    if not has_room(outbox, most * home_size):
+    most, done = min(lot.packets - first, (current.hops_until_loss - 1) // hops), 0
+    while done < most and lane.clear[np.uint32(first + done)]:
+        done += 1
+    if not done or not has_room(outbox, done * (home_size + PLACE_BYTES)):
         return first
-    for packet in range(first, first + most):
-        if not layers:
-            met = _pass_watched(net, np.uint32(packet), wire_at)
-        elif met or not lane.clear[packet]:  # or the one before took the same ports, and none of them is congested
-            met = _pass_layers(net, sender, lot.data, start_of(lot, packet), size, layers, wire_at)
-        if met == NONE:
-            break
-        for number in range(met):
-            net.matched[np.uint32(lane.met[number])] += 1
-        if layers:
-            copy_packet(outbox.data, to, lot, packet, layers * IP_BYTES)
-            lower_ttl(outbox.data, to, 1)
-        else:
+    if layers:
+        unwrap(outbox, lot, layers, first, done)
+    else:
+        to = outbox.used[0] - first * RESET_BYTES
+        for packet in range(first, first + done):
             for word in range(RESET_BYTES // 8):
-                put64(outbox.data, to + 8 * word, lane.resets[word, np.uint32(packet)])
-        done, to, wire_at = done + 1, to + home_size, wire_at + gap_s
-    if not done:
-        return first
-    net.wire_free_at[prober] = wire_at
-    add_trains(outbox, prober, home_size, done, now)
+                put64(outbox.data, to + packet * RESET_BYTES + 8 * word, lane.resets[word, np.uint32(packet)])
+    net.wire_free_at[prober] = lane.wire_times[first + done]
+    add_trains(outbox, prober, home_size, lot.tail if layers else 0, done, now)
     current.hops_until_loss -= hops * done
     if is_recorded(net, sent_at):
         _record(net, lot.data, start_of(lot, first) + layers * IP_BYTES, lot.stride, done, layers > 0, sent_at)

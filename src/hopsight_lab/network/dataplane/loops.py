@@ -9,11 +9,13 @@ from hopsight_lab.network.dataplane.conditions import is_mark, wire_seconds
 from hopsight_lab.network.dataplane.delivery import line_up_copies
 from hopsight_lab.network.dataplane.dice import tries_until
 from hopsight_lab.network.dataplane.express import bring_home, look_over
+from hopsight_lab.network.dataplane.express_ports import count_congestions
 from hopsight_lab.network.dataplane.forwarding import admit, travel
 from hopsight_lab.network.dataplane.headers import IP_BYTES, SMALLEST_PROBE_BYTES, dscp
 from hopsight_lab.network.dataplane.hosts import RESET_BYTES, become_reply
 from hopsight_lab.network.dataplane.lot import Lot, copy_packet, start_of
 from hopsight_lab.network.dataplane.mirror import dispatch_copies
+from hopsight_lab.network.dataplane.outbox import forget_tails
 from hopsight_lab.network.dataplane.tables import ANSWERED, LANE_PACKETS, LATE, MAX_PACKET_BYTES, NONE
 from hopsight_lab.network.dataplane.truth import is_recorded
 from hopsight_lab.network.dataplane.waiting import TICK_S, next_time, take_due
@@ -27,7 +29,7 @@ def _carry_some(net, prober, lot, sent_at, now):
     sender, packet, admitted = net.settings[0].first_prober + prober, 0, lot.packets
     express = lot.packets > 1 and lot.size - lot.tail >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
     express = express and not is_mark(net.settings[0].marks, dscp(lot.data, lot.start))
-    layers = look_over(net, sender, lot, now) if express and not net.nodes[sender].events else NONE
+    layers = look_over(net, prober, lot, now) if express and not net.nodes[sender].events else NONE
     while packet < lot.packets:
         if layers != NONE:
             packet = bring_home(net, prober, lot, layers, packet, sent_at, now)
@@ -39,7 +41,9 @@ def _carry_some(net, prober, lot, sent_at, now):
             else:
                 admitted -= 1
             net.wire_free_at[prober] += wire_seconds(lot.size)
-            packet += 1
+            net.lane[0].clear[packet], packet = 0, packet + 1
+    if layers != NONE:
+        count_congestions(net)
     return admitted
 
 
@@ -50,6 +54,7 @@ def carry(net, senders, data, trains, tails, now):
     tally, before = net.tally[0], 0
     if net.current[0].hops_until_loss == 0:
         net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
+    forget_tails(net.to_probers)
     for number, train in enumerate(trains):
         prober, net.current[0].lag_s = senders[number].prober, senders[number].lag_s
         size, sent_at, admitted = signed(train["size"]), train.arrived_at if train.arrived_at else now, 0

@@ -1,22 +1,46 @@
-"""Packets that have reached a prober, as trains."""
+"""Packets that have reached a prober, as trains. Tails that many share are kept once, from the outbox's end back."""
 
 from hopsight.base.jit import inner
+from hopsight.wire.octets import copy_bytes
+from hopsight.wire.shared_rings import PLACE_BYTES
+from hopsight_lab.network.dataplane.tables import KEPT_TAILS
+
+TAIL_PLACE_BITS = 11  # a prober's tails lie 2,048 bytes apart
 
 
 @inner
 def has_room(outbox, size):
-    return outbox.used[0] + size <= len(outbox.data) and outbox.used[1] < len(outbox.trains)
+    return outbox.used[0] + outbox.used[2] + size <= len(outbox.data) and outbox.used[1] < len(outbox.trains)
 
 
 @inner
-def add_trains(outbox, prober, size, count, now):
+def keep_tail(outbox, data, at, length):
+    """Where the outbox has those bytes."""
+    kept = outbox.tails[at >> TAIL_PLACE_BITS & KEPT_TAILS - 1]
+    if kept.source != at or kept.length < length:
+        outbox.used[2] += length
+        kept.source, kept.length, kept.place = at, length, len(outbox.data) - outbox.used[2]
+        copy_bytes(outbox.data, kept.place, data, at, length)
+    return kept.place
+
+
+@inner
+def forget_tails(outbox):
+    """Their sender may since have written others in the same places."""
+    for kept in outbox.tails:
+        kept.length = 0
+
+
+@inner
+def add_trains(outbox, prober, size, tail, count, now):
     """Adds to the outbox's trains the packets that were just written at its end."""
-    filled, trains = outbox.used
+    filled, trains, gap = outbox.used[0], outbox.used[1], PLACE_BYTES if tail else 0
     last = outbox.trains[max(trains - 1, 0)]
-    if trains and last["size"] == size and last.arrived_at == now and outbox.receivers[trains - 1] == prober:
+    is_alike = last["size"] == size and last["tail"] == tail and last.arrived_at == now
+    if trains and is_alike and outbox.receivers[trains - 1] == prober:
         last["count"] += count
     else:
         train = outbox.trains[trains]
         train.offset, train["size"], train["count"], train.arrived_at = filled, size, count, now
-        outbox.receivers[trains], outbox.used[1] = prober, trains + 1
-    outbox.used[0] = filled + size * count
+        train["tail"], train["gap"], outbox.receivers[trains], outbox.used[1] = tail, gap, prober, trains + 1
+    outbox.used[0] = filled + (size - tail + gap) * count

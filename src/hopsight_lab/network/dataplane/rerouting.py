@@ -5,7 +5,7 @@ Only the flows of a way that is closed move, which is what lets the express way 
 
 from hopsight.base.jit import inner, signed
 from hopsight.wire.octets import mix
-from hopsight_lab.network.dataplane.conditions import event_in
+from hopsight_lab.network.dataplane.conditions import event_in, has_events
 from hopsight_lab.network.dataplane.dice import fraction, roll
 from hopsight_lab.network.dataplane.listed import bond_mate, listed_row
 from hopsight_lab.network.dataplane.routing import choose, equal_choices, link_to, nth_choice, way_to
@@ -26,7 +26,8 @@ def shut_by(net, switch, neighbour):
     """The event that has shut the switch's link to that neighbour, or NONE."""
     if not net.nodes[switch].traits & PORT_EVENTS:
         return NONE
-    return net.links[link_to(net, switch, neighbour)].shut_by - 1
+    link = link_to(net, switch, neighbour)
+    return signed(net.links[link].shut_by) - 1 if has_events(net, link) else NONE
 
 
 @inner

@@ -11,6 +11,7 @@ HOST_JITTER, HOST_FIREWALL, MIRROR_MTU, CHIP_DESIGN = range(13, 17)
 # A switch's traits: the events that it is in. PORT_EVENTS is a port that is shut, congested or has a troubled host.
 FAULTY, SPRAYS, LIMITS_DECAP, MIRROR_EVENTS, PORT_EVENTS, OFF = (1 << bit for bit in range(6))
 COPIES_EARLY, INTERLEAVES, CUTS_THROUGH, OVERWRITES_DSCP, COPIES_IN_BAND = (1 << bit for bit in range(6, 11))
+LINK_EVENTS = 1 << 15  # PORT_EVENTS on a port that leads to no host
 DEFAULT_QUEUE, PRIORITY_QUEUE, STORAGE_QUEUE = 1, 2, 4
 ANY, DOWN, UP, ACROSS = range(4)
 ANSWERED, LATE, HOST_DROPPED, SWITCH_DROPPED, CORRUPTED_DROPPED, CORRUPTED_ANSWERED, PROBER_DROPPED = range(7)
@@ -19,7 +20,7 @@ NONE = -1
 
 FIRST_ADDRESS = 0x0A000000
 MAX_PACKET_BYTES, MAX_COPY_BYTES = 1500, 1500 + 96
-EVENTS_PER_NODE, LANE_PACKETS = 16, 128
+EVENTS_PER_NODE, LANE_PACKETS, KEPT_TAILS = 16, 128, 32
 TIERS = 4  # of switches between a prober and a host
 
 
@@ -113,10 +114,15 @@ LANE = _record(
     places=f"{LANE_PACKETS}i8",  # how far it has been followed: an address less FIRST_ADDRESS, and then a node
     clear=f"{LANE_PACKETS}i8",
     last_links=f"{LANE_PACKETS}i8",  # the ToR's port for its host
-    watched=f"({LANE_PACKETS},{2 * TIERS})i8",  # its ports on switches with PORT_EVENTS: switch << 32 | link
-    watched_counts=f"{LANE_PACKETS}i8",
-    met=f"{MAX_PACKET_BYTES // 20 * EVENTS_PER_NODE}i4",  # the congestions that one packet could have been hit by
+    paths=f"({2 * TIERS},{LANE_PACKETS})u4",  # its switches there and back, and its prober
+    queues=f"{LANE_PACKETS}i8",
+    wire_times=f"{LANE_PACKETS + 1}f8",
+    chosen=f"{LANE_PACKETS + 1}u4",  # the packets that a stage has picked out
+    met="i8",  # rows of `Tables.met` in use
 )
+PASSAGE = _record(switch="u4", link="u4", packet="u2", packets="u2", queue="i4")  # of a port, by packets in a row
+MEETING = _record(packet="u4", event="u4", link="u4")  # of a packet and a congestion that could hit it
+KEPT_TAIL = _record(source="i8", length="i8", place="i8")
 TRUTH = _record(probe_id="u8", sent_at="f8", nic="i4", switch="i4", event="i4", fate="i1", leg="i1", marked="?")
 COPY = _record(
     clock="i8",
@@ -187,7 +193,8 @@ class Outbox(NamedTuple):
     data: np.ndarray  # uint8
     trains: np.ndarray  # TRAIN
     receivers: np.ndarray  # int32; for each train, the number of its prober or analyzer
-    used: np.ndarray  # int64; bytes and trains
+    used: np.ndarray  # int64; bytes, trains, and bytes of tails
+    tails: np.ndarray  # KEPT_TAIL
 
 
 class Leaving(NamedTuple):
@@ -217,6 +224,7 @@ class Tables(NamedTuple):
     nodes: np.ndarray  # NODE
     node_at: np.ndarray  # int32; by address - FIRST_ADDRESS
     links: np.ndarray  # LINK
+    eventful: np.ndarray  # uint8; a bit for each of those that is shut, congested or has a troubled host
     listed: Listed
     sessions: np.ndarray  # int64; a cache line for each switch, with its next sequence number
     analyzer_of: np.ndarray  # uint8; where the anycast address leads from each switch
@@ -232,6 +240,8 @@ class Tables(NamedTuple):
     truth: np.ndarray  # TRUTH, a ring
     # The worker's own.
     lane: np.ndarray  # one LANE: the train on the express way
+    watched: np.ndarray  # PASSAGE; its ports with events
+    met: np.ndarray  # MEETING; the congestions at those
     current: np.ndarray  # one CURRENT: the packet being forwarded
     frame: np.ndarray  # uint8; its bytes
     probe: np.ndarray  # one TRUTH; what has become of it so far
