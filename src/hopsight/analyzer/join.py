@@ -128,7 +128,9 @@ def join_copies(records, slots, traces, level, partner, first_tor, beat, tor_of,
     for at in range(len(records)):
         record, coming = records[at], records[min(at + AHEAD, len(records) - 1)]
         if coming["prober"] < len(slots):
-            claim(traces, find_row(slots, coming["prober"], signed(coming["ticket"])))
+            row = max(find_row(slots, coming["prober"], signed(coming["ticket"])), 0)
+            claim(traces, row)
+            claim(traces[row]["path"], 0)  # a trace is two cache lines
         switch, flags = record["switch"], signed(record["flags"])
         if record["prober"] >= len(slots) or not 0 <= switch < len(level):
             continue

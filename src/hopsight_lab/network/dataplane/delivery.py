@@ -7,14 +7,14 @@ from hopsight.base.memory import expect
 from hopsight.topology.fabric import look_up
 from hopsight.wire.octets import copy_bytes, put16, put32, put64
 from hopsight_lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
-from hopsight_lab.network.dataplane.tables import MAX_COPY_BYTES
+from hopsight_lab.network.dataplane.tables import MAX_COPY_BYTES, MAX_PACKET_BYTES
 from hopsight_lab.network.dataplane.waiting import RUN, expect_packet, let_go, take_due
 
 ANYCAST_ADDRESS, SESSION, MAC_PREFIX = 0x0A0000FE, 1, 0x0200
 WRAPPING_BYTES = np.array([0, 4, 8 + 8, 8 + 12 + 8])  # GRE and ERSPAN, by type
 ETHERNET_BYTES = 14
 PORT_SUBHEADER = 3  # the platform whose subheader holds the port and the clock's upper half
-WRITE_AHEAD = 8
+WRITE_AHEAD = 16
 
 
 @inner
@@ -58,7 +58,10 @@ def _write_copy(net, copy, at, size):
     put64(out, at, receiver << 16 | sender >> 32)
     put32(out, at + 8, sender & 0xFFFFFFFF)
     put16(out, at + 12, 0x0800)
-    copy_bytes(out, at + ETHERNET_BYTES, net.heap, copy.bytes_at, copy.length)
+    head = signed(copy.length) - signed(copy.tail)
+    copy_bytes(out, at + ETHERNET_BYTES, net.heap, copy.bytes_at, head)
+    if copy.tail:
+        copy_bytes(out, at + ETHERNET_BYTES + head, net.patterns, signed(copy.pattern) * MAX_PACKET_BYTES, copy.tail)
     put32(out, at + ETHERNET_BYTES + 8, copy.hop_word)
 
 
@@ -130,7 +133,7 @@ def write_copies(net, copies, trains):
         at, size = train.offset, signed(train["size"])
         for _ in range(train["count"]):
             coming = copies[np.uint32(min(place + WRITE_AHEAD, len(copies) - 1))]
-            expect_packet(net, coming.stored, coming.bytes_at + coming.length - coming.stored)
+            expect_packet(net, coming.stored, coming.bytes_at + coming.length - coming.tail - coming.stored)
             copy = copies[np.uint32(place)]
             _write_copy(net, copy, at, size)
             let_go(net, copy.stored)

@@ -27,7 +27,7 @@ from hopsight_lab.network.dataplane.headers import (
     protocol,
 )
 from hopsight_lab.network.dataplane.hosts import ACK, RESET_BYTES, RST, SYN, calm_ticks
-from hopsight_lab.network.dataplane.lot import start_of
+from hopsight_lab.network.dataplane.lot import start_of, tail_slot
 from hopsight_lab.network.dataplane.outbox import add_trains, has_room
 from hopsight_lab.network.dataplane.routing import addressee, choose
 from hopsight_lab.network.dataplane.tables import (
@@ -39,11 +39,10 @@ from hopsight_lab.network.dataplane.tables import (
     SPRAYS,
     TIERS,
 )
-from hopsight_lab.network.dataplane.truth import is_recorded, is_sampled, keep, start_probe
+from hopsight_lab.network.dataplane.truth import is_recorded, keep, start_probe
 
 LOW = 0xFFFFFFFF
 READ_AHEAD = 24  # packets
-TAILS_APART = 16  # packets so far apart mostly share their tail
 
 
 @inner
@@ -52,7 +51,7 @@ def _halves(word):
 
 
 @inner
-def _read_words(lane, lot, calm_hosts):
+def _read_words(lane, lot, calm_hosts, tail_sums):
     for packet in range(lot.packets):
         expect(lot.data, start_of(lot, packet + READ_AHEAD))
         for word in range(SMALLEST_PROBE_BYTES // 8):
@@ -61,11 +60,19 @@ def _read_words(lane, lot, calm_hosts):
     for packet in range(lot.packets):
         lane.payload_sums[packet] = 0
     for packet in range(lot.packets if lot.size > SMALLEST_PROBE_BYTES else 0):
-        at = lot.tails[packet] if lot.tail else start_of(lot, packet) + SMALLEST_PROBE_BYTES
-        if lot.tail and packet >= TAILS_APART and at == lot.tails[packet - TAILS_APART]:
-            lane.payload_sums[packet] = lane.payload_sums[packet - TAILS_APART]
+        if lot.tail:
+            lane.payload_sums[packet] = _sum_of_tail(tail_sums, lot.data, lot.tails[packet], lot.tail)
         else:
+            at = start_of(lot, packet) + SMALLEST_PROBE_BYTES
             lane.payload_sums[packet] = word_sum(lot.data, at, lot.size - SMALLEST_PROBE_BYTES)
+
+
+@inner
+def _sum_of_tail(tail_sums, data, at, length):
+    known = tail_sums[tail_slot(at)]
+    if known.source != at or known.length != length:
+        known.source, known.length, known.total = at, length, word_sum(data, at, length)
+    return known.total
 
 
 @inner
@@ -183,7 +190,7 @@ def look_over(net, prober, lot, now):
     elif shape.is_listed or (lot.tail and lot.size - lot.tail != SMALLEST_PROBE_BYTES):
         return NONE  # the stages know only a generated Clos, and a pattern that is in one piece
     else:
-        _read_words(lane, lot, net.calm_hosts)
+        _read_words(lane, lot, net.calm_hosts, net.tail_sums)
         _check_headers(lane, lot.size, lot.packets, signed(sender.address), shape.marks, len(net.calm_hosts))
         _make_resets(lane, lot.size, lot.packets, signed(sender.address))
         _find_hosts(lane, net.calm_hosts, lot.packets, now)
@@ -198,12 +205,14 @@ def look_over(net, prober, lot, now):
 @inner
 def _record(net, data, at, stride, count, is_loopback, sent_at):
     """Adds answered probes to the ground truth. `at` is the first one's innermost header."""
-    probe = net.probe[0]
+    probe, sample, sampled_id = net.probe[0], net.settings[0].sample, np.uint64(0)
     start_probe(net, sent_at, False)
     for packet in range(count):
         header = at + packet * stride
-        probe_id = get64(data, header + IP_BYTES + TCP_BYTES)
-        if is_sampled(net, probe_id):
+        probe_id = np.uint64(get64(data, header + IP_BYTES + TCP_BYTES))
+        if not sampled_id <= probe_id < sampled_id + sample:  # IDs mostly come in a row, and a division is slow
+            sampled_id = probe_id - probe_id % sample
+        if probe_id == sampled_id:
             probe.probe_id = probe_id
             probe.nic = NONE if is_loopback else addressee(net, data, header) - net.settings[0].first_nic
             keep(net, probe)

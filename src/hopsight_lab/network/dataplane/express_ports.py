@@ -29,8 +29,8 @@ def _list_congestions(net, watched):
         port, first = net.links[passage.link], np.uint32(passage.packet)
         slots, stop = signed(port.congested), np.uint32(first + passage.packets)
         if port.shut_by or port.host_trouble:
-            for packet in range(first, stop):
-                lane.clear[packet] = 0
+            for stopped in range(first, stop):
+                lane.clear[stopped] = 0
         while slots:
             index = np.uint32(
                 net.node_events[np.uint32(signed(passage.switch) * EVENTS_PER_NODE + trailing_zeros(slots))]

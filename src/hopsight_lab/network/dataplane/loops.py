@@ -13,9 +13,8 @@ from hopsight_lab.network.dataplane.express_ports import count_congestions
 from hopsight_lab.network.dataplane.forwarding import admit, travel
 from hopsight_lab.network.dataplane.headers import IP_BYTES, SMALLEST_PROBE_BYTES, dscp
 from hopsight_lab.network.dataplane.hosts import RESET_BYTES, become_reply
-from hopsight_lab.network.dataplane.lot import Lot, copy_packet, start_of
+from hopsight_lab.network.dataplane.lot import Lot, copy_packet, forget_tails, start_of
 from hopsight_lab.network.dataplane.mirror import dispatch_copies
-from hopsight_lab.network.dataplane.outbox import forget_tails
 from hopsight_lab.network.dataplane.tables import ANSWERED, LANE_PACKETS, LATE, MAX_PACKET_BYTES, NONE
 from hopsight_lab.network.dataplane.truth import is_recorded
 from hopsight_lab.network.dataplane.waiting import TICK_S, next_time, take_due
@@ -54,7 +53,8 @@ def carry(net, senders, data, trains, tails, now):
     tally, before = net.tally[0], 0
     if net.current[0].hops_until_loss == 0:
         net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
-    forget_tails(net.to_probers)
+    forget_tails(net.to_probers.tails)
+    forget_tails(net.tail_sums)
     for number, train in enumerate(trains):
         prober, net.current[0].lag_s = senders[number].prober, senders[number].lag_s
         size, sent_at, admitted = signed(train["size"]), train.arrived_at if train.arrived_at else now, 0

@@ -6,6 +6,9 @@ import numpy as np
 
 from hopsight.base.jit import inner
 from hopsight.wire.octets import copy_bytes
+from hopsight_lab.network.dataplane.tables import KEPT_TAILS
+
+TAIL_PLACE_BITS = 11  # a prober's tails lie 2,048 bytes apart
 
 
 class Lot(NamedTuple):
@@ -21,6 +24,19 @@ class Lot(NamedTuple):
 @inner
 def start_of(lot, packet):
     return lot.start + packet * lot.stride
+
+
+@inner
+def tail_slot(at):
+    """Its row in a table of what is known of tails."""
+    return np.uint64(at >> TAIL_PLACE_BITS & KEPT_TAILS - 1)
+
+
+@inner
+def forget_tails(table):
+    """Their sender may since have written others in the same places."""
+    for known in table:
+        known.length = 0
 
 
 @inner

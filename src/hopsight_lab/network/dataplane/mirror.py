@@ -14,6 +14,7 @@ from hopsight.wire.octets import get32
 from hopsight_lab.network.dataplane.conditions import event_in, is_over_limit
 from hopsight_lab.network.dataplane.delivery import copy_size
 from hopsight_lab.network.dataplane.dice import between, happens, roll, roll_many
+from hopsight_lab.network.dataplane.headers import SMALLEST_PROBE_BYTES
 from hopsight_lab.network.dataplane.in_band import is_lost_in_band
 from hopsight_lab.network.dataplane.routing import link_to
 from hopsight_lab.network.dataplane.tables import (
@@ -28,7 +29,7 @@ from hopsight_lab.network.dataplane.tables import (
     NONE,
 )
 from hopsight_lab.network.dataplane.truth import is_recorded
-from hopsight_lab.network.dataplane.waiting import let_go, refer, schedule, store
+from hopsight_lab.network.dataplane.waiting import BLOCK_BYTES, let_go, refer, schedule, share_pattern, store
 
 CLOCK_HZ = 10_000  # ERSPAN's granularity 0
 SESSION_WORDS, CLAIM_AHEAD = 8, 16
@@ -62,6 +63,16 @@ def _held_for(net, here):
 
 
 @inner
+def _store_packet(net):
+    current, pattern_at = net.current[0], net.current[0].innermost + SMALLEST_PROBE_BYTES
+    current.tail = 0
+    if current.end - pattern_at >= BLOCK_BYTES:
+        is_as_sent = net.probe[0].event == NONE
+        current.pattern, current.tail = share_pattern(net, pattern_at, current.end, is_as_sent)
+    current.stored, current.references = store(net, current.end - current.tail), 0
+
+
+@inner
 def mirror(net, here, neighbour, at_egress, now):
     """The switch copies the packet at its port for that neighbour."""
     current, switch = net.current[0], net.nodes[np.uint32(here)]
@@ -69,7 +80,7 @@ def mirror(net, here, neighbour, at_egress, now):
     if held_s == STOPPED:
         return
     if not current.stored:
-        current.stored, current.references = store(net, current.end), 0
+        _store_packet(net)
     made, copy = net.fresh[np.uint32(current.fresh)], net.fresh_copies[np.uint32(current.fresh)]
     current.fresh += 1
     current.references += 1
@@ -83,7 +94,7 @@ def mirror(net, here, neighbour, at_egress, now):
         current.stored,
         current.end - current.start,
     )
-    copy.hop_word = get32(net.frame, current.start + 8)
+    copy.hop_word, copy.tail, copy.pattern = get32(net.frame, current.start + 8), current.tail, current.pattern
     copy.switch, copy.erspan, copy.at_egress = here, switch.erspan, at_egress
     copy.address, copy.peer_address = switch.address, net.nodes[np.uint32(neighbour)].address
 
@@ -162,7 +173,8 @@ def _usual_delay(net, bits):
 def _send_off(net, copy, due_at):
     entry = schedule(net.copy_wheel, due_at) if copy.stored else 0
     if entry:
-        expect(net.copies, entry + 2)
+        claim(net.copies, entry + 3)
+        claim(net.copies, net.copy_wheel.state[0].free + (entry & 1))  # the run that will be taken next
         net.copies[np.uint32(entry)] = copy
     else:
         net.tally[0].out_of_memory += 1

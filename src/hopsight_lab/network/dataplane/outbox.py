@@ -3,9 +3,7 @@
 from hopsight.base.jit import inner
 from hopsight.wire.octets import copy_bytes
 from hopsight.wire.shared_rings import PLACE_BYTES
-from hopsight_lab.network.dataplane.tables import KEPT_TAILS
-
-TAIL_PLACE_BITS = 11  # a prober's tails lie 2,048 bytes apart
+from hopsight_lab.network.dataplane.lot import tail_slot
 
 
 @inner
@@ -16,19 +14,12 @@ def has_room(outbox, size):
 @inner
 def keep_tail(outbox, data, at, length):
     """Where the outbox has those bytes."""
-    kept = outbox.tails[at >> TAIL_PLACE_BITS & KEPT_TAILS - 1]
+    kept = outbox.tails[tail_slot(at)]
     if kept.source != at or kept.length < length:
         outbox.used[2] += length
         kept.source, kept.length, kept.place = at, length, len(outbox.data) - outbox.used[2]
         copy_bytes(outbox.data, kept.place, data, at, length)
     return kept.place
-
-
-@inner
-def forget_tails(outbox):
-    """Their sender may since have written others in the same places."""
-    for kept in outbox.tails:
-        kept.length = 0
 
 
 @inner

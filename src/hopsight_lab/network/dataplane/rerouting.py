@@ -12,6 +12,7 @@ from hopsight_lab.network.dataplane.routing import choose, equal_choices, link_t
 from hopsight_lab.network.dataplane.tables import (
     BORDER,
     EVENTS_PER_NODE,
+    LINK_EVENTS,
     NONE,
     OFF,
     PORT_EVENTS,
@@ -124,7 +125,8 @@ def steer(net, here, goal, flow):
     ahead = nth_choice(net, here, goal, first, choose(node, flow, count))
     is_settled = count == 1 and current.open_to == goal  # the hop before has already found this way open
     if net.settings[0].shut_events and not is_settled and not _is_last_switch(net, here, goal):
-        ahead = _open_way(net, here, goal, flow, ahead, count)
+        if ahead != goal or (node.traits | net.nodes[goal].traits) & (LINK_EVENTS | OFF):
+            ahead = _open_way(net, here, goal, flow, ahead, count)
         current.open_to = NONE if ahead == NONE else goal
     return ahead
 

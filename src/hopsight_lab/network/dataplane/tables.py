@@ -21,6 +21,7 @@ NONE = -1
 FIRST_ADDRESS = 0x0A000000
 MAX_PACKET_BYTES, MAX_COPY_BYTES = 1500, 1500 + 96
 EVENTS_PER_NODE, LANE_PACKETS, KEPT_TAILS = 16, 128, 32
+PATTERNS = 16
 TIERS = 4  # of switches between a prober and a host
 
 
@@ -123,6 +124,7 @@ LANE = _record(
 PASSAGE = _record(switch="u4", link="u4", packet="u2", packets="u2", queue="i4")  # of a port, by packets in a row
 MEETING = _record(packet="u4", event="u4", link="u4")  # of a packet and a congestion that could hit it
 KEPT_TAIL = _record(source="i8", length="i8", place="i8")
+TAIL_SUM = _record(source="i8", length="i8", total="i8")
 TRUTH = _record(probe_id="u8", sent_at="f8", nic="i4", switch="i4", event="i4", fate="i1", leg="i1", marked="?")
 COPY = _record(
     clock="i8",
@@ -134,7 +136,9 @@ COPY = _record(
     address="u4",
     peer_address="u4",
     length="i2",
+    tail="i2",  # so much of that is not in the heap, but is the start of its `pattern`
     port="i2",
+    pattern="u1",
     chip="i1",
     erspan="u1",
     at_egress="?",
@@ -147,6 +151,8 @@ CURRENT = _record(
     innermost="i8",
     end="i8",
     stored="i8",  # where the heap has it for its copies, or 0
+    tail="i8",  # as in COPY, like the next
+    pattern="i8",
     references="i8",  # copies that point there
     leg="i8",
     dice="i8",
@@ -242,6 +248,7 @@ class Tables(NamedTuple):
     lane: np.ndarray  # one LANE: the train on the express way
     watched: np.ndarray  # PASSAGE; its ports with events
     met: np.ndarray  # MEETING; the congestions at those
+    tail_sums: np.ndarray  # TAIL_SUM; of the tails that have been met since the packets were handed over
     current: np.ndarray  # one CURRENT: the packet being forwarded
     frame: np.ndarray  # uint8; its bytes
     probe: np.ndarray  # one TRUTH; what has become of it so far
@@ -251,6 +258,8 @@ class Tables(NamedTuple):
     calm_hosts: np.ndarray  # CALM_HOST, like `node_at`; filled in whenever a host answers on the general way
     heap: np.ndarray  # uint8; the packets of the copies that wait
     heap_free: np.ndarray  # int64; the end of the used part, then the first free block of each size
+    patterns: np.ndarray  # uint8; MAX_PACKET_BYTES for each payload that many packets end in. They are never changed
+    pattern_lengths: np.ndarray  # int64; how much of each is known
     reply_wheel: Wheel
     held_probes: np.ndarray  # TRUTH, by entry of that wheel
     held_resets: np.ndarray  # uint8, likewise

@@ -4,7 +4,8 @@ import math
 
 from hopsight.base.jit import inner, signed
 from hopsight.base.memory import expect
-from hopsight.wire.octets import copy_bytes, get32, put32
+from hopsight.wire.octets import are_equal, copy_bytes, get8, get32, put32
+from hopsight_lab.network.dataplane.tables import MAX_PACKET_BYTES, PATTERNS
 
 TICK_S, WHEEL_TICKS = 0.002, 1 << 16  # so nothing waits for much over two minutes
 RUN = 32  # a bucket takes entries in runs: following a link for each would miss the cache each time
@@ -15,6 +16,20 @@ BLOCK_BYTES, BLOCK_HEADER = 64, 8  # the header holds a count of references, and
 def expect_packet(net, place, length):
     for offset in range(0, length + BLOCK_HEADER, BLOCK_BYTES):
         expect(net.heap, place + offset)
+
+
+@inner
+def share_pattern(net, at, end, may_learn):
+    """The pattern that matches the frame from `at` to `end`, and that length, which is 0 if none does. Patterns are
+    learnt from the packets themselves, each under the byte before it."""
+    pattern, length = get8(net.frame, at - 1) % PATTERNS, end - at
+    known, place = min(net.pattern_lengths[pattern], length), pattern * MAX_PACKET_BYTES
+    if not are_equal(net.frame, at, net.patterns, place, known) or (known < length and not may_learn):
+        return 0, 0
+    if known < length:
+        copy_bytes(net.patterns, place + known, net.frame, at + known, length - known)
+        net.pattern_lengths[pattern] = length
+    return pattern, length
 
 
 @inner

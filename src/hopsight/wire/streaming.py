@@ -1,0 +1,52 @@
+"""Instructions for bytes that pass through a core once, and should not push its tables out of the cache."""
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+LINE_BYTES = 64
+INT32, BYTE_POINTER, LINE = ir.IntType(32), ir.IntType(8).as_pointer(), ir.VectorType(ir.IntType(64), LINE_BYTES // 8)
+
+
+def _element(context, builder, array_type, array, index):
+    return builder.gep(context.make_array(array_type)(context, builder, array).data, [index])
+
+
+@intrinsic
+def expect_later(_, data, offset):
+    """As `memory.expect`, but only into the second cache, which can wait for three times as many lines at once."""
+
+    def build(context, builder, signature, args):
+        shape = ir.FunctionType(ir.VoidType(), [BYTE_POINTER, INT32, INT32, INT32])
+        prefetch = cgutils.get_or_insert_function(builder.module, shape, "llvm.prefetch.p0")
+        builder.call(prefetch, [_element(context, builder, signature.args[0], *args), INT32(0), INT32(2), INT32(1)])
+        return context.get_dummy_value()
+
+    return types.void(data, types.int64), build
+
+
+@intrinsic
+def stream_lines(_, target, offset, source, lines):
+    """Writes whole cache lines straight to memory, without reading them first. `offset` must be a line's start.
+    Other cores are sure to see them only after `finish_streaming`."""
+
+    def build(context, builder, signature, args):
+        to = builder.bitcast(_element(context, builder, signature.args[0], *args[:2]), LINE.as_pointer())
+        start = _element(context, builder, signature.args[2], args[2], INT32(0))
+        with cgutils.for_range(builder, args[3]) as loop:
+            line = builder.load(builder.gep(builder.bitcast(start, LINE.as_pointer()), [loop.index]), align=1)
+            store = builder.store(line, builder.gep(to, [loop.index]), align=LINE_BYTES)
+            store.set_metadata("nontemporal", builder.module.add_metadata([INT32(1)]))
+        return context.get_dummy_value()
+
+    return types.void(target, types.int64, source, types.int64), build
+
+
+@intrinsic
+def finish_streaming(_):
+    def build(context, builder, signature, args):
+        builder.fence("seq_cst")
+        return context.get_dummy_value()
+
+    return types.void(), build
