@@ -62,3 +62,8 @@ def test_a_class_is_taken_back_when_another_begins_to_lose_far_less():
     first, second = {"switch": "leaf-0-0", "queue": "storage"}, {"switch": "leaf-0-0", "queue": "default"}
     events = said([first | {"rate": 0.1}, second | {"at": 3, "rate": 0.003}], duration=7)["leaf-0-0"]
     assert "storage" in [event.traffic_class for event in events] and events[-1].traffic_class is None
+
+
+def test_east_west_loss_on_a_chips_only_link_is_said_to_go_neither_up_nor_down():
+    events = said([{"switch": "spine-0-0", "direction": "across", "chip": 1}], spine_chips=2)["spine-0-0"]
+    assert events[-1].peer == "leaf-0-0" and {event.direction for event in events} <= {"any", "across"}

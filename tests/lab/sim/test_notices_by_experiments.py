@@ -42,3 +42,10 @@ def test_each_gets_its_notice(case):
     at_end = next(reading.notices for reading in record.coverage if reading.seen_at == 10)
     assert at_end == {notice for notice in CASES[case] if notice[0] != "mirror"}
     assert not [*notices_true(record), *notices_in_time(record), *record.firing]
+
+
+def test_replies_that_a_leaf_takes_are_not_said_to_vanish_at_the_hosts_for_want_of_a_copy():
+    hole = {"at": 0, "kind": "blackhole", "switch": "leaf-1-1", "rate": 0.8, "direction": "up", "eats_mirror": True}
+    fields = {"seed": 1, "duration": 10, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": [hole]}
+    fields |= {"probing": {"experiments": True, "headroom": 1}, "noise": {"loss": 2e-6, "mirror_loss": 0.03}}
+    assert not [*notices_true(Simulation(Scenario.model_validate(fields)).run())]

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from hopsight.base.records import Reason
-from hopsight.localizer.coverage.survey import Surveyor
+from hopsight.localizer.publisher import Publisher
 from hopsight.wire.trains import Packets, Refused
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim import simulation
@@ -94,20 +94,20 @@ class EverFullSocket(TroubledWire):
 
 def run(monkeypatch, wire: type, events: list[dict], probers: int = 1, seed: int = 9230000, **more: object):
     """Who was alerted; when each switch last read healthy; and the last notices."""
-    healthy_at, notices, report = {}, set(), Surveyor.report
+    healthy_at, notices, publish = {}, set(), Publisher.publish
 
-    def noted(surveyor: Surveyor, *args):
-        view = report(surveyor, *args)
+    def noted(publisher, view, now):
         for switch in np.flatnonzero(view.reasons == Reason.watched).tolist():
-            healthy_at[surveyor._site.name_of(switch)] = args[-1] - simulation.ZERO
+            healthy_at[simulated.site.name_of(switch)] = now - simulation.ZERO
         notices.clear()
         notices.update((notice.kind, notice.switch) for notice in view.notices)
-        return view
+        publish(publisher, view, now)
 
     monkeypatch.setattr(simulation, "SimulatedWire", wire)
-    monkeypatch.setattr(Surveyor, "report", noted)
+    monkeypatch.setattr(Publisher, "publish", noted)
     fields = {"seed": seed, "duration": END, "fabric": FABRIC, "cluster": {"probers": probers, "analyzers": 1}}
-    record = simulation.Simulation(Scenario.model_validate(fields | {"events": events} | more)).run()
+    simulated = simulation.Simulation(Scenario.model_validate(fields | {"events": events} | more))
+    record = simulated.run()
     return {alert.switch: alert.seen_at for alert in reversed(record.alerts)}, healthy_at, notices
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight.localizer.coverage.survey import Surveyor
+from hopsight.localizer.publisher import Publisher
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
 
@@ -11,14 +11,13 @@ LOSS = {"at": 2, "kind": "loss", "switch": "tor-0-1", "rate": 0.001, "direction"
 
 
 def test_an_open_alerts_totals_keep_growing_and_give_its_loss(monkeypatch) -> None:
-    report, readings = Surveyor.report, []
+    publish, readings = Publisher.publish, []
 
-    def noted(*arguments):
-        view = report(*arguments)
-        readings.extend((arguments[-1], *tally) for tally in view.rechecks.values())
-        return view
+    def noted(publisher, view, now):
+        readings.extend((now, *tally) for tally in view.rechecks.values())
+        publish(publisher, view, now)
 
-    monkeypatch.setattr(Surveyor, "report", noted)
+    monkeypatch.setattr(Publisher, "publish", noted)
     fields = {"seed": 1, "duration": 30, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": [LOSS]}
     Simulation(Scenario.model_validate(fields)).run()
     at, lost, probed = np.array(readings).T

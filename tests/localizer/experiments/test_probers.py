@@ -50,3 +50,7 @@ def test_such_spells_alone_blame_neither():
 
 def test_a_prober_under_another_switch_is_no_control_since_the_loss_may_be_that_switchs():
     assert not any(lossy_after([(3000, 3000, 60)] * 10, reach=((1, 0), (0, 1))))
+
+
+def test_nor_is_one_that_stopped_before_the_loss_began():
+    assert not any(lossy_after([*[(3000, 3000, 0)] * 8, *[(0, 3000, 60)] * 4]))

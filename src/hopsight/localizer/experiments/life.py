@@ -59,6 +59,7 @@ class Life:
         later_s = np.minimum(silenced_at, now) - np.minimum(self._blocked_at, now)
         is_apart = (later_s > TOLD_LATER_S[1]) | (later_s < TOLD_LATER_S[0])
         is_apart &= np.maximum(silenced_at, self._blocked_at) > self._first_seen_at + 2 * SILENT_S  # or it was before
+        is_apart |= np.isinf(silenced_at) & ~self.was_looped
         self._was_forwarding |= np.isinf(silenced_at) & (now - nodes["looped_at"] < STOPPED_S)
         self._was_forwarding &= ~(is_apart & (now - self._first_seen_at > 2 * SILENT_S))
 
