@@ -7,9 +7,17 @@ from hopsight.cluster.messages import Peers
 
 
 class CellPeers:
-    def __init__(self, peers: Peers, holders: Holders, cell: int, ranked: Callable[[int], list[str]]) -> None:
-        """`ranked` gives a cell's holders, the preferred owner first."""
+    def __init__(
+        self,
+        peers: Peers,
+        holders: Holders,
+        cell: int,
+        ranked: Callable[[int], list[str]],
+        said: Callable[[tuple], tuple[tuple, int] | None] = lambda message: (message, 0),
+    ) -> None:
+        """`ranked` gives a cell's holders, the preferred owner first. `said` is as in seat.py."""
         self.name, self.cell, self._peers, self._holders, self._ranked = peers.name, cell, peers, holders, ranked
+        self._said = said
         self.cells = holders.cells  # how many there are
 
     @classmethod
@@ -25,9 +33,11 @@ class CellPeers:
         return self._ranked(self.cell)
 
     def send(self, role: str, name: str, message: tuple) -> None:
-        self._holders.send_to(role, name, [(self.cell, message)])
+        if said := self._said(message):
+            self._holders.send_to(role, name, [(self.cell, said[0])], tag=said[1])
 
     def share(self, message: tuple, cells: Iterable[int] | None = None) -> None:
         """Sends the message to each holder of those cells; by default, of every other cell."""
         cells = range(self._holders.cells) if cells is None else cells
-        self._holders.send((cell, message) for cell in cells if cell != self.cell)
+        if said := self._said(message):
+            self._holders.send([(cell, said[0]) for cell in cells if cell != self.cell], tag=said[1])

@@ -17,12 +17,13 @@ from hopsight.cluster.liveness import STALE_S
 from hopsight.cluster.messages import LedgerClient, Peers, Watching, aged
 from hopsight.cluster.versions import Version, Versions
 from hopsight.localizer.cell import site_of
+from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.decider import PASS_S, PUBLISH_S, Decider
 from hopsight.localizer.experiments.experimenter import Experimenter
 from hopsight.localizer.fence import CellLedgerClient, Tenure
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
-from hopsight.localizer.seat import LEARNING_S, Seat, SeatLedgerClient, SeatPeers
+from hopsight.localizer.seat import LEARNING_S, Seat, SeatLedgerClient
 from hopsight.plan.site import Site
 
 FIRST_REST_S, LONGEST_REST_S = 0.05, 5.0  # from the sixth error in a row, long enough for a standby to take over
@@ -163,7 +164,7 @@ class LocalizerNode:
                 self._guarded(cell, answer)
 
         seat, site = Seat(self._versions, cell.number, now), self._versions.current.site
-        peers = SeatPeers(seat, self._peers, self._holders, cell.number, self._share.holders)
+        peers = CellPeers(self._peers, self._holders, cell.number, self._share.holders, seat.said)
         cell_size = (site.probing.cell_size or 0) * (len(site.cells) > 1)
         ledger_clients = [
             SeatLedgerClient(seat, CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver))

@@ -6,18 +6,16 @@ and takes the cell once it has a full window. journal/live-topology.md has the r
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from hopsight.base.records import Coverage, Reason
-from hopsight.cluster.holders import Holders
-from hopsight.cluster.messages import LedgerClient, Peers
+from hopsight.cluster.messages import LedgerClient
 from hopsight.cluster.translation import view_in
 from hopsight.cluster.versions import Version, Versions
-from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.tuning import WINDOW_S
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
@@ -54,8 +52,10 @@ class Seat:
     def heard(self, message: tuple, version: Version) -> Any:
         return self._versions.translate(message, version, self.version, self._cell)
 
-    def said(self, message: tuple) -> tuple[Any, int]:
-        """With the tag of the version that it is now in."""
+    def said(self, message: tuple) -> tuple[tuple, int] | None:
+        """With the tag of the version that it is now in. None if it is not to be sent."""
+        if self.is_learning:
+            return None
         current = self._versions.current
         return self._versions.translate(message, self.version, current, self._cell), current.tag
 
@@ -118,22 +118,6 @@ def _cell_of(site: Site, switch: str) -> int:
 
 def _names_in(version: Version, cell: int) -> list[str]:
     return [version.site.fabric.names[switch] for switch in version.site.cells.switches(cell).tolist()]
-
-
-class SeatPeers(CellPeers):
-    def __init__(self, seat: Seat, peers: Peers, holders: Holders, cell: int, ranked: Callable[[int], list[str]]):
-        super().__init__(peers, holders, cell, ranked)
-        self._seat = seat
-
-    def send(self, role: str, name: str, message: tuple) -> None:
-        if not self._seat.is_learning:
-            message, tag = self._seat.said(message)
-            self._holders.send_to(role, name, [(self.cell, message)], tag)
-
-    def share(self, message: tuple, cells: Iterable[int] | None = None) -> None:
-        if not self._seat.is_learning:
-            (message, tag), cells = self._seat.said(message), range(self.cells) if cells is None else cells
-            self._holders.send(((cell, message) for cell in cells if cell != self.cell), tag)
 
 
 class SeatLedgerClient:

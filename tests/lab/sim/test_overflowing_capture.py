@@ -20,7 +20,7 @@ FAULTS = [
 ]
 
 
-def cramped_analyzer(site, receive, *rest) -> Analyzer:
+def cramped_analyzer(site, receive, *rest, **named) -> Analyzer:
     """The simulator's own sockets never overflow."""
     ports, (name,), socket = receive.func.__self__, receive.args, Counter()
 
@@ -34,7 +34,7 @@ def cramped_analyzer(site, receive, *rest) -> Analyzer:
             waiting.extend(kept)
         return receive()
 
-    return Analyzer(site, receive_what_fitted, *rest, lambda: socket["overflows"])
+    return Analyzer(site, receive_what_fitted, *rest, lambda: socket["overflows"], **named)
 
 
 @pytest.fixture
