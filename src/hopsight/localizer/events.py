@@ -297,7 +297,7 @@ class Events:
         most of the probes, a wider fault fits them as well, and shows nothing of the other links."""
         link, _ = self.read_signature(int(proof.fault["node"]), said)
         hops, stage = proof.rows["path"][np.arange(len(proof.rows)), proof.hops], int(link["slot"]) & 1
-        is_on, is_unknown = hops["ports"][:, stage] == link["port"], hops["ports"][:, stage] == NONE
+        is_on, is_unknown = (hops["ports"] == link["port"]).any(axis=1), hops["ports"][:, stage] == NONE
         is_widened = np.isinf(proof.fault["precise"])  # by what its other links showed
         return bool(link["port"] != NONE and not is_widened and (is_on | is_unknown).all() and is_on.mean() > 0.5)
 

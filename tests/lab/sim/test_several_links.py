@@ -114,3 +114,8 @@ def test_two_links_that_are_all_of_a_chips_on_one_side_stay_two_links_through_re
     events = told(15, *faults, *restarts, pods=4, hosts_per_tor=4, spine_chips=2)
     said = {(event.page, *sorted(map(str, peers(event)))) for event in events}
     assert said == {(1, "leaf-2-0"), (2, "leaf-1-0", "leaf-2-0")}
+
+
+def test_a_link_that_loses_both_ways_is_told_as_that_link() -> None:
+    both_ways = (link(TOR, 0, 0.004, switch="leaf-0-0", stage=stage) for stage in ("ingress", "egress"))
+    assert {(event.peer, event.page) for event in told(4, *both_ways, tors_per_pod=3)} == {(TOR, 1)}

@@ -26,7 +26,7 @@ class Extent(NamedTuple):
     spares_small: bool
     hits_small: bool  # about as often as large ones
     is_across: bool  # it spares what goes down through it, and what goes up
-    is_one_way: bool  # not so for a link whose lost probes were all to cross it both ways, one after the other
+    is_one_way: bool  # not so for a link that loses both ways, or whose lost probes were all to cross it both ways
     worst: np.void  # the fault; but fitted to the large probes alone, if it loses far more of those
 
 
@@ -77,7 +77,7 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
         is_spared(of_small, "sort", fault["sort"] & ~LARGE),
         bool(of_small.sum() < -RIVAL_ODDS and _is_alike(seen[..., LARGE], seen[..., 0])),
         not may_take_others and all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
-        bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
+        bool(fault["port"] == NONE or _is_one_way(weighing, besides, events)),
         _within_runs(_less_hosts(worst, weighing, hops), weighing, hops),
     )
 
@@ -88,6 +88,15 @@ def _baseline_loses_others(evidence: Evidence, fault: np.void, since: float) -> 
     classes = evidence.flows.lost_through(int(fault["node"]), since)["loss"]["traffic"]
     others = np.count_nonzero(classes != fault["traffic"])
     return bool(others >= max(FEW / 2, (len(classes) - others) / FEW))
+
+
+def _is_one_way(weighing: Weighing, besides: np.ndarray, events: np.ndarray) -> bool:
+    """For a link: whether it lost probes that were to cross it only one way, and few that came the other way.
+    `besides` are the hops of its switch's other losses, with their `events`."""
+    port, stage, rows = weighing.fault["port"], int(weighing.fault["slot"]) & 1, weighing.rows
+    own = rows["loss"]["events"] @ ((weighing.shares > SURE) & ~_turned_back(rows))
+    back = events @ ((besides["ports"][:, 1 - stage] == port) & (besides["ports"][:, stage] != port))
+    return bool(own >= FEW / 2 and back < max(FEW / 2, own / FEW))
 
 
 def _is_on_one_way(weighing: Weighing, hops: np.ndarray) -> np.ndarray:

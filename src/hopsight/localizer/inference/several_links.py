@@ -52,7 +52,8 @@ def one_link_of(
     for stage in stages if others and port != NONE else ():
         if np.average(np.isin(hops["ports"][:, stage], [port, *others]), weights=wide.shares) > 1 - STRAY_SHARE:
             return _on_link(known, wide, rows, work, port, stage)
-    split = max(_split(known, fault, hops, events, stage, side) for stage in stages for side in (0, 1))
+    one_way = {stage: events * ~_lost_on_way_back(hops, events, stage) for stage in stages}
+    split = max(_split(known, fault, hops, one_way[stage], stage, side) for stage in stages for side in (0, 1))
     if split.odds < RIVAL_ODDS and has_stood and port != NONE:
         split = _pair_of(known, wide, hops, port) or split
     # While a link is followed, the switch's sound ones get too few probes to show that they are.
@@ -64,9 +65,20 @@ def one_link_of(
     return (found, False) if found and found.fault["port"] == port else (wide, bool(fault["events"] < ENOUGH))
 
 
+def _lost_on_way_back(hops: np.ndarray, events: np.ndarray, stage: int) -> np.ndarray:
+    """If nearly all those hops use one link, either way: the ones that use it only at the other stage. A link that
+    loses both ways takes those too, so they say nothing against the other ports."""
+    ports = hops["ports"]
+    lost = np.bincount(ports.ravel() + 1, events.repeat(2), 2)[1:]
+    is_on = ports == lost.argmax()
+    is_back = is_on[:, 1 - stage] & ~is_on[:, stage]
+    is_both_ways = min(events @ is_back, events @ is_on[:, stage]) >= LEAST_EVENTS
+    return np.asarray(is_back & (is_both_ways and events @ is_on.any(axis=1) > (1 - STRAY_SHARE) * events.sum()))
+
+
 def _without_other_links(wide: Weighing, rows: np.ndarray, port: int, stage: int) -> np.ndarray:
-    ports, is_kept = wide.rows["path"]["ports"][np.arange(len(wide.rows)), wide.hops, stage], np.ones(len(rows), bool)
-    is_kept[wide.numbers[(ports != port) & (wide.shares > 0.5)]] = False
+    ports, is_kept = wide.rows["path"]["ports"][np.arange(len(wide.rows)), wide.hops], np.ones(len(rows), bool)
+    is_kept[wide.numbers[(ports[:, stage] != port) & ((wide.shares > 0.5) | (ports[:, 1 - stage] == port))]] = False
     return take(rows, np.flatnonzero(is_kept))
 
 
