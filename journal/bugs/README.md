@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (45)
+## Open, or partly fixed (44)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -52,7 +52,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (590)
+## Fixed (593)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -555,6 +555,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N984](N984.md) | An alert that grows after an acknowledgement and a restart lists no probes | wrong answer | `lab/sim/test_several_links.py` |
 | [N985](N985.md) | A prober that was frozen sends a few probes into a pause | other | `prober/test_large_probes.py`, `wire/test_xdp.py` |
 | [N990](N990.md) | Beside a dead spine, a dead link's alert gives a quarter of its rate | wrong answer | `lab/sim/test_side_by_side.py`, `localizer/test_shown_details.py` |
+| [N991](N991.md) | A link that loses both ways is told as its whole switch | wrong answer | `lab/sim/test_several_links.py` |
+| [N992](N992.md) | Probes that hosts drop while their ToR's mirror is dark are called network_timeout | wrong answer | `analyzer/test_verdict.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |

@@ -5,7 +5,7 @@ import pytest
 
 from hopsight.analyzer.join import TRACE
 from hopsight.analyzer.mirrors import Mirrors
-from hopsight.analyzer.verdict import Round, judge
+from hopsight.analyzer.verdict import Round, doubt_in_gaps, judge
 from hopsight.base.records import Outcome
 from hopsight.plan.rounds import NICS, Plan, segment
 
@@ -40,6 +40,7 @@ def judged(site, plan: Plan, sent: Round, mirrors: Mirrors | None = None) -> lis
     mirrors, outcomes = mirrors or Mirrors(site.fabric), np.zeros(plan.count, np.uint8)
     mirrors.count(plan, sent.traces, sent.unanswered, False)
     judge(sent, mirrors.counts, site.fabric.egress, outcomes)
+    doubt_in_gaps(sent, len(site.fabric), outcomes)
     mirrors.end_batch()
     return [Outcome(outcome) for outcome in outcomes[sent.unanswered]]
 
@@ -148,3 +149,10 @@ def test_the_tors_numbers_show_a_lost_egress_copy(site, numbers: list[tuple[int,
 
 def test_no_mirror_is_sound_while_the_analyzers_themselves_lose_copies(site) -> None:
     assert judged(site, *round_of(site, [*SOUND, "to-tor to-host ok"], captured=False)) == [UNKNOWN] * 2
+
+
+@pytest.mark.parametrize(("beside", "expected"), [([], UNKNOWN), (["ok ok"], NETWORK)])
+def test_a_mirror_speaks_for_many_missing_copies_only_if_it_made_one_in_their_round(site, beside, expected) -> None:
+    mirrors, (plan, earlier) = Mirrors(site.fabric), round_of(site, SOUND)
+    mirrors.count(plan, earlier.traces, earlier.unanswered, False)
+    assert {*judged(site, *round_of(site, [*beside, *["to-tor " * 24] * 3]), mirrors)} == {expected}

@@ -11,10 +11,10 @@ import numpy as np
 from hopsight.analyzer.join import BEATS, last_point
 from hopsight.analyzer.mirrors import LEAVES, Counts, copies_large, is_lossy, is_on, is_unmeasured
 from hopsight.analyzer.runs import never_got_to_tor, stopped_at_tor
-from hopsight.base.jit import hot, signed, step
+from hopsight.base.jit import hot, kernel, signed, step
 from hopsight.base.records import Outcome
 from hopsight.plan.arms import NO_ARMS
-from hopsight.plan.rounds import unmarked_points
+from hopsight.plan.rounds import RUN, unmarked_points
 from hopsight.topology.fabric import EGRESS_NONE
 
 # Where the trace of an unanswered, marked probe ends.
@@ -35,6 +35,7 @@ OUTCOME_OF = np.array(
 COMPANY = 3  # chosen: probes on either side
 RECENT_BEATS = 2  # chosen: half a second
 CUT_OFF = 3  # chosen: probes at the end of a run; random loss seldom takes so many and no other
+GAP_PROBES = 2 * RUN  # chosen: one outage, or one dead flow, takes no more of a rack's probes in a round
 
 
 class Round(NamedTuple):
@@ -195,3 +196,34 @@ def doubt_at_pairs(sent: Round, counts: Counts, partner: np.ndarray, outcomes: n
             continue
         if is_lossy(counts, partner[tor], False) or (was_copied and not is_on(counts, partner[tor])):
             outcomes[index] = OUTCOME_OF[MAYBE_AT_HOST]
+
+
+@kernel
+def doubt_in_gaps(sent: Round, switches: int, outcomes: np.ndarray) -> None:
+    """A mirror that worked in the batch may have been dark in this round, just as its hosts were silent. So where many
+    probes end above a ToR that copied nothing of the round, its missing copies show nothing."""
+    has_copied, ended_above = np.zeros(switches, np.bool_), np.zeros(switches, np.int32)
+    for index, trace in enumerate(sent.traces):
+        if _is_short_of_tor(sent, outcomes, index):
+            ended_above[trace["path"][signed(trace["outward_hops"]) - 1]] += 1
+    if ended_above.max() <= GAP_PROBES:
+        return
+    for trace in sent.traces:
+        for hop in range(trace["hops"]):
+            if signed(trace["seen"]) >> 2 * hop & 3:
+                has_copied[trace["path"][hop]] = True
+    for index, trace in enumerate(sent.traces):
+        if _is_short_of_tor(sent, outcomes, index):
+            tor = trace["path"][signed(trace["outward_hops"]) - 1]
+            if ended_above[tor] > GAP_PROBES and not has_copied[tor]:
+                outcomes[index] = OUTCOME_OF[MAYBE_AT_HOST]
+
+
+@step
+def _is_short_of_tor(sent, outcomes, index):
+    """Whether it is put on the network, and its last copy is from the switch just above its ToR."""
+    trace = sent.traces[index]
+    if not sent.unanswered[index] or trace["nic"] < 0 or trace["changed"]:
+        return False
+    is_just_above = last_point(trace["seen"]) >> 1 == signed(trace["outward_hops"]) - 2
+    return is_just_above and outcomes[index] == OUTCOME_OF[SHORT_OF_HOST]

@@ -15,7 +15,7 @@ from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.mirrors import Mirrors
-from hopsight.analyzer.verdict import Round, doubt_at_pairs, judge
+from hopsight.analyzer.verdict import Round, doubt_at_pairs, doubt_in_gaps, judge
 from hopsight.base.config import Probing, Promise
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COPY, CROSSING, LOSS, LOST, SCATTERED
@@ -116,6 +116,7 @@ def warm_up_analyzer() -> None:
     mirrors, sent = Mirrors(site.fabric), Round(PLAN.segments, traces, np.ones(PROBES, bool), True, True, True, 0, 0)
     mirrors.count(PLAN, traces, sent.unanswered, True)
     judge(sent, mirrors.counts, egress, np.zeros(PROBES, np.uint8))
+    doubt_in_gaps(sent, len(site.fabric), np.zeros(PROBES, np.uint8))
     doubt_at_pairs(sent, mirrors.counts, site.fabric.partner, np.zeros(PROBES, np.uint8))
     Bonds(site).place(PLAN, traces, heard, True)
     trains.warm_up()
