@@ -3,7 +3,9 @@
 import json
 import math
 import time
+from collections import defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 from urllib.parse import quote, urlencode
 
 from hopsight.api.coverage import Picture
@@ -13,17 +15,27 @@ from hopsight.api.notify.routing import ROUTING, Posted, routing_of
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.wiring import Place
 from hopsight.api.tracker import Tracker
-from hopsight.api.web.host import PORT_TROUBLE
+from hopsight.api.web.host import OF_HOSTS, PORT_TROUBLE
+from hopsight.api.wording import counted
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import Reason
+from hopsight.ledger.repairs.happening import Happening
 
 LOOK_S = 1.0
 REPEAT_S = 30.0  # chosen: the longest that a restarted peer is without them, or has their old words
 LEAST_GAP_S, GAP_FOR_EACH_S = 1.0, 0.004  # chosen: a large fleet's notices change all the time, and are many to read
 LIFE_S = 3600.0  # chosen: they outlast our being down for so long
-NAMING = "severity", "kind", "switch", "peer", "host"
+MOST_RACKS_APART = 200  # chosen: Alertmanager goes through all that it holds for each read, and a page waits for one
 
-Subject = tuple[str, str, str, str]  # the last four of NAMING
+
+class Subject(NamedTuple):
+    """The labels that tell one warning from another."""
+
+    kind: str
+    switch: str = ""
+    peer: str = ""
+    host: str = ""
+    racks_of: str = ""  # a pod
 
 
 class NoticeNotifier(Notifier):
@@ -56,7 +68,7 @@ class NoticeNotifier(Notifier):
         held = [(subject, alert) for alert in json.loads(body) if (subject := self._subject_of(alert["labels"]))]
         news = [self._warning(each, *wanted[each], {}, peer_now) for each in wanted.keys() - dict(held).keys()]
         for subject, alert in held:
-            if subject not in wanted and not _is_out_of_sight(subject[1], picture):
+            if subject not in wanted and not _is_out_of_sight(subject.switch, picture):
                 news.append(as_resolved(alert, peer_now))
             elif subject in wanted and is_due:
                 news.append(self._warning(subject, *wanted[subject], alert, peer_now))
@@ -67,49 +79,68 @@ class NoticeNotifier(Notifier):
         self._renewed_at = self._told_at if is_due else self._renewed_at
 
     def _wanted(self, picture: Picture) -> Iterator[tuple[Subject, tuple[str, list[Place]]]]:
-        """A bad cable is a ticket of its own, so such a notice gives a warning for each of its hosts."""
-        muted = {"blind", *self._settings.muted_notices}
+        """A bad cable is a ticket of its own, so such a notice gives a warning for each of its hosts. A large fleet
+        always has thousands of racks with a server that is off or busy, so those give one for each pod."""
+        muted, fabric = {"blind", *self._settings.muted_notices}, picture.fabric
+        is_large, of_pods = (
+            len(fabric) - fabric.first_tor > MOST_RACKS_APART,
+            defaultdict[Subject, list[Happening]](list),
+        )
         for notice in () if "*" in muted else self._repairs.besides_alerts(picture, 0, 0):
             if notice.source not in ("notice", "queue") or notice.kind in muted:
                 continue
+            if is_large and notice.kind in (*OF_HOSTS, "slow_replies"):
+                of_pods[Subject(notice.kind, racks_of=fabric.pods[fabric.number[notice.switch]])].append(notice)
+                continue
             places, has_hosts = [Place(*place[:2]) for place in notice.places], notice.places[0][2]
             if has_hosts and notice.kind in PORT_TROUBLE:
-                yield from (((notice.kind, notice.switch, "", p.peer or ""), (notice.text, [p])) for p in places)
+                yield from (
+                    (Subject(notice.kind, p.switch, host=p.peer or ""), (f"{p.switch}: {notice.text}", [p]))
+                    for p in places
+                )
             else:
-                yield (notice.kind, notice.switch, "" if has_hosts else places[0].peer or "", ""), (notice.text, places)
+                peer = "" if has_hosts else places[0].peer or ""
+                yield Subject(notice.kind, notice.switch, peer), (f"{notice.switch}: {notice.text}", places)
+        for subject, notices in of_pods.items():
+            text = f"{counted(len(notices), 'rack')}, such as {notices[0].switch}: {notices[0].text}"
+            yield subject, (text, [Place(*place[:2]) for notice in notices for place in notice.places])
 
     def _labels(self, subject: Subject) -> dict[str, str]:
-        own = dict(zip(NAMING, ("warning", *subject), strict=True), alertname=NOTICE, source="hopsight")
+        own = subject._asdict() | {"alertname": NOTICE, "source": "hopsight", "severity": "warning"}
         return {name: value for name, value in (self._settings.labels | own).items() if value}
 
     def _subject_of(self, labels: dict[str, str]) -> Subject | None:
         """None if it is another hopsight's."""
-        kind, switch, peer, host = (labels.get(name, "") for name in NAMING[1:])
-        added = {ROUTING, *labels.get(ROUTING, "").split(",")}
-        own = {name: value for name, value in labels.items() if name not in added}
-        return (kind, switch, peer, host) if own == self._labels((kind, switch, peer, host)) else None
+        subject, added = (
+            Subject._make(labels.get(name, "") for name in Subject._fields),
+            labels.get(ROUTING, "").split(","),
+        )
+        own = {name: value for name, value in labels.items() if name not in (ROUTING, *added)}
+        return subject if own == self._labels(subject) else None
 
     def _warning(self, subject: Subject, text: str, places: list[Place], held: Posted, peer_now: float) -> Posted:
-        (kind, switch, peer, host), known, own = subject, self._repairs.last_labels, self._labels(subject)
+        known, own, (switch, peer) = self._repairs.last_labels, self._labels(subject), places[0]
+        switches = known.wiring.fabric.number
         if held:
             labels, annotations = held["labels"], held["annotations"]
         else:
-            scope = "link" if peer in known.wiring.fabric.number else "host_port" if places[0].peer else "switch"
-            added, annotations = routing_of(
-                known, self._settings, switch, "prober" if kind == "prober_loss" else scope, places
+            scope = (
+                "link" if peer in switches else "host_port" if peer else "switch" if switch in switches else "prober"
             )
+            added, annotations = routing_of(known, self._settings, switch, scope, places)
             labels = added | own | {ROUTING: ",".join(sorted(added.keys() - own.keys()))}
         posted = {
             "labels": labels,
-            "annotations": annotations | {"summary": f"{switch}: {text}"},
+            "annotations": annotations | {"summary": text},
             "startsAt": held.get("startsAt") or timestamp(peer_now),
             "endsAt": timestamp(peer_now + LIFE_S),
         }
-        if (console := self._settings.console_url) and kind != "prober_loss":
-            page = f"host/{quote(host, safe='')}" if host else f"switch/{quote(switch, safe='')}"
+        if (console := self._settings.console_url) and switch in switches:
+            page = f"host/{quote(subject.host, safe='')}" if subject.host else f"switch/{quote(switch, safe='')}"
             posted["generatorURL"] = f"{str(console).rstrip('/')}/#/{page}"
         return posted
 
 
 def _is_out_of_sight(switch: str, picture: Picture) -> bool:
-    return switch in picture.fabric.number and picture.reasons[picture.fabric.number[switch]] == Reason.blind
+    number = picture.fabric.number.get(switch)
+    return bool(picture.unwatched_cells if number is None else picture.reasons[number] == Reason.blind)

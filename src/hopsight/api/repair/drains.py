@@ -30,15 +30,9 @@ class Remains:
 
     def __init__(self, wiring: Wiring, without: Iterable[Place]) -> None:
         self._wiring, fabric = wiring, wiring.fabric
-        has_switch, has_nic = np.ones(len(fabric), bool), np.ones(len(fabric.nic_host), bool)
-        self._has_link = np.ones(len(wiring.lower), bool)
-        for place in (place for place in without if place.switch in fabric.number):
-            if not place.peer:
-                has_switch[fabric.number[place.switch]] = False
-            elif (link := wiring.link(place.switch, place.peer)) is not None:
-                self._has_link[link] = False
-            else:
-                has_nic[wiring.nics_at(place)] = False
+        is_there = np.ones(len(fabric) + len(wiring.lower) + len(fabric.nic_host), bool)
+        is_there[[at for place in without for at in wiring.positions(place)]] = False
+        has_switch, self._has_link, has_nic = np.split(is_there, [len(fabric), len(fabric) + len(wiring.lower)])
         self.paths = (has_switch & (fabric.level == 0)).astype(float)  # from each switch to the top
         self._has_link &= has_switch[wiring.upper]
         for links in wiring.layers:

@@ -1,6 +1,9 @@
 """The switches and links that traffic among some hosts can cross. No I/O."""
 
+import operator
 from collections.abc import Sequence
+from functools import cache, reduce
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -27,12 +30,19 @@ class Paths:
         """The switches that are above more of the racks than any one switch below them is."""
         wiring, turning = self.wiring, []
         racks = {tor: 1 << bit for bit, tor in enumerate(self.tors.tolist())}  # for each switch, a bit for each below
+
+        @cache  # the leaves of a pod have the same below them, as have the spines of a plane
+        def joined(lowers: tuple[int, ...]) -> tuple[int, bool]:
+            each = {racks[lower] for lower in lowers}
+            return (union := reduce(operator.or_, each)), union not in each
+
         for links in wiring.layers[::-1]:
-            links, most = links[self.is_crossed[wiring.lower[links]]], dict[int, int]()
-            for upper, lower in zip(wiring.upper[links].tolist(), wiring.lower[links].tolist(), strict=True):
-                racks[upper] = racks.get(upper, 0) | racks[lower]
-                most[upper] = max(most.get(upper, 0), racks[lower])
-            turning += [upper for upper, of_one in most.items() if of_one != racks[upper]]
+            links = links[self.is_crossed[wiring.lower[links]]]
+            links = links[np.argsort(wiring.upper[links], kind="stable")]
+            starts, lowers = np.flatnonzero(np.diff(wiring.upper[links], prepend=-1)), wiring.lower[links].tolist()
+            for upper, ends in zip(wiring.upper[links[starts]].tolist(), pairwise([*starts, len(links)]), strict=True):
+                racks[upper], is_turning = joined(tuple(lowers[slice(*ends)]))
+                turning += [upper] * is_turning
         return turning
 
     def crosses(self, place: Sequence[Any]) -> bool:

@@ -3,7 +3,7 @@
 import fnmatch
 import hashlib
 from collections.abc import Iterable
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +12,7 @@ from hopsight.topology import hostlist
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, number_hosts
 
+PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
 MOST_PATTERNS = 64  # chosen: each is matched against every name
 
 
@@ -48,6 +49,16 @@ class Wiring:
         self.layers = [np.flatnonzero(levels == level) for level in np.unique(levels)]  # of links, from the top down
         self.host_number, self.host_of_nic = number_hosts(fabric)
         self.hosts = list(self.host_number)
+        self.positions = lru_cache(PLACES_CACHED)(self._positions)
+
+    def _positions(self, place: Place) -> list[int]:
+        """Where the part is in a list of all switches, then all links, and then all NICs."""
+        switches, number = len(self.fabric), self.fabric.number.get(place.switch)
+        if number is None or not place.peer:
+            return [] if number is None else [number]
+        if (link := self.link(place.switch, place.peer)) is not None:
+            return [switches + link]
+        return [switches + len(self.lower) + nic for nic in self.nics_at(place)]
 
     def link(self, one: str, other: str) -> int | None:
         """Between two switches."""
@@ -86,8 +97,14 @@ class Wiring:
         ]
 
     def interfaces(self, switch: str, peer: str) -> list[str]:
-        ports = self.ports(self.fabric.number[switch]) if switch in self.fabric.number else []
-        return [interface for interface, far_end in ports if far_end == peer]
+        fabric = self.fabric
+        if (number := fabric.number.get(switch)) is None:
+            return []
+        if peer not in fabric.number:
+            return [interface for interface, far_end in self.ports(number) if far_end == peer]
+        rows = fabric.ports(number)
+        found = np.flatnonzero((fabric.port_kind[rows] == TO_SWITCH) & (fabric.port_peer[rows] == fabric.number[peer]))
+        return [interface_of(fabric, number, rows.start + row) for row in found.tolist()]
 
     def below(self, switches: Iterable[int]) -> np.ndarray:
         """For each switch, whether it is one of those or lies under one."""
