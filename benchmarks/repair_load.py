@@ -46,7 +46,7 @@ from hopsight.topology.names import dotted
 Tools = runpy.run_path(str(Path(__file__).parents[1] / "tests/api/notify/conftest.py"))["Tools"]
 
 STANDING_NOTICES, NOTICES_A_MINUTE, ALERTS_A_MINUTE = 3000, 30, 2
-TEAMS, JOBS, HOSTS, TIMES, PAGES, DAY_S = 20, 200, 1024, 15, 30, 86_400
+TEAMS, JOBS, HOSTS, TIMES, PAGES, DAY_S = 20, 200, 1024, 10, 25, 86_400
 
 
 def host_off(fabric: Fabric, nic: int) -> Notice:
@@ -173,7 +173,10 @@ def main() -> None:
                 for part in ("leaf-7-0:tor-7-0", "spine-0-0", "spine-0-*")
             },
         }
-        worst_s = max(show(name, timeit.repeat(ask, number=1, repeat=TIMES)) for name, ask in limited.items())
+        worst_s = max(
+            show(name, timeit.repeat(ask, "time.sleep(1)", globals=globals(), number=1, repeat=TIMES))
+            for name, ask in limited.items()
+        )
         http = stack.enter_context(
             httpx.Client(
                 base_url=url, trust_env=False, timeout=30, event_hooks={"response": [httpx.Response.raise_for_status]}

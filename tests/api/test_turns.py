@@ -1,9 +1,11 @@
 """Which readers wait for which."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 from hopsight.api import routes
+from hopsight.api.readers import turns
 from hopsight.api.readers.feeds import OutcomeFeed
 from hopsight.api.readers.turns import Queue
 
@@ -27,3 +29,24 @@ def test_a_reader_that_keeps_up_with_the_outcomes_waits_for_none_that_reads_thei
         assert await asyncio.gather(*behind) == ["a page"] * 2
 
     asyncio.run(read())
+
+
+def test_turns_that_compute_take_only_their_share_of_the_time(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+
+    async def sleep(seconds: float) -> None:
+        clock.now += seconds
+
+    async def ask_without_a_pause() -> list[float]:
+        queue, ends = turns.Queue(1, share=0.2), []
+        for _ in range(100):
+            async with queue.turn(SimpleNamespace(is_disconnected=lambda: sleep(0))):
+                clock.now += 0.1
+            ends.append(clock.now)
+        return ends
+
+    monkeypatch.setattr(turns, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(turns, "asyncio", SimpleNamespace(sleep=sleep, Semaphore=asyncio.Semaphore))
+    with ThreadPoolExecutor() as pool:  # this thread may have a browser's event loop
+        ends = pool.submit(asyncio.run, ask_without_a_pause()).result()
+    assert round(ends[4], 3) == 0.5 and 45 < ends[-1] < 50

@@ -4,6 +4,8 @@ A queued reader holds no thread and no page, so the number of readers decides on
 """
 
 import asyncio
+import math
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Any
@@ -12,24 +14,35 @@ from fastapi import Depends, HTTPException, Request
 
 CLIENT_GONE = 499
 GIVE_WAY_S, GIVE_WAY_STEPS = 0.025, 20
+BURST_S = 0.7  # chosen: a few questions about a large fleet. A longer turn has mostly waited for the ledger
 
 
 class Queue:
-    def __init__(self, at_once: int, gives_way: bool = False) -> None:
-        """With `gives_way`, a turn waits up to half a second while followers are being told of an alert."""
+    def __init__(self, at_once: int, gives_way: bool = False, share: float | None = None) -> None:
+        """With `gives_way`, a turn waits up to half a second while followers are being told of an alert.
+        With a `share`, its turns take no more of the time than that, but for a first BURST_S."""
         self._turns, self._steps = asyncio.Semaphore(at_once), GIVE_WAY_STEPS * gives_way
+        self._share, self._paid_at = share, -math.inf  # when the turns so far will have been within their share
 
     @asynccontextmanager
     async def turn(self, request: Request) -> AsyncIterator[None]:
         async with self._turns:
-            await asyncio.sleep(0)  # or routes that never wait would all run in one round of the event loop
+            rest_s = self._paid_at - BURST_S / self._share - time.monotonic() if self._share else 0
+            await asyncio.sleep(max(rest_s, 0))  # always, or routes that never wait would run in one round of the loop
             for _ in range(self._steps):
                 if not request.app.state.node.alert_feed.is_answering or await request.is_disconnected():
                     break
                 await asyncio.sleep(GIVE_WAY_S)
             if await request.is_disconnected():  # it has asked again, here or elsewhere
                 raise HTTPException(CLIENT_GONE)
-            yield
+            began_at = time.monotonic()
+            try:
+                yield
+            finally:
+                if self._share:
+                    self._paid_at = (
+                        max(self._paid_at, began_at) + min(time.monotonic() - began_at, BURST_S) / self._share
+                    )
 
     @property
     def for_route(self) -> list[Any]:
@@ -49,9 +62,10 @@ FROM_LEDGER = Queue(4)  # the metrics and old alerts, which must not wait behind
 PICTURES = Queue(2)  # of coverage, which is first held against the ledger
 PAST_ALERTS = Queue(2)  # of one switch, which are read from the ledger once
 LOOKUPS = Queue(4)
-QUESTIONS = Queue(1, gives_way=True)  # about a drain, an alert's servers or delay: each is a pass over the fabric
+# These compute, and meanwhile every step of a page waits for the interpreter.
+QUESTIONS = Queue(1, gives_way=True, share=0.2)  # about a drain, an alert's servers, a map or delay
 OUTSIDE = Queue(2)  # which wait for the operator's Prometheus
 QUERIES = Queue(2)  # in SQL, each a process
-SPANS = Queue(1, gives_way=True)  # of the timeline
+SPANS = Queue(1, gives_way=True, share=0.2)  # of the timeline
 PAGES = Queue(2, gives_way=True)  # of outcomes, or of every switch: making one takes up to some 100 MB
 NEWEST_PAGES = Queue(2, gives_way=True)  # of outcomes that have a deadline, so they wait for no reader of the history

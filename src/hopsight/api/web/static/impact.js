@@ -27,7 +27,7 @@ const countersCard = ({ data: found }) => (found?.trouble || found?.ports.length
 
 /** All three are of the switch's last alert, so an earlier one's page goes without them. */
 export function surroundings(name) {
-  const impact = follow(withQuery("impact", { switch: name, limit: MOST_SERVERS }), 3000);
+  const impact = follow(withQuery("impact", { switch: name, limit: MOST_SERVERS }), 5000);
   const ports = follow(withQuery("port-counters", { switch: name }), 10_000);
   const [behind, counters, repair, steps] = [h("div"), h("div"), h("div.stack"), new Map()];
 

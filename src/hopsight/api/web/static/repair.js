@@ -23,7 +23,7 @@ const legTable = ({ legs }) => legs.length > 1 && table(["The worst links", "Cla
 
 /** The page must also hold a `nameField`. `details` gives more on a drain's report; without it there is a link. */
 export function repairSteps(parts, details) {
-  const [check, works] = [follow(ofParts("drain-check", parts), 2000), followWorks()];
+  const [check, works] = [follow(ofParts("drain-check", parts), 5000), followWorks()];
   const [drain, result, problem] = [h("div.stack"), h("div.stack"), h("p.problem", { role: "status" })];
   const hours = h("input", { type: "number", min: 0.1, max: 168, step: "any", value: 4 });
   let verification;

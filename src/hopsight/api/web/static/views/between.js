@@ -50,5 +50,5 @@ export function betweenView() {
     h("div.title", h("h1", "Is it the network?"), quiet("Give names, ranges, globs, addresses, ToRs or labels.")),
     h("section.card", form), result);
   const source = query.hosts && withQuery("between", { hosts: query.hosts, since: inUnixTime(query.since), until: inUnixTime(query.until) });
-  return { title: "Is it the network?", source, isFinal: query.since && (() => true), hasForm: true, element, draw };
+  return { title: "Is it the network?", source, isFinal: query.since && (() => true), everyMs: 3000, hasForm: true, element, draw };
 }

@@ -8,10 +8,12 @@ import { card, labelLinks, link, links, partLink, quiet, table } from "../parts.
 import { endWorks, followWorks, partOf, repairSteps } from "../repair.js";
 import { byNumber, capital, count, moment } from "../words.js";
 
+const MOST_RACKS = 6;
+
 const details = (found) => [
-  table(["Rack", "Paths that it keeps", "Uplinks"], found.racks.map((rack) =>
+  table(["Rack", "Paths that it keeps", "Uplinks"], found.racks.slice(0, MOST_RACKS).map((rack) =>
     [link("switch", rack.rack), `${rack.paths.toLocaleString("en")} of ${rack.of.toLocaleString("en")}`, `${rack.uplinks} of ${rack.of_uplinks}`])),
-  found.racks_affected > found.racks.length && quiet(`The worst off of ${count(found.racks_affected, "rack")}.`),
+  found.racks_affected > MOST_RACKS && quiet(`The worst off of ${count(found.racks_affected, "rack")}.`),
   found.cut_off > 0 && [h("h3", `Cut off: ${count(found.cut_off, "server")}`), links(found.cut_off_servers.toSorted(byNumber), (host) => link("host", host), 200)],
   labelLinks(found.labels),
   found.already.length > 0 && [h("h3", "Not counted on"), links(found.already, ({ part, why }) => h("span", partLink(part), ` (${why})`))],
