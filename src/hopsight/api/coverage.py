@@ -174,7 +174,7 @@ class Picture:
         self.unwatched_cells = self.cell_count if self.blind else len(unwatched)
         self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested + fabric.untested
         self.untested += restricted.untested if restricted else []
-        self.standing = view.standing
+        self.standing, self.clean_s = view.standing, view.clean_s
         self.fabric, self._view, self.left_out_count = fabric, view, len(fabric.left_out)
         self.reasons = view.reasons.copy()
         for number in map(fabric.number.__getitem__, fabric.with_unprobed_hosts):

@@ -1,6 +1,6 @@
 """Times a sample of the baseline's replies: round trips by rack and class, and ports with a standing queue.
 
-The sample has a fixed size a second, so this costs a probe nothing. See journal/delay.md.
+The sample has a fixed size a second, so its cost does not grow with the probes. See journal/delay.md.
 """
 
 import math
@@ -33,6 +33,7 @@ from hopsight.wire.tokens import slot_of
 
 LEAST_S, BINS_PER_DECADE, BINS = 1e-5, 12, 72
 BIN_ENDS_S = (LEAST_S * 10 ** (np.arange(BINS) / BINS_PER_DECADE)).astype(np.float32)
+SHEDDING_SAMPLES = 0.1  # chosen: the share that a prober takes while it has no time for all of its probes
 FADE, WITNESSES = 0.7, 2048
 SLICE = np.dtype([("due_at", "f8"), ("began_at", "f8")])
 # For each port and class: when a quick loopback last left by it, and the late ones since then, of which the first.
@@ -78,7 +79,7 @@ class Delays:
             which = slice(first, len(tickets), self._stride)
             self._sample.append((tickets[which].copy(), arrivals[which].copy()))
 
-    def follow(self, rounds: Iterable[Round], next_slice: int, due_at: float, now: float) -> None:
+    def follow(self, rounds: Iterable[Round], next_slice: int, due_at: float, pace: float, now: float) -> None:
         """Call it after each attempt to send a slice, with the time at which that began."""
         if next_slice != self._next_slice:
             self._next_slice, self._slices[(next_slice - 1) % SLICES_KEPT] = next_slice, (due_at - SLICE_S, now)
@@ -86,6 +87,7 @@ class Delays:
             return
         tickets, arrivals = map(np.concatenate, zip(*self._sample, strict=True))
         wanted = self._site.probing.delay_samples * min(now - self._timed_at, 2 * TIMING_S)
+        wanted *= 1 if pace >= 1 else SHEDDING_SAMPLES
         self._stride, self._heard, self._sample, self._timed_at = math.ceil(self._heard / wanted) | 1, 0, [], now
         slots = tickets >> INDEX_BITS
         for sent in (sent for sent in rounds if sent.plan.topology in (0, self._site.fabric.fingerprint)):

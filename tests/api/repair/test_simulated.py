@@ -8,9 +8,10 @@ import pytest
 from hopsight.api.repair import absences, happenings
 from hopsight.api.repair.keeper import LAST_COUNTS_S
 from hopsight.api.repair.recorder import Recorder, Seen
+from hopsight.api.repair.verify_doubts import doubts_about, matters
 from hopsight.api.repair.verify_plan import plan
 from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
-from hopsight.api.repair.verify_verdict import doubts_about, judge
+from hopsight.api.repair.verify_verdict import judge
 from hopsight.api.repair.wiring import Wiring
 from hopsight.base.repairs import DelayReport, Verification
 from hopsight.ledger.alerts.state import AlertState
@@ -77,10 +78,10 @@ class Night:
         for due in [each for each in self._running if at > each.at + each.seconds + LAST_COUNTS_S]:
             seen = Seen(np.zeros(len(site.fabric), SWITCH))
             for stretch in self._recorder.stretches(wiring, due.at, at, at):
-                seen.add(stretch, np.zeros(0, int), due.at, at, lambda each: each.kind in absences.SHUT)
+                seen.add(stretch, np.zeros(0, int), due.at, at, matters)
             tables = [table for (name, _), table in self._counts.items() if name == due.id]
             self.results.append(
-                judge(due, tables, [*site.probing.classes], doubts_about(due, wiring, seen, picture, at))
+                judge(due, tables, [*site.probing.classes], doubts_about(due, wiring, seen, picture, self.alerts, at))
             )
             self._running.remove(due)
 
@@ -169,6 +170,16 @@ def test_a_policer_fails_no_link_and_raises_no_alert_and_a_probers_death_only_co
     ]
     night = Night(monkeypatch, [(5, {"part": LINK}), (5, {"part": "leaf-1-0:tor-1-0"})], duration=19, events=events)
     assert night.verdicts == {LINK: "unknown", "leaf-1-0:tor-1-0": "passed"} and not night.alerts.last
+
+
+def test_no_link_fails_for_want_of_ip_in_ip_and_none_passes_while_its_alert_still_finds_loss(monkeypatch):
+    """The second fault takes only what goes on down, and a loopback turns back at a ToR."""
+    events = [
+        {"at": 0, "kind": "decap_limit", "switch": "tor-0-1", "per_second": 0},
+        {"at": 0, "kind": "loss", "switch": "tor-1-0", "peer": "leaf-1-0", "rate": 0.01, "direction": "down"},
+    ]
+    night = Night(monkeypatch, [(0, {"part": LINK}), (0, {"part": "leaf-1-0:tor-1-0"})], duration=14, events=events)
+    assert night.verdicts[LINK] == "unknown" and night.verdicts["leaf-1-0:tor-1-0"] != "passed"
 
 
 def test_a_standing_queue_is_named_by_its_port_and_class_and_shows_in_the_racks_below(monkeypatch):

@@ -14,7 +14,7 @@ from fastapi import Depends, HTTPException, Request
 
 CLIENT_GONE = 499
 GIVE_WAY_S, GIVE_WAY_STEPS = 0.025, 20
-BURST_S = 0.7  # chosen: a few questions about a large fleet. A longer turn has mostly waited for the ledger
+BURST_S = 2.0  # chosen: a few questions about a large fleet. A longer turn has mostly waited for the ledger
 
 
 class Queue:
@@ -63,9 +63,9 @@ PICTURES = Queue(2)  # of coverage, which is first held against the ledger
 PAST_ALERTS = Queue(2)  # of one switch, which are read from the ledger once
 LOOKUPS = Queue(4)
 # These compute, and meanwhile every step of a page waits for the interpreter.
-QUESTIONS = Queue(1, gives_way=True, share=0.2)  # about a drain, an alert's servers, a map or delay
+QUESTIONS = Queue(1, gives_way=True, share=0.35)  # about a drain, an alert's servers, a map or delay
 OUTSIDE = Queue(2)  # which wait for the operator's Prometheus
 QUERIES = Queue(2)  # in SQL, each a process
-SPANS = Queue(1, gives_way=True, share=0.2)  # of the timeline
+SPANS = Queue(1, gives_way=True, share=0.35)  # of the timeline
 PAGES = Queue(2, gives_way=True)  # of outcomes, or of every switch: making one takes up to some 100 MB
 NEWEST_PAGES = Queue(2, gives_way=True)  # of outcomes that have a deadline, so they wait for no reader of the history

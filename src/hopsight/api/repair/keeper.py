@@ -9,7 +9,7 @@ import numpy as np
 import structlog
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair import absences, happenings, verify_verdict
+from hopsight.api.repair import absences, happenings, verify_doubts, verify_verdict
 from hopsight.api.repair.delays import Delays, of_queues
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
@@ -145,8 +145,8 @@ class RepairKeeper:
                 tables, picture = verifications.read(self._etcd, due.id)[1], self._tracker.picture()
                 wiring, now = self.wiring(picture.fabric), self.note()
                 ends = {end for leg in due.legs for end in (leg.switch, leg.peer)}
-                seen = self.seen_in(wiring, ends, (due.at, now), lambda each: each.kind in absences.SHUT)
-                doubts = verify_verdict.doubts_about(due, wiring, seen, picture, now)
+                seen = self.seen_in(wiring, ends, (due.at, now), verify_doubts.matters)
+                doubts = verify_doubts.doubts_about(due, wiring, seen, picture, self._tracker.alerts, now)
                 report = verify_verdict.judge(due, tables, self.delays.classes, doubts)
                 verifications.conclude(self._etcd, due.id, codec.encode_model(report))
 

@@ -4,53 +4,28 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from hopsight.api.coverage import Picture
-from hopsight.api.repair.happenings import OUT_OF_SIGHT
-from hopsight.api.repair.recorder import REWIRED, Seen
+from hopsight.api.repair.verify_doubts import Doubts
 from hopsight.api.repair.verify_schema import LegReport, VerifyReport
-from hopsight.api.repair.wiring import Wiring
-from hopsight.api.wording import listed, percent
-from hopsight.base.records import Loss, Reason
+from hopsight.api.wording import percent
+from hopsight.base.records import Loss
 from hopsight.base.repairs import COUNTS, LOST, SENT, UNANSWERED, Leg, Verification
-from hopsight.ledger.repairs.happening import seconds_within
 
 LEAST_LOST, MOST_LEGS = 8, 20  # chosen: a switch has a hundred legs, and chance must fail none of them
-UNTESTED = ["loss that comes and goes, outside this time", "loss of single flows", "packets of more than 1,500 bytes"]
-# As a rack changes probers it is `not_probed` for a moment, in which the localizers forget nothing of its links.
-_BLINDING = REWIRED | np.uint64(sum(1 << reason for reason in OUT_OF_SIGHT if reason != Reason.not_probed))
-
-
-def doubts_about(
-    asked: Verification, wiring: Wiring, seen: Seen, picture: Picture, until: float
-) -> tuple[list[str], list[str]]:
-    """Why it cannot fail, and why it cannot pass. A link that is shut either drops a pinned probe or sends it round,
-    and only the localizers, by the mirror copies, can tell."""
-    names, ends = (
-        {leg.name for leg in asked.legs},
-        {end for leg in asked.legs if leg.kind == "link" for end in (leg.switch, leg.peer)},
-    )
-    places = (wiring.place(*each.places[0][:2]) for each in seen.happenings.values())
-    shut = sorted({str(place) for place in places if str(place) in names or (not place.peer and place.switch in ends)})
-    numbers, is_dark = (
-        wiring.fabric.number,
-        (seen.switches["reasons"] & _BLINDING != 0) | np.isin(picture.reasons, OUT_OF_SIGHT),
-    )
-    dark = sorted(end for end in ends if end not in numbers or is_dark[numbers[end]])
-    unproved = []
-    if ends and seconds_within(seen.recorded, asked.at, until) < asked.seconds:
-        unproved.append("hopsight was blind for a part of the time, so nothing shows that its links were up")
-    elif dark:
-        unproved.append(f"{listed(dark)} was unobserved, so nothing shows that the probes did not go round the link")
-    return [f"{listed(shut)} is or was shut. Bring it up, and ask again"] * bool(shut), unproved
+MOST = 0.5
+UNTESTED = [
+    "loss that comes and goes, outside this time",
+    "loss of single flows or routes",
+    "packets of more than 1,500 bytes",
+]
 
 
 def judge(
     asked: Verification,
     tables: Sequence[np.ndarray],
     classes: Sequence[str],
-    doubts: tuple[list[str], list[str]] | None = None,
+    doubts: Doubts | None = None,
 ) -> VerifyReport:
-    """It is still running until `doubts_about` it are given."""
+    """It is still running until the `doubts` are given."""
     shape = len(asked.legs), len(classes), len(COUNTS)
     counts = sum((table for table in tables if table.shape == shape), np.zeros(shape, int))
     legs = [
@@ -62,7 +37,7 @@ def judge(
     legs.sort(key=lambda leg: (leg.verdict != "failed", -(leg.loss.high if leg.loss else 1)))
     lost, of = (sum(getattr(leg.loss, name) for leg in legs if leg.loss) for name in ("lost", "of"))
     bound, measured = max(leg.loss.high if leg.loss else 1 for leg in legs), f"{lost:,} lost of {of:,} probes"
-    verdict, answer = _verdict(asked, legs, measured, *doubts) if doubts else ("running", f"So far, {measured}.")
+    verdict, answer = _verdict(asked, legs, measured, doubts) if doubts else ("running", f"So far, {measured}.")
     said = {"verdict": verdict, "answer": answer, "lost": lost, "of": of, "bound": bound, "legs": legs[:MOST_LEGS]}
     return VerifyReport.model_validate(asked.model_dump(exclude={"legs"}) | said | {"untested": UNTESTED})
 
@@ -82,16 +57,20 @@ def _leg(leg: Leg, traffic: str, own: np.ndarray, beside: np.ndarray, under: flo
     )
 
 
-def _verdict(
-    asked: Verification, legs: list[LegReport], measured: str, shut: list[str], unproved: list[str]
-) -> tuple[str, str]:
+def _verdict(asked: Verification, legs: list[LegReport], measured: str, doubts: Doubts) -> tuple[str, str]:
     worst = legs[0]
     where = worst.name + f" in the {worst.traffic_class} class" * (len({leg.traffic_class for leg in legs}) > 1)
-    if shut:
-        return "unknown", f"hopsight cannot say: {shut[0]}."
+    if doubts.void:
+        return "unknown", f"hopsight cannot say: {doubts.void}."
     if not (loss := worst.loss):
         return "unknown", f"hopsight cannot say: no probe was counted on {where}. See `hopsight probing show`."
     beside = f" Its control lost {worst.control.lost:,} of {worst.control.of:,}." if worst.control else ""
+    is_looped = any(leg.name == worst.name and leg.kind != "nic" for leg in asked.legs)
+    if worst.verdict == "failed" and is_looped and loss.estimate > MOST and not doubts.is_alerted:
+        return "unknown", (
+            f"hopsight cannot say: {where} lost {loss.lost:,} of {loss.of:,} probes, but has no alert. It is broken, "
+            "or a switch on it lets next to no IP-in-IP through."
+        )
     if worst.verdict == "failed":
         rate = f"between {percent(loss.low)} and {percent(loss.high)}"
         return "failed", f"Failed: {where} lost {loss.lost:,} of {loss.of:,} probes, so {rate} there and back.{beside}"
@@ -102,7 +81,7 @@ def _verdict(
             f"hopsight cannot say: on {where}, {loss.lost:,} of {loss.of:,} probes got no answer, which bounds its "
             f"loss only to {percent(loss.high)}, not to {percent(asked.under)}.{beside} {advice}."
         )
-    if doubts := [*asked.doubts, *unproved]:
-        return "unknown", f"hopsight cannot say that it is mended: {measured}, but {'; and '.join(doubts)}."
+    if reasons := [*asked.doubts, *doubts.unproved]:
+        return "unknown", f"hopsight cannot say that it is mended: {measured}, but {'; and '.join(reasons)}."
     which = "each of its links loses" if len({leg.name for leg in legs}) > 1 else "it loses"
     return "passed", f"Passed: {measured}, so {which} under {percent(loss.high)}, at 95% confidence."
