@@ -22,3 +22,6 @@ A policer that takes under 2% is taken for loss.
 
 **A wrong guess.** Any moment in which an end was unobserved first voided a pass. A prober's death makes its racks `not_probed` for a moment, and so turned 0 lost of 56,145 into `unknown`.
 The localizers forget nothing of the links meanwhile, so that reason now counts only at the end.
+
+**A second one.** Eight seeds of `production`, `real-gear` and `innocent` (9300000 on) gave 56 results for links, many beside a fault or a policer: 22 failed, 16 passed, 18 `unknown`, and no sound switch was alerted.
+Five of the failures were of sound links, at switches that end no IP-in-IP: no rate is low enough for those. Now a `decap_limited` notice voids the result, and a link that loses over half of its loopbacks fails only if it has an alert.

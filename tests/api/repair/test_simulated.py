@@ -172,16 +172,6 @@ def test_a_policer_fails_no_link_and_raises_no_alert_and_a_probers_death_only_co
     assert night.verdicts == {LINK: "unknown", "leaf-1-0:tor-1-0": "passed"} and not night.alerts.last
 
 
-def test_no_link_fails_for_want_of_ip_in_ip_and_none_passes_while_its_alert_still_finds_loss(monkeypatch):
-    """The second fault takes only what goes on down, and a loopback turns back at a ToR."""
-    events = [
-        {"at": 0, "kind": "decap_limit", "switch": "tor-0-1", "per_second": 0},
-        {"at": 0, "kind": "loss", "switch": "tor-1-0", "peer": "leaf-1-0", "rate": 0.01, "direction": "down"},
-    ]
-    night = Night(monkeypatch, [(0, {"part": LINK}), (0, {"part": "leaf-1-0:tor-1-0"})], duration=14, events=events)
-    assert night.verdicts[LINK] == "unknown" and night.verdicts["leaf-1-0:tor-1-0"] != "passed"
-
-
 def test_a_standing_queue_is_named_by_its_port_and_class_and_shows_in_the_racks_below(monkeypatch):
     standing = {"at": 0, "kind": "congestion", "direction": "down", "rate": 1e-9, "drop": 1e-9, "queue_ms": 3}
     events = [

@@ -1,0 +1,57 @@
+"""Counts alone neither pass nor fail a part whose probes may have gone another way, or been refused."""
+
+import numpy as np
+
+from hopsight.api.repair import happenings
+from hopsight.api.repair.recorder import Seen
+from hopsight.api.repair.verify_doubts import doubts_about, matters
+from hopsight.api.repair.verify_plan import plan
+from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
+from hopsight.api.repair.verify_verdict import judge
+from hopsight.base.config import Probing, Promise
+from hopsight.base.records import Reason
+
+LINK = "leaf-0-0:tor-0-1"
+
+
+def verify(
+    scene, lost: int = 0, sent: int = 64_000, by_control: int = 0, clean_s: float = 10, seen_s: float = 14
+) -> VerifyReport:
+    asked, picture = (
+        plan(VerifyRequest(part=LINK, by="ada"), scene.wiring, scene.alerts, Promise(), Probing(), 0),
+        scene.picture,
+    )
+    seen = Seen.at_present(picture, scene.wiring, scene.alerts, happenings.of_picture(picture, [], 0, 14), matters, 14)
+    seen.recorded, picture.clean_s = [[0, seen_s]], dict.fromkeys(scene.alerts.open, clean_s)
+    counts = np.array([[[sent, lost if leg.name else by_control, 0]] for leg in asked.legs])
+    return judge(asked, [counts], ["default"], doubts_about(asked, scene.wiring, seen, picture, scene.alerts, 14))
+
+
+def test_it_passes_only_with_probes_enough_and_fails_only_beyond_its_control(scene):
+    cases = [{}, {"sent": 5000}, {"sent": 0}, {"lost": 64}, {"lost": 64, "by_control": 50}]
+    assert [verify(scene, **case).verdict for case in cases] == ["passed", "unknown", "unknown", "failed", "unknown"]
+
+
+def test_nothing_passes_that_routing_may_have_gone_round_unseen(scene):
+    assert "blind" in verify(scene, seen_s=3).answer
+    scene.reasons["tor-0-1"] = Reason.mirror_silent
+    assert [verify(scene, lost).verdict for lost in (0, 64)] == ["unknown", "failed"]
+
+
+def test_a_bundle_never_passes(scene_of):
+    assert ((found := verify(scene_of(parallel_links=2))).verdict, "which cable" in found.answer) == ("unknown", True)
+
+
+def test_it_does_not_pass_against_its_own_alert(scene):
+    scene.alert("tor-0-1", peer="leaf-0-0")
+    assert [verify(scene, clean_s=clean_s).verdict for clean_s in (1, 10)] == ["unknown", "passed"]
+    scene.alert("tor-0-1", "updated", peer="leaf-0-0", kind="blackhole")
+    assert "black hole" in verify(scene).answer
+
+
+def test_total_loss_fails_a_link_only_if_it_is_not_for_want_of_ip_in_ip(scene):
+    assert verify(scene, 64_000).verdict == "unknown"
+    scene.alert("tor-0-1", peer="leaf-0-0")
+    assert verify(scene, 64_000).verdict == "failed"
+    scene.notice("decap_limited", "tor-0-1")
+    assert "does not end IP-in-IP" in verify(scene, 64_000).answer
