@@ -49,4 +49,4 @@ def test_turns_that_compute_take_only_their_share_of_the_time(monkeypatch):
     monkeypatch.setattr(turns, "asyncio", SimpleNamespace(sleep=sleep, Semaphore=asyncio.Semaphore))
     with ThreadPoolExecutor() as pool:  # this thread may have a browser's event loop
         ends = pool.submit(asyncio.run, ask_without_a_pause()).result()
-    assert round(ends[4], 3) == 0.5 and 40 < ends[-1] < 50
+    assert round(ends[4], 3) == 0.5 and abs(ends[-1] - (10 - turns.BURST_S) / 0.2) < 0.5
