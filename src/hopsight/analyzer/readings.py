@@ -1,7 +1,7 @@
 """Reads a round's traces as tables of counts, for the cells that decide by experiments.
 
 Each arm's runs are counted at the gaps around its foci. All that is needed to trust a count is counted beside it, in
-the same runs. A baseline round is counted only for what it shows of the mirrors.
+the same runs. A baseline round is counted only for what it shows of the mirrors, unless it stands in for arms.
 """
 
 import math
@@ -45,6 +45,7 @@ from hopsight.cluster.experiments import (
     PARTIAL,
     PASSAGE,
     PROBES,
+    QUEUE_DROP,
     RUNS,
     SEVERAL,
     SINGLE,
@@ -60,7 +61,6 @@ from hopsight.topology.graph import NONE
 from hopsight.topology.numbering import nic_in_cell, node_in_cell, numbering_of, rack_in_cell, rack_of_nic
 from hopsight.topology.routes import MAX_HOPS
 
-QUEUE_DROP = 0.1  # chosen: the least share that a full queue drops
 MOST_LOSSES = 6  # chosen: that are told, for each segment and each gap
 NO_LOSSES, NO_PASSAGES = np.zeros(0, LOST_PROBE), np.zeros(0, PASSAGE)
 
@@ -92,17 +92,24 @@ class Reader:
         mirrors = np.zeros(len(fabric) * (plan.segments["purpose"][0] == BASELINE), MIRROR)
         passages, passage_cells, losses, loss_cells, nics = _read(look, self._numbering.owner, mirrors)
         fold_losses(self._site.graph, self._numbering, losses, loss_cells)
-        lost = by_cell(losses, loss_cells)
+        _fold_passages(self._site.graph, self._numbering, passages, passage_cells)
+        lost, passed = by_cell(losses, loss_cells), by_cell(passages, passage_cells)
         if len(mirrors):
             counts = enumerate(fold_mirrors(self._numbering, mirrors))
             reached = by_cell(nics, fold_nics(self._site.graph, self._numbering, nics))
             return {
-                cell: Census(plan.prober, own, lost.get(cell, NO_LOSSES), heard.age_s, reached.get(cell, nics[:0]))
+                cell: Census(
+                    plan.prober,
+                    own,
+                    lost.get(cell, NO_LOSSES),
+                    heard.age_s,
+                    reached.get(cell, nics[:0]),
+                    passed.get(cell, NO_PASSAGES),
+                )
                 for cell, own in counts
                 if len(own) or cell in lost
             }
-        _fold_passages(self._site.graph, self._numbering, passages, passage_cells)
-        passed, times = by_cell(passages, passage_cells), (heard.age_s, plan.seconds, is_later)
+        times = heard.age_s, plan.seconds, is_later
         return {
             cell: Readings(plan.prober, passed.get(cell, NO_PASSAGES), lost.get(cell, NO_LOSSES), *times)
             for cell in sorted({*passed, *lost})
@@ -131,10 +138,22 @@ def _read(look, owner, mirrors):
                 filled = _add_passages(look, row, run, gaps, passages, own, filled)
             elif len(mirrors) and count_mirrors(look, row, run, gaps, mirrors):
                 reached.append(np.int32(run["nic"]))
-            if is_arm or (run["damaged"] and len(mirrors)):
+            if len(mirrors) and _stands_in(row, run):
+                filled = _add_passages(look, row, run, gaps, passages, own, filled)
+                for at in range(own, filled):
+                    node = passages[at]["node"]
+                    passage_cells[at] = owner[node if node != NONE else look.nic_switch[run["nic"]]]
+                own = filled
+            if is_arm or ((run["damaged"] or _stands_in(row, run)) and len(mirrors)):
                 told = _add_losses(look, row, number, run, gaps, owner, told_at, losses, loss_cells, told)
         passage_cells[own:filled] = row["ordered_by"]
     return passages[:filled], passage_cells[:filled], losses[:told], loss_cells[:told], np.array(reached, np.int32)
+
+
+@inner
+def _stands_in(row, run):
+    """The census has long runs only where the budget leaves next to nothing for arms."""
+    return row["purpose"] == BASELINE and run["length"] >= LONG and run["nic"] >= 0
 
 
 @inner
@@ -190,26 +209,44 @@ def _is_harmed_at_tor(run, gaps):
 def _add_passages(look, row, run, gaps, passages, own, filled):
     """Adds the run to its segment's rows, which begin at `own`. Returns where they now end. Until they are folded, a
     row's `rack` holds any NIC of that rack."""
-    arm, path, prober = look.arms[row["via"]], run["path"], len(look.egress) + look.prober
+    path, prober = run["path"], len(look.egress) + look.prober
+    number, foci = 2 * signed(row["traffic"]) + row["large"], -1
+    if row["purpose"] == OF_ARM:
+        number, foci = signed(look.arms[row["via"]]["number"]), signed(look.arms[row["via"]]["foci"])
     for place in range(1, run["gaps"]):
         point, before, after = gaps[place]["near"], gaps[place - 1], gaps[place]
         hop = point >> 1
-        if point & 1 or not arm["foci"] >> hop & 1 or not before["reached"] | after["reached"]:
+        if point & 1 or not foci >> hop & 1 or not before["reached"] | after["reached"]:
             continue
         behind = prober if hop == 0 else HOST if point == run["turn"] else path[hop - 1]
         ahead = prober if hop == run["hops"] - 1 else HOST if point + 2 == run["turn"] else path[hop + 1]
         has_nic = row["kind"] == NICS or ((behind == HOST or ahead == HOST) and _is_harmed_at_tor(run, gaps))
         nic, at = run["nic"] if has_nic else NONE, own
-        while at < filled and not _is_alike(passages[at], hop, behind, path[hop], ahead, nic):
+        # A long run that died just beyond a gap shows nothing of that gap, and would spoil the counts of the others.
+        is_stopped = _is_stopped_beyond(run, before) or _is_stopped_beyond(run, after)
+        while at < filled and not (
+            _is_alike(passages[at], hop, behind, path[hop], ahead, nic)
+            and (run["length"] < LONG or is_stopped == _were_stopped_beyond(passages[at]["counts"]))
+        ):
             at += 1
         passage, filled = passages[at], max(filled, at + 1)
-        passage["arm"], passage["rack"], passage["nic"], passage["hop"] = arm["number"], run["nic"], nic, hop
+        passage["arm"], passage["rack"], passage["nic"], passage["hop"] = number, run["nic"], nic, hop
         passage["behind"], passage["node"], passage["ahead"] = behind, path[hop], ahead
         if before["reached"]:
             _count(passage["counts"][BEFORE], before, run["length"])
         if after["reached"]:
             _count(passage["counts"][AFTER], after, run["length"])
     return filled
+
+
+@inner
+def _is_stopped_beyond(run, gap):
+    return run["length"] >= LONG and gap["reached"] != 0 and ones(gap["next"]) > ones(gap["passed"])
+
+
+@inner
+def _were_stopped_beyond(counts):
+    return counts[BEFORE, NEXT] > counts[BEFORE, DUE] or counts[AFTER, NEXT] > counts[AFTER, DUE]
 
 
 @inner
@@ -224,7 +261,8 @@ def _add_losses(look, row, number, run, gaps, owner, told_at, losses, cells, tol
     switches at both ends of its gap."""
     for place in range(run["gaps"]):
         gap, is_arm = gaps[place], row["purpose"] == OF_ARM
-        is_wanted = gap["shape"] == DAMAGED or is_arm
+        is_misplaced = _is_stopped_beyond(run, gap) and ones(gap["died"]) < ones(gap["next"])
+        is_wanted = gap["shape"] == DAMAGED or ((is_arm or _stands_in(row, run)) and not is_misplaced)
         if not (gap["reached"] and gap["died"] and is_wanted) or told_at[place] == MOST_LOSSES:
             continue
         told_at[place] += is_arm

@@ -17,6 +17,7 @@ from hopsight.topology.routes import MAX_HOPS
 # ingress copy and one AFTER it.
 BEFORE, AFTER = 0, 1
 LONG = 8  # chosen: in a run of so many probes, most have witnesses on both sides
+QUEUE_DROP = 0.1  # chosen: the least share that a full queue drops
 # What is counted at a gap.
 (
     RUNS,  # that reached it
@@ -139,6 +140,9 @@ class Census(NamedTuple):
     damaged: np.ndarray  # LOST_PROBE: those that were changed beside one of the cell's own switches
     age_s: float
     reached: np.ndarray = np.zeros(0, np.int32)  # its own NICs for which a run was `delivered`
+    # If its runs are LONG it stands in for arms, and `damaged` has all its losses.
+    # `arm` is twice the class, plus 1 if large.
+    passages: np.ndarray = np.zeros(0, PASSAGE)
 
 
 class Unmarked(NamedTuple):

@@ -6,13 +6,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from hopsight.base.jit import hot, inner
+from hopsight.base.jit import hot, inner, signed
 from hopsight.base.records import Part
 from hopsight.cluster.experiments import AFTER, DAMAGED, DIED, ENTIRE, HOST, PROBES
 from hopsight.localizer.experiments.gear import Gear, first_port, is_of_reply
 from hopsight.localizer.experiments.spell import CleanSpell
 from hopsight.localizer.experiments.table import EXIT, OUT, column_of, events_in, is_readable
-from hopsight.localizer.experiments.tags import FOLLOW, MOST_FLOWS, REPLAY, flow_of, role_of, site_of
+from hopsight.localizer.experiments.tags import FOLLOW, MOST_FLOWS, REPLAY, flow_of, is_of_census, role_of, site_of
 from hopsight.localizer.experiments.verdict import BACKGROUND, QUIET_SHARE, Finding, Sort
 from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER
@@ -196,6 +196,8 @@ def _add(gear, fault, row, now):
 def _count(gear, followed, passages, now):
     for row in passages:
         (node, sending, traffic), role = site_of(row["arm"]), role_of(row["arm"])
+        if is_of_census(row["arm"]):
+            node, role = signed(row["node"]), FOLLOW
         is_reply = is_of_reply(gear, row)
         level = (
             2 * gear.graph.level[gear.first_tor + row["rack"]] + 1 - row["hop"] if is_reply else np.int64(row["hop"])

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.jit import inner
-from hopsight.cluster.experiments import HOST
+from hopsight.cluster.experiments import HOST, LONG
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import LOWER, NONE, UPPER, Graph, ancestry, port_towards
@@ -89,6 +89,7 @@ class Gear(NamedTuple):
     links: np.ndarray  # LINK
     nodes: np.ndarray  # NODE
     policers: np.ndarray  # POLICER, by kind and node
+    has_only_census: bool  # the budget leaves next to nothing for arms
 
     @classmethod
     def of(cls, site: Site, now: float) -> "Gear":
@@ -104,7 +105,8 @@ class Gear(NamedTuple):
         nodes["has_chips"] = np.bincount(graph.owner, graph.chip) > 0
         nodes["is_stand_in"] = site.scope.folding.is_stand_in if site.scope.folding else False
         ancestors = ancestry(graph, fabric.first_tor)
-        return cls(graph, ancestors, int(fabric.first_tor), len(fabric), int(fabric.levels), links, nodes, policers)
+        sizes = int(fabric.first_tor), len(fabric), int(fabric.levels)
+        return cls(graph, ancestors, *sizes, links, nodes, policers, site.rates.census_run >= LONG)
 
     def neighbours(self, node: int, side: int) -> np.ndarray:
         graph = self.graph

@@ -18,7 +18,7 @@ from hopsight.localizer.experiments.gear import (
     missed_share,
     port_to,
 )
-from hopsight.localizer.experiments.tags import ABOVE, BELOW, SURVEY, role_of
+from hopsight.localizer.experiments.tags import ABOVE, BELOW, ROUTED, SURVEY, role_of
 from hopsight.topology.graph import LOWER, NONE, UPPER, is_above
 
 BLOCKING_RUNS, BLOCKING_S = 4, 0.12  # chosen: so many die, over three rounds, with none passing; an outage is shorter
@@ -187,3 +187,12 @@ def suspect_blocked(gear, ports, scores, new_s, score, now):
         if not (link["loss"] or gear.nodes[lower]["loss"] > LOUD or gear.nodes[upper]["loss"] > LOUD):
             scores[lower, ABOVE, 0] = max(scores[lower, ABOVE, 0], score + DEAD_SCORE * link["is_dead"])
             scores[upper, BELOW, 0] = max(scores[upper, BELOW, 0], (score + DEAD_SCORE / 2) * link["is_dead"])
+
+
+def suspect_dead_ways(gear: Gear, scores: np.ndarray, score: float) -> None:
+    """The same for a link on which only routed probes are known to die, at each end that no loopback can visit."""
+    ports = np.flatnonzero(gear.links["is_dead"])
+    ports = ports[np.isinf(gear.links["blocked_at"][ports]) & (gear.links["loss"][ports] == 0)]
+    ends = np.array([gear.graph.owner[ports], gear.graph.peer[ports]])
+    ends = ends[:, (gear.nodes["loss"][ends] < LOUD).all(axis=0)]
+    scores[ends[np.isinf(gear.nodes["cost"][ends])], ROUTED, 0] = score + DEAD_SCORE

@@ -12,7 +12,7 @@ from hopsight.localizer.experiments import design, doses, stems
 from hopsight.localizer.experiments.design import MARKED, NO_CONTROL, UNMARKED, WISH
 from hopsight.localizer.experiments.extent import Extents
 from hopsight.localizer.experiments.faults import Faults
-from hopsight.localizer.experiments.gear import COPIES, DECAP, Gear
+from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, Gear
 from hopsight.localizer.experiments.parts import PARTS
 from hopsight.localizer.experiments.policers import FULL_SHARE
 from hopsight.localizer.experiments.screen import HEADROOM, LOG_ROWS, NOISY, Screen
@@ -31,6 +31,7 @@ TRIAL_RATE, SLOW_TRIAL_RATE = (
 )  # measured: for a trial that may show a fault; and one that lingers, or is loud
 NEEDED_RATE = 10_000  # derived: the promised loss is then shown in a second. Beyond it a trial has no precedence
 LOOK_RATE = 9000  # chosen: with the baseline, through a site that has lost a probe or two
+FAINT_PROBES = 40_000  # derived: a loss that so many have not shown is too like what an unmarked twin meets on its way
 FAINT_LOOKS = 16  # chosen: in the whole fleet at once, for faint loss
 MARKED_WATCH_RATE, WATCH_RATE = 2500, 1300  # derived: for a noisy rack, as its baseline; to earn `healthy` in 5 s
 LEAD_RATE, LEAD_S, MOST_LEADS = 10_000, 0.25, 16  # derived: the promised loss takes 2.5 of a lost loopback's repeats
@@ -44,7 +45,9 @@ LONG_SHARES = (
     0.65,
     0.95,
 )  # chosen: of a trial's probes, as its losses lean to outages, neither way, and single ones
-WATCH_LONG_SHARE = 0.25  # chosen: of marked probes to a rack; only long runs show a policer, and a lost probe's way
+# Chosen: of marked probes to a rack, since only long runs show a policer; and below a loud fault, where only they can
+# tell its losses from others.
+WATCH_LONG_SHARES = 0.25, 0.6
 TWIN_RATIOS = 2.0, 0.3  # chosen: an unmarked twin costs no copies; for a trial that has lost a probe, and before
 UNMARKED_SHARE = 0.8  # chosen: of what the allowance for follow-up leaves beside the marked probes
 MOST_WISHES, MOST_ARMS = 400, 4096
@@ -154,18 +157,21 @@ class Dispatcher:
         wishes["rank"] = TRIAL_RANK + np.where(is_paged, 2, odds / ODDS_OF_RANK)
         lean = np.sign((trials["cut_runs"] - 2 * trials["whole_runs"]).round() // 2).astype(int)
         wishes["long_share"], wishes["ways"], wishes["is_refining"] = np.take(LONG_SHARES, lean + 1), 4, is_refining
-        wishes["long_share"][gear.nodes["is_mute"][trials["node"]] & (trials["sending"] == ROUTED)] = 1
+        wishes["long_share"][
+            gear.nodes["is_mute"][trials["node"]] & (trials["sending"] == ROUTED) & (trials["whole_runs"] < 0.5)
+        ] = 1
 
+        is_faint = self._trials.tables.gaps["probes"][slots].max(axis=(1, 2)) > FAINT_PROBES
         # A ToR's hosts need controls only once it is known where their probes are lost.
         controls, lost = (
-            np.where(now < trials["twins_marked_until"], MARKED, UNMARKED),
+            np.where((now < trials["twins_marked_until"]) | is_faint, MARKED, UNMARKED),
             self._trials.tables.gaps["promise"][slots] > 0,
         )
         at_hosts, is_eaten = (trials["sending"] == ROUTED) & (trials["node"] >= gear.first_tor), lost[:, OUT, BEFORE]
         has_lost_replies = lost[:, [BACK, POOLED]].any(axis=(1, 2))
         wishes["twins"] = np.where(at_hosts & ~is_eaten & ~has_lost_replies, NO_CONTROL, controls)
         wishes["twin_ratio"] = np.where(trials["promise"] > 0, *TWIN_RATIOS)
-        needs_mirror = is_eaten & (trials["whole_runs"] > 0.5)
+        needs_mirror = is_eaten & (trials["whole_runs"] > 0.5) & (is_loud | gear.nodes["copies_only_small"].any())
         wishes["uplinks"] = at_hosts * np.where(needs_mirror, MARKED, controls * has_lost_replies)
 
         # Where copies are scarce, marked probes need only show the place. Unmarked ones show the rate.
@@ -220,7 +226,9 @@ class Dispatcher:
         )
         wishes["rank"] += np.random.default_rng(int(self._dice[0])).random(len(sites)) / 10  # for turns at MOST_WISHES
         is_silent = (nodes["is_slow"] | nodes["is_mute"])[node]
-        wishes["long_share"] = (is_routed & wishes["is_marked"]) * np.where(is_silent, 1, WATCH_LONG_SHARE)
+        wishes["long_share"] = (is_routed & wishes["is_marked"]) * np.where(
+            is_silent, 1, np.take(WATCH_LONG_SHARES, screen.rack_floors[rack, traffic] > LOUD)
+        )
         wishes["ways"], wishes["is_single"] = np.where(is_routed & ~wishes["is_marked"], 1, 2), True
         return wishes[(wishes["rate"] > 0) & ~(wishes["is_marked"] & (tables.slot_of[node, sending, traffic] != NONE))]
 

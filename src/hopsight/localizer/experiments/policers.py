@@ -85,6 +85,8 @@ def note_passages(gear, passages, now):
                 gear.policers[REPLIES, node]["passed"] += (counts[DUE] + counts[NEXT]) / _nics(gear, row["rack"])
             elif row["rack"] == NONE and near < gear.switches:
                 is_explained = max(gear.nodes[near]["loss"], gear.nodes[far]["loss"]) > LOUD
+                # A run that is cut short by both of the next switch's policers seems cut short here.
+                is_explained |= max(gear.policers[DECAP, far]["limit"], gear.policers[COPIES, far]["limit"]) < np.inf
                 is_overrun = counts[DUE] > 4 * counts[NEXT] and not is_explained
                 _note(gear.policers[DECAP, near], counts[PROBES], counts[DIED], cut_short * is_overrun)
                 gear.policers[DECAP, near]["passed"] += counts[DUE] + counts[NEXT]

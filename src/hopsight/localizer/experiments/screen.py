@@ -229,8 +229,8 @@ def _raise(gear, screen, loss, usual, weight):
         screen.scores[entry, traffic] = min(
             screen.scores[entry, traffic] + weight * gain, screen.opens_at + HEADROOM + screen.handicaps[entry]
         )
-        if entry < len(screen.faint):  # a fault of its own that is not faint explains the loss as well as any other
-            others = floor + likely + likely_faint - _likely_faint_loss(screen, entry, traffic)
+        if entry < len(screen.faint):
+            others = floor + likely - own + likely_faint - _likely_faint_loss(screen, entry, traffic)
             faint = screen.faint[entry, traffic] + min(weight, 1) * math.log1p(_faint_loss(screen) / others)
             screen.faint[entry, traffic] = min(faint, screen.opens_at + FAINT_PRIOR + 1)
     loss["wants_replay"] = loss["is_pinned"] and not loss["is_marked"] and highest < 1 and loss["floor"] < usual
@@ -319,7 +319,15 @@ def add_passages(gear, screen, passages, now):
         tests_all = is_large and not has_long_runs(tag) and (row["rack"] == NONE or is_to_host)
         if is_to_host and gear.nodes[row["node"]]["is_mute"]:
             tests_all = False
-        _lower(screen, count, site_of(tag)[2], after[PROBES] / legs, probes, after[RUNS] * tests_all, now)
+        _lower(
+            screen,
+            count,
+            site_of(tag)[2],
+            after[PROBES] / legs,
+            probes,
+            max(after[RUNS] - after[DIED], 0) * tests_all,
+            now,
+        )
 
 
 @hot

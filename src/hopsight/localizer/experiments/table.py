@@ -56,6 +56,7 @@ from hopsight.localizer.experiments.tags import (
     UPLINK,
     flow_of,
     has_large_probes,
+    is_of_census,
     role_of,
     site_of,
 )
@@ -85,7 +86,7 @@ UNSEEN_MISSED, UNSEEN_DUE = 3, 300  # derived: a mirror that has missed none of 
 # looks like loss in the gap.
 MOST_NEXT = 0.35
 BEYOND_S = 1.0  # chosen: over which the loss just beyond a gap is measured, and its far mirror's
-BACKGROUND = 4e-5  # given: the most that two sound switches lose, one on each side of a gap
+BACKGROUND = 3e-5  # derived: the most that a sound switch loses, and half that for a rival whose twins seem spared
 MOST_MISPLACED = 0.25  # chosen: a reading is left out if loss just beyond may have put so many losses in it
 WITNESS_S = 0.06  # chosen: a round and a half. A run that died whole counts only if others got over its link so lately
 SPELL_S = 0.07  # chosen: over a round, so that one moment is never two spells
@@ -139,7 +140,9 @@ STEADY = np.dtype([("odds", "f4"), ("gain", "f4")])  # that most long runs lose 
 GAP = np.dtype(
     [
         ("spell_at", "f8"),
+        ("whole_at", "f8"),
         ("spells", "i4"),
+        ("whole_spells", "i4"),  # those in which a run was lost whole
         ("steady", "f4"),
         ("promise", "f4"),  # the log of the odds that probes are being lost in it. Its counts begin again under 0
         ("probes", "f4"),  # these two are the sums of its counts
@@ -164,7 +167,7 @@ class Tables(NamedTuple):
     steady: np.ndarray  # STEADY, by leg, gap, ENTRY or EXIT, and column
     controls: np.ndarray  # CONTROL, by leg, gap and the rival's column
     uplinks: np.ndarray  # CONTROL, by column: what UPLINK arms have sent over it
-    unpinned: np.ndarray  # scratch: the slots of the ROUTED trials above the racks
+    unpinned: np.ndarray  # scratch: the slots of the trials that share their probes
 
     @classmethod
     def of(cls, site: Site, slots: int) -> "Tables":
@@ -195,7 +198,8 @@ def column_of(gear, node, other, nic):
 @inner
 def _clear_gap(gear, tables, slot, leg, gap):
     summary = tables.gaps[slot, leg, gap]
-    summary["spells"] = summary["steady"] = summary["promise"] = summary["probes"] = summary["misplaced"] = 0
+    summary["spells"] = summary["whole_spells"] = 0
+    summary["steady"] = summary["promise"] = summary["probes"] = summary["misplaced"] = 0
     for column in _columns(gear, tables.trials[slot]["node"]):
         control = tables.controls[slot, leg, gap, column]
         control["odds"] = min(control["odds"], 0)
@@ -292,7 +296,7 @@ def _add_compared(control, counts, events):
 
 
 @hot
-def _add_own(gear, tables, slot, row, leg, gap):
+def _add_own(gear, tables, slot, row, leg, gap, now):
     counts, trial, missed = row["counts"][gap], tables.trials[slot], missed_at(gear, row, gap)
     hit = counts[SINGLE] + counts[SEVERAL] + counts[ENTIRE] * (counts[SEVERAL] > 0)
     steady = hit * math.log(STEADY_SHARE / FULL_SHARE)
@@ -317,9 +321,13 @@ def _add_own(gear, tables, slot, row, leg, gap):
     for column in (UPLINKS, MIRROR):
         compared = counts[ENTIRE] if column == MIRROR else events_in(counts)
         _add_compared(tables.controls[slot, leg, gap, column], counts, compared)
+    if has_large_probes(row["arm"]):  # they count as lost only while their hosts answer, as would those in the dark
+        _add_control(tables.controls[slot, leg, gap, MIRROR], counts[DUE], counts[RUNS] - counts[ENTIRE], 0.0)
     tables.controls[slot, leg, gap, MIRROR]["control_events"] += counts[DARK] * (
         counts[DARK] > 3 * missed**3 * counts[RUNS] + 1
     )
+    if counts[ENTIRE] and now - summary["whole_at"] > SPELL_S:
+        summary["whole_spells"], summary["whole_at"] = summary["whole_spells"] + 1, now
     events = events_in(counts) + counts[DAMAGED]
     if events:
         trial["has_news"] = tables.gaps[slot, leg, gap]["has_news"] = True
@@ -365,10 +373,12 @@ def _read_own(gear, tables, slot, row, leg, gap, now):
     column = column_of(gear, node, rival, NONE)
     if column != UNKNOWN and now < tables.controls[slot, leg, gap, column]["tainted_until"]:
         return
-    if column != UNKNOWN or rival == HOST or row["counts"][gap, DAMAGED]:
-        _add_own(gear, tables, slot, row, leg, gap)
+    # Late replies come one by one, so only the loopbacks that POOLED is compared with can tell a full queue.
+    is_late = row["behind"] == HOST and gear.nodes[node]["is_slow"]
+    if (column != UNKNOWN or rival == HOST or row["counts"][gap, DAMAGED]) and not is_late:
+        _add_own(gear, tables, slot, row, leg, gap, now)
     if row["behind"] == HOST and now >= tables.controls[slot, POOLED, gap, UNKNOWN]["tainted_until"]:
-        _add_own(gear, tables, slot, row, np.int64(POOLED), gap)
+        _add_own(gear, tables, slot, row, np.int64(POOLED), gap, now)
 
 
 @inner
@@ -392,6 +402,7 @@ def _read_unpinned(gear, tables, slot, row, now):
     """Hashing deals routed probes out at random, so all of them serve every such trial: as its own or as its twins."""
     trial, leg = tables.trials[slot], BACK if is_of_reply(gear, row) else OUT
     is_alike = has_large_probes(row["arm"]) == has_large_copies(gear, np.int64(trial["node"]))
+    is_alike = is_of_census(row["arm"]) or (is_alike and trial["node"] < gear.first_tor)
     is_alike &= trial["traffic"] == site_of(row["arm"])[2]
     for gap in range(2 if is_alike and gear.graph.level[row["node"]] == gear.graph.level[trial["node"]] else 0):
         if row["node"] == trial["node"]:
@@ -404,11 +415,15 @@ def _read_unpinned(gear, tables, slot, row, now):
 def add_passages(gear, tables, passages, now):
     unpinned = 0
     for slot, trial in enumerate(tables.trials):
-        if trial["stage"] != FREE and trial["sending"] == ROUTED and trial["node"] < gear.first_tor:
+        if (
+            trial["stage"] != FREE
+            and trial["sending"] == ROUTED
+            and (trial["node"] < gear.first_tor or gear.has_only_census)
+        ):
             tables.unpinned[unpinned], unpinned = slot, unpinned + 1
     for row in passages:
         (node, sending, traffic), role = site_of(row["arm"]), role_of(row["arm"])
-        if row["rack"] != NONE and row["node"] < gear.first_tor:
+        if row["rack"] != NONE and (row["node"] < gear.first_tor or is_of_census(row["arm"])):
             for slot in tables.unpinned[: unpinned * (row["node"] != NONE and role in (OWN, TWIN))]:
                 _read_unpinned(gear, tables, slot, row, now)
             continue
@@ -508,7 +523,7 @@ def _was_policed(gear, tables, slot, gap, column, now):
 def _close_gap(gear, tables, slot, leg, gap, seconds, now):
     summary, kept = tables.gaps[slot, leg, gap], math.exp(-seconds / MOMENT_S)
     # Loss just beyond the gap that has ended would go on hiding loss in it.
-    is_spoilt = summary["misplaced"] > 1 + 3 * _misplaced_lately(summary) * summary["probes"] or summary["stopped"] > 0
+    is_spoilt = summary["misplaced"] > 1 + 3 * _misplaced_lately(summary) * summary["probes"] or summary["stopped"] > 1
     for column in _columns(gear, tables.trials[slot]["node"]):
         if _compare(tables.controls[slot, leg, gap, column], seconds, kept, now) and column != MIRROR:
             is_spoilt |= column < 0 or events_in(tables.counts[slot, leg, gap, gap, column]) > 1

@@ -22,6 +22,7 @@ FOLLOW = 6  # through a fault that has been shown
 REPLAY = 7  # a lost probe's flow again
 
 MOST_FLOWS = 8
+OF_CENSUS = 2  # and that given to the census, where it must stand in for arms
 FOR_RATE = 1  # the flow of an unmarked OWN arm, and of its twin, that measure a fault's rate
 
 
@@ -44,6 +45,11 @@ def role_of(tag):
 @step
 def flow_of(tag):
     return tag >> 5 & MOST_FLOWS - 1
+
+
+@step
+def is_of_census(tag):
+    return role_of(tag) == OWN and flow_of(tag) == OF_CENSUS
 
 
 @step

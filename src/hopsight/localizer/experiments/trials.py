@@ -29,7 +29,6 @@ from hopsight.localizer.experiments.findings import take_in
 from hopsight.localizer.experiments.gear import Gear
 from hopsight.localizer.experiments.screen import MOST_QUEUED, NOISY, Screen, put_down_to_queues
 from hopsight.localizer.experiments.table import (
-    BACK,
     ENTRY,
     FREE,
     MIRROR,
@@ -50,7 +49,7 @@ from hopsight.topology.graph import NONE, UPPER, ports_of
 SLOTS = 96  # chosen: more than the allowance of marked probes can serve at once
 FAINT_SLOTS = 12  # derived: what that allowance serves in full. While so many are in use, faint loss waits
 SHORTEST_S, LONGEST_S = 0.45, 15.0  # derived: until the first readings are in. Chosen: the screen may then open it anew
-FAINT_LONGEST_S = 45.0  # derived: the same for faint loss, which takes some 400,000 probes to tell from background
+FAINT_LONGEST_S = 45.0  # derived: the same for faint loss, which takes some 300,000 probes to tell from background
 REFINING_S = 5.0  # chosen: half the time that a page has to become precise
 CLEARED_SCORE = 1.5  # chosen: a trial that has lost nothing ends once the screen's score is so low
 PROMISING, DOUBTED = 2.5, 7.0  # derived: the promise of two losses close together, and of four
@@ -107,6 +106,7 @@ class Trials:
             if (slot := self._open(site := (node, sending, traffic), now)) != NONE and is_unhealthy[site]:
                 trials[slot]["lingers_until"] = now + ACTIVE_S
         is_due = (self._screen.faint_sites > self._screen.opens_at) & (self.tables.slot_of == NONE) & may_be_tried
+        is_due[:, :ROUTED] &= np.isfinite(nodes["cost"])[:, None, None]
         room = max(math.ceil(FAINT_SLOTS * self._site.scope.share) - np.count_nonzero(trials["stage"]), 0)
         for node, sending, traffic in np.argwhere(is_due[: self._gear.switches])[:room].tolist():
             self._open((node, sending, traffic), now)
@@ -172,8 +172,7 @@ class Trials:
     def _judge(self, slot: int, now: float) -> None:
         tables, waits = self.tables, []
         for leg, gap in np.argwhere(tables.gaps[slot]["spells"] >= SPELLS).tolist():
-            if (counts := self._gap(slot, leg, gap, now)) is None:
-                continue
+            counts = self._gap(slot, leg, gap, now)
             found = verdict(counts, self._site.alerting.critical)
             wait = self._accept(slot, leg, gap, counts, found, now) if isinstance(found, Finding) else found
             if wait is None:
@@ -183,13 +182,10 @@ class Trials:
         if waits and slot not in self.refined:
             self.waits[slot] = max(waits, key=lambda wait: wait is not Wait.losses)
 
-    def _gap(self, slot: int, leg: int, gap: int, now: float) -> Gap | None:
-        """None if nothing could be made of it."""
+    def _gap(self, slot: int, leg: int, gap: int, now: float) -> Gap:
         tables, gear, graph = self.tables, self._gear, self._site.graph
         node, sending = tables.trials[slot][["node", "sending"]].item()
         ports, uplinks, is_tor = ports_of(graph, node), ports_of(graph, node, UPPER), node >= gear.first_tor
-        if is_tor and leg == BACK and gear.nodes["is_slow"][node]:
-            return None  # late replies come one by one, so only loopbacks can tell a full queue
         summary = tables.gaps[slot, leg, gap]
         columns, controls = [*range(len(ports)), UNKNOWN], tables.controls[slot, leg, gap]["odds"]
         counts, peers = tables.counts[slot, leg, gap][:, columns], graph.peer[ports.start : ports.stop]
@@ -214,6 +210,7 @@ class Trials:
             else math.inf,
             (min(controls[UNKNOWN], controls[UPLINKS]), is_blocked.mean()) if leg == POOLED else None,
             tuple(tables.trials[slot]["unmarked"].tolist()),
+            int(summary["whole_spells"]),
         )
 
     def _accept(self, slot: int, leg: int, gap: int, counts: Gap, found: Finding, now: float) -> Wait | None:
@@ -249,7 +246,7 @@ class Trials:
         """Rows of LOST_PROBE that its last verdict counted, the surest first."""
         gear, graph, (node, sending, _) = self._gear, self._site.graph, fault.site
         rows = join([np.zeros(0, LOST_PROBE), *(rows for at, rows in self._losses if at >= fault.counted_from)])
-        is_shared = sending == ROUTED and node < gear.first_tor  # the probes of any site's routed arms count for it
+        is_shared = sending == ROUTED and (node < gear.first_tor or gear.has_only_census)  # see `table._read_unpinned`
         rows = rows[np.isin(role_of.py_func(rows["arm"]), (OWN, TWIN if is_shared else OWN_PORT))]
         is_alike = np.equal(fault.site, np.transpose(site_of.py_func(rows["arm"])))
         rows = rows[is_alike[:, int(is_shared) :].all(axis=1)][::-1]

@@ -23,12 +23,13 @@ from hopsight.cluster.experiments import (
     LONG_RUNS,
     PARTIAL,
     PROBES,
+    QUEUE_DROP,
     RUNS,
     SEVERAL,
     SINGLE,
     TAIL,
 )
-from hopsight.localizer.experiments.table import BACKGROUND, ENTRY, EXIT, MISPLACED
+from hopsight.localizer.experiments.table import BACKGROUND, ENTRY, EXIT, FULL_SHARE, MISPLACED
 from hopsight.topology.graph import NONE
 
 QUIET_SHARE = 0.2  # given: of `alerting.critical`; loss at this rate never pages
@@ -54,6 +55,7 @@ POOLED_ODDS = 6.0  # chosen: from each of the two controls for lost replies, and
 PATTERN_ODDS = 8.0  # chosen: against a full queue or a token bucket
 STEADY_ODDS = 16.0  # chosen: for a port losing from most of its runs. Those of one moment are not independent
 QUEUE_ODDS, QUEUE_SPELLS = 16.0, 10  # chosen: for a full queue
+SPELL_HITS = 4  # chosen: up to so many runs with a loss in each spell are taken to be independent
 QUEUE_HITS = 0.35  # chosen: the most that it hits, of all long runs
 # Derived: of runs with a loss, those that lose several; at up to 1% at random, and in a queue that drops 10% or more.
 SEVERAL_SHARES = 0.1, 0.8
@@ -85,6 +87,7 @@ class Gap(NamedTuple):
     pooled: tuple[float, float] | None = None
     # Unmarked loopbacks through the switch, and as many through its siblings: those sent each way, and lost by each.
     unmarked: tuple[float, float, float] = 0.0, 0.0, 0.0
+    whole_spells: int = SPELLS  # those in which a run was lost whole
 
 
 class Place(NamedTuple):
@@ -204,6 +207,8 @@ def _columns_of(gap: Gap, place: Place) -> np.ndarray | slice:
 def _by_pattern(gap: Gap, sort: Sort, own: np.ndarray) -> Sort | None:
     """What the other probes of the runs show it to be, if they do."""
     if sort is Sort.outage:
+        if gap.whole_spells < SPELLS:
+            return None
         cut = max(own[PARTIAL] - BACKGROUND * own[PROBES], 0) + own[SEVERAL] + own[TAIL]
         return sort if _odds_of(own[ENTIRE], cut, *WHOLE_SHARES) >= PATTERN_ODDS <= gap.mirror_odds + 2 else None
     if sort is Sort.damage or (gap.steady >= STEADY_ODDS and 2 * own[TAIL] < own[SINGLE] + own[SEVERAL]):
@@ -214,10 +219,22 @@ def _by_pattern(gap: Gap, sort: Sort, own: np.ndarray) -> Sort | None:
         return sort
     alone = own[LONELY] + own[SINGLE] * math.log(1 - SEVERAL_SHARES[0])
     alone += own[SEVERAL] * math.log(SEVERAL_SHARES[0] / SEVERAL_SHARES[1])
-    if alone >= PATTERN_ODDS:
+    is_sparse = own[SINGLE] + own[SEVERAL] <= SPELL_HITS * gap.spells
+    if alone >= PATTERN_ODDS or (is_sparse and _odds_of_steady_loss(own) >= PATTERN_ODDS):
         return sort
-    is_queue = alone <= -QUEUE_ODDS and gap.spells >= QUEUE_SPELLS and gap.steady < STEADY_ODDS / 2
+    is_queue = not gap.pooled and alone <= -QUEUE_ODDS and gap.spells >= QUEUE_SPELLS and gap.steady < STEADY_ODDS / 2
     return Sort.queue if is_queue and own[SINGLE] + own[SEVERAL] < QUEUE_HITS * own[LONG_RUNS] else None
+
+
+def _odds_of_steady_loss(own: np.ndarray) -> float:
+    """For loss at random, at the measured rate, against the full queue that is most like it. Runs of a dozen probes
+    that lose a few percent show too little by their lone losses, or by how many are hit; together those do."""
+    runs, hit = own[LONG_RUNS], own[SINGLE] + own[SEVERAL]
+    rate, length = own[DIED] / own[PROBES], own[PROBES] / own[RUNS]
+    if runs < own[RUNS] or not (FULL_SHARE * runs < hit < runs and rate < QUEUE_DROP):
+        return 0.0
+    lone = (length * it * (1 - it) ** (length - 1) / (1 - (1 - it) ** length) for it in (rate, QUEUE_DROP))
+    return _odds_of(hit, runs - hit, hit / runs, FULL_SHARE) + _odds_of(own[SINGLE], own[SEVERAL], *lone)
 
 
 def _odds_of(these: float, others: float, share: float, rival_share: float) -> float:

@@ -85,7 +85,11 @@ class Watch:
                     self._numbers[sender] = message.number
                 case Census():
                     policers.note_census(gear, message.mirrors, now)
-                    rows["marked"].append(message.damaged)
+                    passed, lost = (
+                        ways.as_arms(message) if gear.has_only_census else (message.passages, message.damaged)
+                    )
+                    rows["passages"].append(passed)
+                    rows["marked"].append(lost)
                     self.hosts.add_census(message, now)
                     self.stopped.life.add_census(message, now)
                 case messages.Baseline() if sender in self.site.fabric.prober_names:
@@ -157,6 +161,7 @@ class Watch:
         screen.advance(gear, self.screen, self._pods, seconds)
         self.scores = scores = self.screen.sites.copy()
         links.suspect_blocked(gear, self._troubled, scores, NEW_BLOCK_S, self.screen.opens_at + 1, now)
+        links.suspect_dead_ways(gear, scores, self.screen.opens_at)
         if self.is_unpinnable.any():
             moved = scores[:, : BELOW + 1] * self.is_unpinnable[..., None]
             scores[:, ROUTED] = np.maximum(scores[:, ROUTED], moved.max(axis=1))
@@ -231,6 +236,7 @@ class Watch:
             for node in range(gear.first_tor):
                 is_cut_off = np.isinf(nodes["cost"][gear.neighbours(node, LOWER)]).all()
                 self.is_unpinnable[node, BELOW] = is_cut_off and now - nodes["routed_at"][node] < SILENT_S
+        self.is_unpinnable[: gear.switches] |= gear.has_only_census
         self._choose_watched(now)
 
     def _choose_watched(self, now: float) -> None:

@@ -1,10 +1,24 @@
-"""Fills in the switch that a routed probe was sent to, where no copy shows it and the topology leaves only one."""
+"""Completes the readings of routed probes.
+
+The switch that one was sent to is filled in where no copy shows it and the topology leaves only one.
+"""
 
 import numpy as np
 
 from hopsight.base.jit import hot, inner
+from hopsight.cluster.experiments import Census
 from hopsight.localizer.experiments.gear import first_port
+from hopsight.localizer.experiments.tags import OF_CENSUS, OWN, ROUTED, tag_of
 from hopsight.topology.graph import LOWER, NONE, is_above
+
+
+def as_arms(census: Census) -> tuple[np.ndarray, np.ndarray]:
+    """Its passages and losses, with the tags of arms to all racks."""
+    passages, losses = census.passages.copy(), census.damaged.copy()
+    kinds = 2 * losses["traffic"].astype(int) + losses["large"]
+    for rows, kind in ((passages, passages["arm"]), (losses, kinds)):
+        rows["arm"] = tag_of.py_func(0, ROUTED, kind >> 1, OWN, 1, kind & 1, OF_CENSUS)
+    return passages, losses
 
 
 @inner
