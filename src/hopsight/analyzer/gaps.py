@@ -173,8 +173,7 @@ def _with_no_egress_copy(run, traces, seen, probes):
 @inner
 def _doubt_near_silent_host(run, gaps, place, traces, seen, erspan, is_large):
     """With no reply to show that a probe passed, a lost copy would look like a lost probe. So at the ToR only its
-    numbering of its copies shows a loss, or else the lack of both;
-    and at the host, only the shape that a policer leaves. A run of small probes
+    numbering of its copies shows a loss; and at the host, only the shape that a policer leaves. A run of small probes
     that left no copy at the ToR at all is just counted, since that is how a dead ToR shows."""
     gap, to_tor = gaps[place], run["turn"] - 2
     if gap["far"] == run["turn"]:
@@ -184,11 +183,8 @@ def _doubt_near_silent_host(run, gaps, place, traces, seen, erspan, is_large):
         return
     last = gaps[place + (gap["far"] == to_tor)]
     has_egress_copies = last["far"] == to_tor + 1 and last["copied"] != 0
-    is_numbered = erspan[run["path"][run["outward"]]] >= 2
-    if run["length"] < LONG or not has_egress_copies or not (is_numbered or gap["far"] == to_tor):
+    if run["length"] < LONG or not has_egress_copies or erspan[run["path"][run["outward"]]] < 2:
         gap["reached"], gap["spoilt"] = 0, 0
-        return
-    if not is_numbered:  # both copies are missing; those that lack only the second show how often chance does that
         return
     gap["died"], gap["next"] = _with_no_egress_copy(run, traces, seen, gap["died"]), 0
     gap["shape"] = shape_of(gap["reached"], gap["died"], gap["copied"], run["length"])

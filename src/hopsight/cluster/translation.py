@@ -60,15 +60,12 @@ def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int
         case ArmOrders() if not cell.keeps_all:
             return _with_rules(message._replace(arms=_arms(message.arms, cell)), cell)
         case Readings():
-            tables = dict.fromkeys(("behind", "node", "ahead"), cell.nodes)
-            ways = np.column_stack([message.passages[name] for name in tables])
-            passages = pick(message.passages, ~cell.lacks_a_link_of(ways))
-            passages = _rows(passages, rack=cell.racks, nic=cell.nics, **tables)
+            passages = _passages(message.passages, cell)
             return message._replace(passages=passages, losses=_lost_probes(message.losses, fleet, cell))
         case Census():
             mirrors, reached = _rows(message.mirrors, node=cell.nodes), remaining(cell.nics, message.reached)
-            damaged = _lost_probes(message.damaged, fleet, cell)
-            return message._replace(mirrors=mirrors, damaged=damaged, reached=reached)
+            damaged, passages = _lost_probes(message.damaged, fleet, cell), _passages(message.passages, cell)
+            return message._replace(mirrors=mirrors, damaged=damaged, reached=reached, passages=passages)
         case Unmarked():
             tallies = with_paths(_rows(message.tallies, rack=cell.racks, nic=cell.nics), path=cell)
             return message._replace(tallies=tallies, losses=_lost_probes(message.losses, fleet, cell))
@@ -189,6 +186,12 @@ def _arms(arms: np.ndarray, cell: Renumbering) -> np.ndarray:
         is_of_kind = arms["kind"] == kind
         arms["first"][is_of_kind] = renumbered(table, arms["first"][is_of_kind])
     return pick(arms, (arms["kind"] == SWITCHES) | (arms["first"] != NONE))
+
+
+def _passages(passages: np.ndarray, cell: Renumbering) -> np.ndarray:
+    tables = dict.fromkeys(("behind", "node", "ahead"), cell.nodes)
+    ways = np.column_stack([passages[name] for name in tables])
+    return _rows(pick(passages, ~cell.lacks_a_link_of(ways)), rack=cell.racks, nic=cell.nics, **tables)
 
 
 def _lost_probes(losses: np.ndarray, fleet: Renumbering, cell: Renumbering) -> np.ndarray:

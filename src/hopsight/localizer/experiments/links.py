@@ -9,7 +9,21 @@ import math
 import numpy as np
 
 from hopsight.base.jit import hot, inner
-from hopsight.cluster.experiments import AFTER, BEFORE, DIED, DUE, ENTIRE, HOST, LONG, NEXT, PARTIAL, PROBES, RUNS, TAIL
+from hopsight.cluster.experiments import (
+    AFTER,
+    BEFORE,
+    DIED,
+    DUE,
+    ENTIRE,
+    HOST,
+    LONG,
+    MISSED,
+    NEXT,
+    PARTIAL,
+    PROBES,
+    RUNS,
+    TAIL,
+)
 from hopsight.localizer.experiments.gear import (
     LOUD,
     first_port,
@@ -89,7 +103,8 @@ def _would_show_life(gear, port):
 def _note_routed_deaths(gear, node, side, tor, counts, now):
     """No copy shows which way they were sent. They count for a blocked link if it is the only one that they could have
     taken, and nothing else there could have killed them; or for all, if all are blocked."""
-    ways = stopped = 0
+    # Where answered probes lack their copies, those for silent hosts seem to have died.
+    ways, stopped, died = 0, 0, max(counts[DIED] - counts[MISSED], 0)
     are_others_clear = gear.nodes[node]["loss"] < LOUD
     for port in range(first_port(gear, node, side), first_port(gear, node, side + 1)):
         if _leads_on(gear, port, side, tor):
@@ -103,7 +118,7 @@ def _note_routed_deaths(gear, node, side, tor, counts, now):
     for port in range(first_port(gear, node, side), first_port(gear, node, side + 1)):
         link = gear.links[port]
         if _leads_on(gear, port, side, tor) and _is_stopped(link, now) and _would_show_life(gear, port):
-            _add_routed_deaths(link, counts[DIED] / stopped, counts[PROBES] / ways, now)
+            _add_routed_deaths(link, died / stopped, counts[PROBES] / ways, now)
 
 
 @inner

@@ -155,7 +155,7 @@ class Dispatcher:
             0, HEADROOM + 3
         )
         wishes["rank"] = TRIAL_RANK + np.where(is_paged, 2, odds / ODDS_OF_RANK)
-        lean = np.sign((trials["cut_runs"] - 2 * trials["whole_runs"]).round() // 2).astype(int)
+        lean = np.sign((trials["cut_runs"] - 2 * trials["whole_runs"]).round()).astype(int)
         wishes["long_share"], wishes["ways"], wishes["is_refining"] = np.take(LONG_SHARES, lean + 1), 4, is_refining
         wishes["long_share"][
             gear.nodes["is_mute"][trials["node"]] & (trials["sending"] == ROUTED) & (trials["whole_runs"] < 0.5)
@@ -212,7 +212,7 @@ class Dispatcher:
         is_noisy = (
             (now < nodes["noisy_until"][node]) | nodes["is_slow"][node] | (screen.rack_floors[rack, traffic] > NOISY)
         )
-        is_noisy |= watched[node, sending, traffic] >= MARKED_WATCH_RATE
+        is_noisy |= (watched[node, sending, traffic] >= MARKED_WATCH_RATE) & (screen.queued[rack, traffic] == 0)
         wishes["is_marked"] = np.where(
             is_routed, is_noisy | (node < gear.first_tor), nodes["cost"][node] >= stems.QUIET
         )

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.jit import hot, inner
-from hopsight.cluster.experiments import AFTER, DAMAGED, DIED, ENTIRE, HOST, PROBES, RUNS, TAIL
+from hopsight.cluster.experiments import AFTER, DAMAGED, DIED, ENTIRE, HOST, PROBES, RUNS, SINGLE, TAIL
 from hopsight.localizer.experiments.gear import DECAP, LOUD, first_port
 from hopsight.localizer.experiments.parts import (
     EAST_WEST,
@@ -274,6 +274,8 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
                 rack = row["path"][row["outward_hops"]] - gear.first_tor
                 screen.replies[rack, row["traffic"], 0] += 1
                 loss["floor"] = screen.reply_floors[rack, row["traffic"]]
+            elif row["nic"] != NONE and row["last"] == 2 * row["outward_hops"] - 2 and row["shape"] != SINGLE:
+                loss["floor"] = screen.queued[row["path"][row["outward_hops"]] - gear.first_tor, row["traffic"]]
         elif row["nic"] != NONE:
             tor = gear.graph.owner[gear.graph.nic_port[row["nic"]]]
             rack, traffic = tor - gear.first_tor, row["traffic"]

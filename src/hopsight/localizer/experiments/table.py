@@ -36,6 +36,7 @@ from hopsight.cluster.experiments import (
 )
 from hopsight.localizer.experiments.gear import (
     SETTLED_S,
+    SILENT_S,
     first_port,
     has_large_copies,
     is_blocked,
@@ -497,12 +498,14 @@ def _compare(control, seconds, kept, now):
 
 
 @inner
-def _weigh_uplinks(gear, tables, slot, kept):
+def _weigh_uplinks(gear, tables, slot, kept, now):
     """Replies take any uplink that is open, so their control is only as good as that of the one probed least."""
     node, probes, runs, ways = tables.trials[slot]["node"], np.inf, np.inf, 0
     for port in range(first_port(gear, node, UPPER), first_port(gear, node, LOWER)):
         uplink = tables.uplinks[slot, port - first_port(gear, node, UPPER)]
-        if not is_blocked(gear, port) or gear.links[port]["is_dead"]:
+        link, down = gear.links[port], gear.links[gear.graph.far_port[port]]
+        is_routed = max(link["routed_at"], down["routed_at"]) > now - SILENT_S  # its leaf may end no IP-in-IP
+        if not is_blocked(gear, port) or link["is_dead"] or is_routed:
             probes, runs, ways = min(probes, uplink["control"]), min(runs, uplink["control_runs"]), ways + 1
         _fade(uplink, kept)
     control = tables.controls[slot, POOLED, AFTER, UPLINKS]
@@ -550,7 +553,7 @@ def close_pass(gear, tables, seconds, now):
         if trial["stage"] == FREE:
             continue
         if trial["sending"] == ROUTED:
-            _weigh_uplinks(gear, tables, slot, math.exp(-seconds / MOMENT_S))
+            _weigh_uplinks(gear, tables, slot, math.exp(-seconds / MOMENT_S), now)
         trial["promise"] = 0
         for leg in range(LEGS if trial["sending"] == ROUTED else 1):
             for gap in (BEFORE, AFTER):

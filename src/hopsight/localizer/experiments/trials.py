@@ -136,7 +136,7 @@ class Trials:
         if slot in self.refined or probes < QUEUE_PROBES or mixed < 3 * (lone + 1):
             return False
         lost, sent = self._screen.racks[trial["node"] - self._gear.first_tor, trial["traffic"]]
-        return bool(lost < 1.3 * MOST_QUEUED * sent)
+        return bool(lost - math.sqrt(lost) < MOST_QUEUED * sent)
 
     def _is_done(self, slot: int, score: float, now: float) -> bool:
         trial = self.tables.trials[slot]
