@@ -46,8 +46,9 @@ def odds_of_health(gear, screen, promised, now):
         for entry in range(passed.shape[1]):
             for traffic in range(passed.shape[2]):
                 credit = gain * max(passed[period, entry, traffic], 0) * is_known
-                # A loss brings more probes. Scaling their period down would make the loss count for less.
                 odds = min(credit - lost[period, entry, traffic], PERIOD_ODDS)
+                if odds < 0:  # by the baseline alone: a loss brings more probes, which must not make it count for less
+                    odds *= PERIOD_ODDS / max(gain * screen.paces[entry, traffic] * PERIOD_S, PERIOD_ODDS)
                 by_entry[0, entry, traffic] += odds
                 by_entry[1, entry, traffic] += min(credit, PERIOD_ODDS)
                 by_entry[2, entry, traffic] += odds * PERIODS / OUTLOOK_PERIODS * (0 < age <= OUTLOOK_PERIODS)
