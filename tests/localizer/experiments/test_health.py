@@ -20,7 +20,7 @@ def odds_after(periods: list[tuple[int, int]], known_loss: float = 0.0) -> float
     for period, (passed, lost) in enumerate(periods):
         now, rows = 100 + (period + 0.5) * PERIOD_S, np.zeros(lost, LOST_PROBE)
         rows["nic"], rows["hops"], rows["path"][:, 1], rows["probes"] = NONE, 3, TOR, 1
-        screen.passed[period_of(now)] = passed
+        screen.passed[period_of.py_func(now)] = passed
         add_losses(gear, screen, rows, False, Tables.of(site, 1).slot_of, now)
     return float(odds_of_health(gear, screen, site.promise.loss, now)[0, TOR, ABOVE, 0])
 

@@ -26,6 +26,7 @@ from hopsight.cluster.experiments import (
 )
 from hopsight.localizer.experiments.gear import (
     LOUD,
+    Gear,
     first_port,
     is_heard,
     is_of_reply,

@@ -69,7 +69,7 @@ OUT, BACK, POOLED, LEGS = range(4)
 ENTRY, EXIT = BEFORE, AFTER  # the two ports of a passage. A gap's rival is at the port with the same number
 # What a table counts, beside some of a reading's counts, which keep their numbers.
 MISPLACED = NEXT  # losses that are expected there only because a copy is missing
-KEPT = (RUNS, LONG_RUNS, PROBES, DIED, SINGLE, SEVERAL, TAIL, ENTIRE, PARTIAL, DAMAGED, LONELY)
+KEPT = (RUNS, LONG_RUNS, PROBES, LONG_PROBES, DIED, SINGLE, SEVERAL, TAIL, ENTIRE, PARTIAL, DAMAGED, LONELY)
 COUNTED = max(*KEPT, MISPLACED) + 1
 # Beside a column for each port, a table has these. The first has the counts whose port is not known. The other two
 # have only a control: loopbacks over a ToR's uplinks, for lost replies; and for its mirror being dark.
@@ -312,7 +312,7 @@ def _add_own(gear, tables, slot, row, leg, gap, now):
         # An arm for a whole rack names a NIC only where it lost something.
         sent_by = UNKNOWN if other == HOST and role_of(row["arm"]) != OWN_PORT else column
         for counted in KEPT:
-            is_sent = counted <= PROBES
+            is_sent = counted <= LONG_PROBES
             tables.counts[slot, leg, gap, end, sent_by if is_sent else column, counted] += counts[counted]
         tables.counts[slot, leg, gap, end, column, MISPLACED] += misplaced
         tables.steady[slot, leg, gap, end, sent_by]["gain"] += steady
@@ -523,6 +523,15 @@ def _was_policed(gear, tables, slot, gap, column, now):
 
 
 @inner
+def _is_explained(gear, tables, slot, leg, gap, column):
+    """Whether the column holds losses on a link whose fault another trial has since shown."""
+    trial, counts = tables.trials[slot], tables.counts[slot, leg, gap]
+    if column < 0 or trial["stage"] != TRYING or not counts[ENTRY, column, DIED] + counts[EXIT, column, DIED]:
+        return False
+    return gear.links[first_port(gear, trial["node"], UPPER) + column]["loss"] > 0
+
+
+@inner
 def _close_gap(gear, tables, slot, leg, gap, seconds, now):
     summary, kept = tables.gaps[slot, leg, gap], math.exp(-seconds / MOMENT_S)
     # Loss just beyond the gap that has ended would go on hiding loss in it.
@@ -531,6 +540,7 @@ def _close_gap(gear, tables, slot, leg, gap, seconds, now):
         if _compare(tables.controls[slot, leg, gap, column], seconds, kept, now) and column != MIRROR:
             is_spoilt |= column < 0 or events_in(tables.counts[slot, leg, gap, gap, column]) > 1
         is_spoilt |= _was_policed(gear, tables, slot, gap, column, now)
+        is_spoilt |= _is_explained(gear, tables, slot, leg, gap, column)
         for end in (ENTRY, EXIT):
             steady = tables.steady[slot, leg, gap, end, column]
             steady["odds"], steady["gain"] = max(steady["odds"] + min(steady["gain"], STEADY_PASS_ODDS), 0), 0

@@ -16,6 +16,7 @@ from hopsight.cluster.experiments import (
     DAMAGED,
     DIED,
     ENTIRE,
+    LONG_PROBES,
     LONG_RUNS,
     LOST_PROBE,
     PROBES,
@@ -191,7 +192,7 @@ class Trials:
         counts, peers = tables.counts[slot, leg, gap][:, columns], graph.peer[ports.start : ports.stop]
         is_at_hosts = is_tor and sending == ROUTED
         if is_at_hosts:  # what was sent to the whole rack is shared out among its ports
-            at_host, sent = counts[ENTRY if leg != OUT else 1 - ENTRY], [RUNS, LONG_RUNS, PROBES]
+            at_host, sent = counts[ENTRY if leg != OUT else 1 - ENTRY], [RUNS, LONG_RUNS, PROBES, LONG_PROBES]
             at_host[len(uplinks) : -1, sent] += at_host[UNKNOWN, sent] / (len(ports) - len(uplinks))
             at_host[UNKNOWN, sent] = 0
         has_chips = np.append(gear.nodes["has_chips"][peers.clip(max=self._site.nodes - 1)], False)

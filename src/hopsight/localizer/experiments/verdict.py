@@ -20,6 +20,7 @@ from hopsight.cluster.experiments import (
     DIED,
     ENTIRE,
     LONELY,
+    LONG_PROBES,
     LONG_RUNS,
     PARTIAL,
     PROBES,
@@ -227,12 +228,13 @@ def _by_pattern(gap: Gap, sort: Sort, own: np.ndarray) -> Sort | None:
 
 
 def _odds_of_steady_loss(own: np.ndarray) -> float:
-    """For loss at random, at the measured rate, against the full queue that is most like it. Runs of a dozen probes
-    that lose a few percent show too little by their lone losses, or by how many are hit; together those do."""
+    """For loss at random, at the measured rate, against the full queue that is most like it. A few percent show
+    too little by their lone losses, or by the share of runs that they hit; together those do."""
     runs, hit = own[LONG_RUNS], own[SINGLE] + own[SEVERAL]
-    rate, length = own[DIED] / own[PROBES], own[PROBES] / own[RUNS]
-    if runs < own[RUNS] or not (FULL_SHARE * runs < hit < runs and rate < QUEUE_DROP):
+    if not (own[LONG_PROBES] and FULL_SHARE * runs < hit < runs):
         return 0.0
+    length = own[LONG_PROBES] / runs + 2
+    rate = min(1 - (1 - hit / runs) ** (1 / length), QUEUE_DROP)
     lone = (length * it * (1 - it) ** (length - 1) / (1 - (1 - it) ** length) for it in (rate, QUEUE_DROP))
     return _odds_of(hit, runs - hit, hit / runs, FULL_SHARE) + _odds_of(own[SINGLE], own[SEVERAL], *lone)
 
