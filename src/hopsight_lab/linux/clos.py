@@ -7,11 +7,13 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from ipaddress import IPv4Address
+from itertools import cycle
 from pathlib import Path
 
 from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.topology.load import build_fabric
 from hopsight.topology.names import dotted
+from hopsight.topology.rules import bonded_hosts
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.switch_setup import mirror_matches
 from hopsight_lab.linux.namespaces import NAMES, inside, shell
@@ -44,7 +46,7 @@ class LinuxClos:
         self._switches = {switch.name: switch for switch in described.switches}
         self._addresses = {name: switch.address for name, switch in self._switches.items()}
         self._addresses |= described.probers
-        nics = {host: iter(addresses) for host, addresses in described.hosts.items()}
+        nics = {host: cycle(addresses) for host, addresses in described.hosts.items()}
         self._nics = {(s.name, peer): next(nics[peer]) for s in described.switches for peer in s.ports if peer in nics}
         self._running = ExitStack()
 
@@ -57,6 +59,7 @@ class LinuxClos:
         self._running.close()
 
     def _cabling(self) -> list[str]:
+        bonds = bonded_hosts(self._described)
         lines = [f"ip netns add {name}" for name in (*self._switches, *self._described.hosts)]
         lines += [
             f"mkdir {FILTERS} && mount -t bpf filters {FILTERS}",
@@ -80,9 +83,14 @@ class LinuxClos:
                 elif peer in self._described.hosts:
                     own, table = self._nics[name, peer], number + 1  # each address answers by its own NIC
                     host = [*self._link(name, switch.address), f"ip address add {own}/32 dev {name}"]
-                    host += [f"ip route append default {self._via(name)} table {each}" for each in ("main", table)]
-                    host.append(f"ip rule add from {own} table {table}")
+                    if (peer, own) not in bonds:
+                        host += [f"ip route append default {self._via(name)} table {each}" for each in ("main", table)]
+                        host.append(f"ip rule add from {own} table {table}")
                     lines += [line.replace("ip", f"ip -n {peer}", 1) for line in host]
+        for (server, _), tors in bonds.items():  # routed switches have no MLAG, so a multipath route does the hashing
+            lines.append(f"ip netns exec {server} sysctl -qw net.ipv4.fib_multipath_hash_policy=1")
+            ways = " ".join(f"nexthop {self._via(tor)}" for tor in sorted(tors))
+            lines.append(f"ip -n {server} route add default {ways}")
         return lines
 
     def _mac(self, name: str) -> str:
@@ -115,7 +123,8 @@ class LinuxClos:
         ways = {"default": fabric.above[number]}
         farther = [(fabric.address[s], s) for s in range(len(fabric)) if s not in fabric.below[number]]
         for address, end in [*zip(fabric.nic_address, fabric.nic_switch, strict=True), *farther]:
-            ways[dotted(address)] = [below for below in fabric.below[number] if self._leads_to(below, end)]
+            onward = [below for below in fabric.below[number] if self._leads_to(below, end)]
+            ways[dotted(address)] = sorted({*ways.get(dotted(address), ()), *onward})
         for target, peers in ways.items():
             if peers:
                 lines.append(

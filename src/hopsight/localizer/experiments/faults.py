@@ -155,7 +155,7 @@ class Faults:
 @inner
 def unnamed_loss(gear, row, gap):
     """The share of routed probes that known faults take in that gap, where no copy shows which way they were sent."""
-    near, side = row["node"] if gap == AFTER else row["behind"], UPPER if row["hop"] >= gear.levels else LOWER
+    near, side = row["node"] if gap == AFTER else row["behind"], UPPER if is_of_reply(gear, row) else LOWER
     if near < 0:
         return 1.0
     first, end, total = first_port(gear, near, side), first_port(gear, near, side + 1), 0.0
