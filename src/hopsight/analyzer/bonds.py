@@ -21,11 +21,15 @@ from hopsight.wire.octets import mix
 
 BOTH = -2  # as a run's ToR
 # A way into a ToR: one uplink, or all of them. Since a probe was last copied there, `unseen` runs were copied by
-# neither ToR, less SPARED for each of the `idle` runs that the other copied. `loopbacks` have lately vanished there.
-WAY = np.dtype([("unseen", "f4"), ("idle", "f4"), ("loopbacks", "f4")])
+# neither ToR, less SPARED for each of the `idle` runs that the other copied.
+WAY = np.dtype([("unseen", "f4"), ("idle", "f4")])
+# Fading, for each switch: the loopbacks that were sent into it, and those that vanished there; the same for the routed
+# runs into its pair.
+LOOPED, LOOPED_LOST, ROUTED, ROUTED_LOST = range(4)
+ALIKE = 4  # chosen: one cause may take so many times more of routed probes than of loopbacks, by chance
 SPARED = 0.4  # chosen: so `unseen` grows only if nearly a third of the runs vanish, as when one ToR takes its half
 ENOUGH_UNSEEN, ENOUGH_IDLE = 12, 24  # chosen: a ToR that works misses so many flows in a row once in 10^7
-LEAST_LOOPBACKS, LOOPBACKS_HALF_LIFE_S = 2.5, 2.0  # chosen: more than one burst of background takes
+LEAST_LOOPBACKS, HALF_LIFE_S = 2.5, 2.0  # chosen: more than one burst of background takes
 SPRAYED_RUNS = 16  # chosen: so many probes must follow the first of their run before a pair counts as not sprayed over
 ANSWERED, OUT, BACK = range(3)  # the columns of `BondShares.runs`
 
@@ -35,6 +39,7 @@ class Pairs(NamedTuple):
     partner: np.ndarray
     ways: np.ndarray  # WAY: for each port, and then for each switch
     sprayed: np.ndarray  # for the first ToR of each pair: above 0 if one run's probes may go to both
+    lately: np.ndarray  # see LOOPED
     runs: np.ndarray  # as in BondShares, for each switch
 
 
@@ -42,7 +47,8 @@ class Bonds:
     def __init__(self, site: Site) -> None:
         fabric, graph = site.fabric, site.graph
         ways, sprayed = np.zeros(len(graph.peer) + len(fabric), WAY), np.full(len(fabric), SPRAYED_RUNS)
-        self._pairs = Pairs(graph, fabric.partner, ways, sprayed, np.zeros((len(fabric), 3), np.int32))
+        lately, runs = np.zeros((len(fabric), 4)), np.zeros((len(fabric), 3), np.int32)
+        self._pairs = Pairs(graph, fabric.partner, ways, sprayed, lately, runs)
 
     def take_over(self, old: "Bonds", change: Renumbering) -> None:
         carry(change.places[: len(old._pairs.ways)], old._pairs.ways, self._pairs.ways)
@@ -63,7 +69,7 @@ class Bonds:
         return shares
 
     def fade(self, seconds: float) -> None:
-        self._pairs.ways["loopbacks"][len(self._pairs.graph.peer) :] *= 0.5 ** (seconds / LOOPBACKS_HALF_LIFE_S)
+        self._pairs.lately[:] *= 0.5 ** (seconds / HALF_LIFE_S)
 
 
 @inner
@@ -112,12 +118,13 @@ def _note_run(pairs, tor, leaf, entered):
 
 @inner
 def _note_loopbacks(pairs, run, states):
-    """One that was last seen just above a ToR."""
-    for place in range(len(run)):
-        hop = (last_point(run[place]["seen"]) >> 1) + 1
-        if OVERDUE <= states[place] < PROMPT and hop < run[place]["hops"]:
-            pairs.ways[len(pairs.graph.peer) + run[place]["path"][hop]]["loopbacks"] += 1
-            return
+    """Only on links that routed probes take too: a shut one loses all its loopbacks."""
+    for hop in range(1, run[0]["hops"]):
+        leaf, tor = signed(run[0]["path"][hop - 1]), signed(run[0]["path"][hop])
+        for place in range(len(run) if pairs.partner[tor] != tor and _standing(pairs, tor, leaf) else 0):
+            reach = hop if states[place] >= PROMPT else last_point(run[place]["seen"]) >> 1
+            pairs.lately[tor, LOOPED] += reach >= hop - 1
+            pairs.lately[tor, LOOPED_LOST] += reach == hop - 1 and states[place] >= OVERDUE
 
 
 @inner
@@ -160,6 +167,9 @@ def _learn(pairs, segments, traces, states):
                     _note_run(pairs, each, signed(NONE), entered)
                     if leaf != NONE:
                         _note_run(pairs, each, leaf, entered)
+                if has_arrived and row["purpose"] != REPEAT:
+                    pairs.lately[each, ROUTED] += 1
+                    pairs.lately[each, ROUTED_LOST] += entered == NONE and not is_answered
                 if is_answered and pairs.graph.bond_mate[nic] != nic and row["purpose"] != REPEAT:
                     pairs.runs[each, ANSWERED] += 1
                     pairs.runs[each, OUT] += _copied_by(run[:1], outward - 1) == each
@@ -179,6 +189,13 @@ def _standing(pairs, tor, leaf):
 
 
 @inner
+def _share_lost(lately):
+    """Of the loopbacks on their way into a ToR; 0 if that is too little to be what the routed probes meet."""
+    share, of_routed = lately[LOOPED_LOST] / (lately[LOOPED] + 1), lately[ROUTED_LOST] / (lately[ROUTED] + 1)
+    return share * (lately[LOOPED_LOST] > LEAST_LOOPBACKS and ALIKE * share > of_routed)
+
+
+@inner
 def _likely_tor(pairs, tor, leaf, flow):
     """For a probe that neither of the pair copied; NONE if nothing tells. Where loopbacks vanish on their way to both,
     as when the leaf is at fault, such probes are dealt out as those are."""
@@ -188,9 +205,8 @@ def _likely_tor(pairs, tor, leaf, flow):
         return one if ones > others else other
     if ones == 2:
         return one if luck < 0.5 else other
-    at_one = pairs.ways[_way_into(pairs, one, signed(NONE))]["loopbacks"]
-    at_both = at_one + pairs.ways[_way_into(pairs, other, signed(NONE))]["loopbacks"]
-    return signed(NONE) if at_both < LEAST_LOOPBACKS else one if luck * at_both < at_one else other
+    at_one, at_other = _share_lost(pairs.lately[one]), _share_lost(pairs.lately[other])
+    return signed(NONE) if not at_one + at_other else one if luck * (at_one + at_other) < at_one else other
 
 
 @inner

@@ -19,7 +19,7 @@ def stopped_with_probers(site: Site, baselines: dict[str, Baseline], has_stopped
     graph, vanished = site.graph, {name: it.vanished for name, it in baselines.items() if it.deaf and it.vanished}
     if not vanished or all(baseline.deaf for baseline in baselines.values()):
         return
-    for top in np.flatnonzero((graph.level == 0) & has_stopped[: site.nodes]).tolist():
+    for top in np.flatnonzero((site.fabric.level == 0) & has_stopped[: len(site.fabric)]).tolist():
         probers = [node for node in graph.peer[ports_of(graph, top, UPPER)].tolist() if site.name_of(node) in baselines]
         if probers and all(site.name_of(node) in vanished and len(ports_of(graph, node)) == 1 for node in probers):
             yield with_its_probers(site, top, probers, vanished[site.name_of(probers[0])])

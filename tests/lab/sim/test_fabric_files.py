@@ -117,3 +117,9 @@ def test_a_rack_straight_under_the_spines_is_named_by_a_cell_that_does_not_have_
     scenario = Scenario.model_validate(fields | {"duration": 6, "events": [loss], "probing": {"cell_size": 5}})
     assert len((simulation := Simulation(scenario)).site.cells) == 3
     assert {alert.switch for alert in simulation.run().alerts} == {"rail2"}
+
+
+def test_a_dead_tor_is_named_among_racks_of_unlike_depth_where_no_switch_ends_ip_in_ip() -> None:
+    refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+    record = run_on("unlike-depth", 13, refusal, {"at": 3, "kind": "switch_down", "switch": "tor1"})
+    assert {alert.switch for alert in record.alerts} == {"tor1"}

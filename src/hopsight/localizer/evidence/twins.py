@@ -154,6 +154,7 @@ class Twins:
         """With itself: those over which a switch above it spreads the same probes."""
         graph, ancestors = self._site.graph, self._links.ancestors
         beside = np.unique(graph.peer[ports_of(graph, graph.owner[self._links_down_to([node])[0]], LOWER)])
+        beside = beside[beside < len(ancestors)]  # a shallow rack's ToR shares its probes with no leaf
         return list(beside[(ancestors[beside] & ancestors[node]).any(axis=1)].tolist())
 
     def _passed_lately(self, node: int, working: list[int], now: float) -> float:

@@ -12,6 +12,7 @@ from hopsight.base.records import Either
 from hopsight.cluster.experiments import AFTER, BEFORE, LOST_PROBE, PASSAGE, PROBES
 from hopsight.localizer import causes
 from hopsight.localizer.causes import Group
+from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.experiments.faults import Fault, Faults
 from hopsight.localizer.experiments.findings import take_in
 from hopsight.localizer.experiments.gear import LOUD, SILENT_S, Gear
@@ -22,6 +23,7 @@ from hopsight.localizer.experiments.table import MOST_MISSED, OUT
 from hopsight.localizer.experiments.tags import ABOVE, FOLLOW, ROUTED, SURVEY, role_of, tag_of
 from hopsight.localizer.experiments.trials import LISTED
 from hopsight.localizer.experiments.verdict import Finding, Place, Sort
+from hopsight.localizer.own_switches import stopped_with_probers
 from hopsight.plan.arms import ANY_PROBER, ARM, NO_ARMS
 from hopsight.plan.rounds import EVERY_MS, RACKS, SWITCHES, join
 from hopsight.plan.site import Site
@@ -40,9 +42,9 @@ ROUGHLY_ALL = 0.25  # chosen: a known fault that takes more could be taking all 
 class Stopped:
     """See also `groups.Stops`."""
 
-    def __init__(self, site: Site, gear: Gear, faults: Faults, late_reply_at: np.ndarray, now: float) -> None:
-        """`late_reply_at` is as in `Baselines`."""
-        self._site, self._gear, self._faults, self._late_reply_at = site, gear, faults, late_reply_at
+    def __init__(self, site: Site, gear: Gear, faults: Faults, baselines: Baselines, now: float) -> None:
+        self._site, self._gear, self._faults, self._late_reply_at = site, gear, faults, baselines.late_reply_at
+        self._baselines = baselines
         self.life, self.arms = Life(gear, now), NO_ARMS  # to be ordered until the next review
         self._counts: dict[Setting, Count] = {}
         self._found: dict[Setting, Group | None] = {}  # of those that are no longer in doubt
@@ -58,7 +60,11 @@ class Stopped:
             self._losses += losses
 
     def groups(self, now: float) -> Iterator[Group]:
-        return iter({tuple(group.stopped): group for group in self._found.values() if group}.values())
+        yield from {tuple(group.stopped): group for group in self._found.values() if group}.values()
+        has_stopped = (
+            self.life.was_mirrored & (self._gear.nodes["copied_at"] < now - SILENT_S)[: len(self.life.was_mirrored)]
+        )
+        yield from stopped_with_probers(self._site, self._baselines.fresh(now), has_stopped)
 
     def is_forwarding(self, node: int, now: float) -> bool:
         return bool(now - self.life.alive_at()[node] < SILENT_S)

@@ -42,7 +42,7 @@ class Watch:
         self.trials = Trials(site, self.gear, self.screen, self.faults)
         self.probers = Probers(reach_of(site.graph), int(np.sum(site.fabric.level == 0)))
         self.extents, self.hosts = Extents(site, self.gear, self.faults), HostWatch(site, self.gear, now)
-        self.stopped = Stopped(site, self.gear, self.faults, self.hosts.baselines.late_reply_at, now)
+        self.stopped = Stopped(site, self.gear, self.faults, self.hosts.baselines, now)
         self.lossy_pods = Pods(self.gear, self.screen.pod_of, site.classes)
         self._dispatcher = Dispatcher(site, self.gear, self.screen, self.trials, self.faults, self.extents)
         self.reports: dict[str, tuple[messages.Baseline, float]] = {}  # each prober's last, and when

@@ -59,6 +59,7 @@ class Rival(IntEnum):
     routed_round = 6  # routing went round it. Probes whose first copies are missing then seem to die there
     missing_copies = 7  # most, to a policer or to loss. Routed probes may then die on its links unseen
     only_slow_hosts = 8  # no loopback gets to it, and its hosts answer late. Then nothing shows if its copies are lost
+    proved_loss = 9  # at any rate. What a ToR loses may seem lost at the hosts of its partner, which are its own too
 
 
 class Rule(NamedTuple):
@@ -150,9 +151,12 @@ class Check:
         """The nodes at which a finding of that kind proves nothing just now."""
         rivals = RULES[kind].rivals
         found = {n for rival, gone_s in rivals for n in np.flatnonzero(self.rival_at[rival] > now - gone_s).tolist()}
-        if kind in OF_HOSTS:  # a ToR that drops most also takes the replies to what its partner delivers
+        if kind in OF_HOSTS:
             partner = self._site.fabric.partner
-            losing = np.flatnonzero(self.rival_at[Rival.heavy_loss, : len(partner)] > now - WINDOW_S)
+            losing = np.flatnonzero(
+                self.rival_at[Rival.proved_loss if kind == "last_hop_loss" else Rival.heavy_loss, : len(partner)]
+                > now - WINDOW_S
+            )
             found.update(partner[losing][partner[losing] != losing].tolist())
         return found
 
@@ -173,6 +177,8 @@ class Check:
             peer=site.name_of(finding.peer) if finding.peer != NONE else None,
             ports={dotted(site.fabric.nic_address[nic]): site.fabric.nic_host[nic] for nic in finding.nics},
         )
+        if finding.kind == "last_hop_loss" and (partner := site.fabric.partner[finding.node]) != finding.node:
+            notice.text += f". Its servers are also bonded to {site.name_of(partner)}, where the loss may be instead"
         before = self._inherited.pop(notice.subject, notice)
         notice.since = spell.began = before.since or spell.began or time.time()
         return notice

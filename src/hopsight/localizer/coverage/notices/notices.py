@@ -70,6 +70,7 @@ class Notices:
         for rival, nodes in (
             (Rival.only_slow_hosts, slow[~evidence.can_loop[slow]]),
             (Rival.heavy_loss, evidence.known.faults["rate"] > 0.5),
+            (Rival.proved_loss, evidence.known.faults["rate"] > 0),
             (Rival.no_copies, ~evidence.mirrors.is_heard(now)),
             (Rival.lossy_mirror, evidence.mirrors.shares[:, 0, LONE_COPY] > 0.5),
             (Rival.out_of_reach, evidence.unreachable),

@@ -53,6 +53,7 @@ class Notices:
         )
         for rival, is_there in (
             (Rival.heavy_loss, nodes["loss"] > MOST),
+            (Rival.proved_loss, nodes["loss"] > 0),
             (Rival.no_copies, is_switch & (now - nodes["copied_at"] > SILENT_S)),
             (Rival.lossy_mirror, misses_most),
             (Rival.missing_copies, misses_most),
