@@ -31,6 +31,17 @@ def test_a_dead_tor_is_named_and_nothing_is_said_of_its_partner_though_that_lose
     assert findings_of(record, [evidence.alert_evidence, notices.notices_true]).problems == []
 
 
+def test_a_dead_tor_is_named_where_no_switch_ends_ip_in_ip() -> None:
+    refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+    record = run(simulation_of(10, refusal, {"at": 3, "kind": "switch_down", "switch": "leaf2"}))
+    assert {alert.switch for alert in record.alerts} == {"leaf2"}
+
+
+def test_a_black_hole_towards_the_hosts_that_takes_the_copies_too_is_named() -> None:
+    hole = {"at": 1, "kind": "blackhole", "switch": "leaf1", "rate": 0.1, "direction": "down", "stage": "egress"}
+    assert {alert.switch for alert in run(simulation_of(6, hole | {"eats_mirror": True})).alerts} == {"leaf1"}
+
+
 def test_flows_that_neither_tor_copies_are_put_on_the_one_that_loses_loopbacks_too() -> None:
     hole = {"at": 1, "kind": "blackhole", "switch": "leaf1", "rate": 0.02, "direction": "down", "eats_mirror": True}
     assert {alert.switch for alert in run(simulation_of(6, hole)).alerts} == {"leaf1"}

@@ -266,11 +266,19 @@ class Evidence:
         self.can_loop[self.unreachable + self.refusing] = False
         if not self.can_loop[: self.site.fabric.first_tor].all():
             self.can_loop = self._ways_home.left(np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))
-        self.is_missed = self._has_vanished & ~self.can_loop & self._has_stayed_away(now)
+        self.is_missed = self._has_vanished & ~self.can_loop & (self._has_stayed_away(now) | self._answer_by_partner())
         self.starved.review(now)
         self.gaps.review(self.can_loop, now)
         self.cuts.review(self.would_show_death, self.baselines.late_reply_at, now)
         self.is_missed[[*self.starved.tors, *self.gaps.dead, *self.cuts.eating]] = True
+
+    def _answer_by_partner(self) -> np.ndarray | bool:
+        """For each node: a ToR of a pair, whose hosts are not stalled. With one of the two dead, a quarter answer."""
+        if not (fabric := self.site.fabric).has_bonds:
+            return False
+        is_so, tors = np.zeros(self.site.nodes, bool), np.arange(fabric.first_tor, len(fabric))
+        is_so[tors] = (fabric.partner[tors] != tors) & ~self.baselines.is_short_of_replies(1 / 8)
+        return is_so
 
     def _taken_by_the_dead(self, now: float) -> np.ndarray:
         """For each node, the share of its probes. One that passes nothing takes all, though its rate may read low and
