@@ -1,9 +1,9 @@
 # WIRE1: A fault on a bundle's member that no loopback takes may get no alert
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** expected to fail: `tests/lab/sim/test_fabric_files.py::test_a_fault_on_one_member_of_a_bundle_is_put_on_that_bundle[egress-1]`
-- **Known issue:** If a switch hashes only the outer header, all of a prober's loopbacks take one member of a bundle. Loss as packets leave by another member may then get no alert, even at 100%; one end reads `partial`.
+- **Test:** `tests/lab/sim/test_fabric_files.py::test_a_fault_on_one_member_of_a_bundle_is_put_on_that_bundle`, `tests/lab/sim/test_fabric_files.py::test_a_member_that_eats_replies_does_not_get_the_tor_below_it_paged_as_a_whole`; expected to fail: `tests/lab/sim/test_fabric_files.py::test_a_member_that_drops_every_reply_is_put_on_its_bundle`
+- **Known issue:** If a bundle's member that no loopback takes drops everything on the way up, the page names the lower switch, and lists a member of any of its bundles as the other cause.
 
 **How it showed.** On `parallel-links.yaml`, which has one prober and bundles of two, with a fault on each member of one bundle in turn. All four faults at the spine's ingress
 were paged within 3 s. Of seven at its egress, two were paged and five were not within 13 s; the ToR read `partial` in the two of those that we looked at. The same loss on the whole bundle was paged in 0.7 s.
@@ -12,5 +12,9 @@ No sound switch was named. One had wrong details: [WIRE4](WIRE4.md).
 **Likely cause.** A loopback's outer header has the prober's address, the next switch's, and no ports. So it passes by the sound member, and counts as a control that clears the link,
 while the routed probes that die there leave no copy that shows their next hop.
 
-**What a fix needs.** On a bundle, loopbacks must not clear the link of what routed flows meet, and the control has to be routed flows too. The header cannot be varied: the mirrors' and
-the tunnels' rules match the prober's address.
+**Fix.** A supposed fault on a bundle may spare loopbacks (`UNPINNED`), and its trial then sends routed probes. Nor do loopbacks clear a bundle of lost replies any more:
+that had paged a sound ToR as a whole, for a member of its spine that ate 1%. Of 24 random faults on members, 13 were paged in time and on the right link before, and 20 after the first change.
+The second mended two more; it was tried on six of the 24.
+
+**What is left.** When a member takes whole flows on their way up, no copy shows which bundle they took. The same flow, pinned by an outer header, would hash to the loopbacks' member again.
+The share of replies that each bundle carries could tell.

@@ -24,8 +24,9 @@ BOTH = -2  # as a run's ToR
 # neither ToR, less SPARED for each of the `idle` runs that the other copied.
 WAY = np.dtype([("unseen", "f4"), ("idle", "f4")])
 # Fading, for each switch: the loopbacks that were sent into it, and those that vanished there; the same for the routed
-# runs into its pair.
-LOOPED, LOOPED_LOST, ROUTED, ROUTED_LOST = range(4)
+# runs into its pair; and those of them that were answered though neither ToR copied them.
+LOOPED, LOOPED_LOST, ROUTED, ROUTED_LOST, UNCOPIED = range(5)
+MIRROR_OFF_SHARE = 0.1  # chosen: with fewer of those, they only lack their copies by chance
 ALIKE = 4  # chosen: one cause may take so many times more of routed probes than of loopbacks, by chance
 SPARED = 0.4  # chosen: so `unseen` grows only if nearly a third of the runs vanish, as when one ToR takes its half
 ENOUGH_UNSEEN, ENOUGH_IDLE = 12, 24  # chosen: a ToR that works misses so many flows in a row once in 10^7
@@ -47,7 +48,7 @@ class Bonds:
     def __init__(self, site: Site) -> None:
         fabric, graph = site.fabric, site.graph
         ways, sprayed = np.zeros(len(graph.peer) + len(fabric), WAY), np.full(len(fabric), SPRAYED_RUNS)
-        lately, runs = np.zeros((len(fabric), 4)), np.zeros((len(fabric), 3), np.int32)
+        lately, runs = np.zeros((len(fabric), UNCOPIED + 1)), np.zeros((len(fabric), 3), np.int32)
         self._pairs = Pairs(graph, fabric.partner, ways, sprayed, lately, runs)
 
     def take_over(self, old: "Bonds", change: Renumbering) -> None:
@@ -170,6 +171,7 @@ def _learn(pairs, segments, traces, states):
                 if has_arrived and row["purpose"] != REPEAT:
                     pairs.lately[each, ROUTED] += 1
                     pairs.lately[each, ROUTED_LOST] += entered == NONE and not is_answered
+                    pairs.lately[each, UNCOPIED] += entered == NONE and is_answered
                 if is_answered and pairs.graph.bond_mate[nic] != nic and row["purpose"] != REPEAT:
                     pairs.runs[each, ANSWERED] += 1
                     pairs.runs[each, OUT] += _copied_by(run[:1], outward - 1) == each
@@ -221,6 +223,8 @@ def _place_run(pairs, run, states, tor):
             last = 2 * outward if states[place] >= PROMPT else last_point(trace["seen"])
             has_passed = last >= 2 * outward
             likely = _likely_tor(pairs, tor, leaf, signed(trace["flow"]) + place * (entered != NONE))
+            if has_passed and pairs.lately[tor, UNCOPIED] < MIRROR_OFF_SHARE * pairs.lately[tor, ROUTED]:
+                likely = signed(NONE)  # or a dead ToR would seem to have passed it
             likely = entered if is_agreed or (entered >= 0 and has_passed) else likely
             is_evidence &= likely != NONE or last < 2 * (outward - 2) or (has_passed and entered == BOTH)
             path[outward - 1] = likely if likely != NONE else entered if entered >= 0 else tor

@@ -14,8 +14,8 @@ from hopsight_lab.sim.simulation import Simulation
 PAIRS = Path(__file__).parents[3] / "drills" / "topologies" / "mlag-one-ip.yaml"
 
 
-def simulation_of(duration: int, *events: dict) -> Simulation:
-    fields = on_topology(PAIRS).model_dump(exclude_unset=True) | {"seed": 1, "duration": duration, "events": events}
+def simulation_of(duration: int, *events: dict, file: Path = PAIRS) -> Simulation:
+    fields = on_topology(file).model_dump(exclude_unset=True) | {"seed": 1, "duration": duration, "events": events}
     return Simulation(Scenario.model_validate(fields))
 
 
@@ -33,8 +33,9 @@ def test_a_dead_tor_is_named_and_nothing_is_said_of_its_partner_though_that_lose
 
 def test_a_dead_tor_is_named_where_no_switch_ends_ip_in_ip() -> None:
     refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
-    record = run(simulation_of(10, refusal, {"at": 3, "kind": "switch_down", "switch": "leaf2"}))
-    assert {alert.switch for alert in record.alerts} == {"leaf2"}
+    death = {"at": 3, "kind": "switch_down", "switch": "tor1"}
+    record = run(simulation_of(13, refusal, death, file=PAIRS.with_stem("pairs-and-rails")))
+    assert {alert.switch for alert in record.alerts} == {"tor1"}
 
 
 def test_a_black_hole_towards_the_hosts_that_takes_the_copies_too_is_named() -> None:

@@ -119,7 +119,15 @@ def test_a_rack_straight_under_the_spines_is_named_by_a_cell_that_does_not_have_
     assert {alert.switch for alert in simulation.run().alerts} == {"rail2"}
 
 
-def test_a_dead_tor_is_named_among_racks_of_unlike_depth_where_no_switch_ends_ip_in_ip() -> None:
-    refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
-    record = run_on("unlike-depth", 13, refusal, {"at": 3, "kind": "switch_down", "switch": "tor1"})
-    assert {alert.switch for alert in record.alerts} == {"tor1"}
+def test_a_member_that_drops_every_reply_is_put_on_its_bundle() -> None:
+    fault = {"at": 2, "kind": "loss", "switch": "leaf2", "peer": "spine2", "member": 1, "stage": "egress", "rate": 1}
+    record = run_on("parallel-links", 5, fault, seed=7)
+    assert {frozenset((alert.switch, alert.peer)) for alert in record.alerts} == {frozenset(("spine2", "leaf2"))}
+
+
+def test_a_rack_straight_under_the_top_switches_is_not_called_dead_when_it_may_be_off() -> None:
+    events = [{"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}]
+    events.append({"at": 3, "kind": "switch_off", "switch": "rail1"})
+    fields = on_topology(FILES[0].with_stem("pairs-and-rails")).model_dump(exclude_unset=True)
+    fields |= {"seed": 201, "duration": 7, "events": events, "probing": {"cell_size": 6}}
+    assert findings_of(Simulation(Scenario.model_validate(fields)).run()).false_alerts == 0

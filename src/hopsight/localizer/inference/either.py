@@ -68,6 +68,8 @@ def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:
     if node in evidence.links.stopped_tors:
         return causes.swallowing_tor(site, node)
     is_lifeless_tor = node >= site.fabric.first_tor and evidence.lifeless_at[node] > now - ACTIVE_S
+    if site.graph.level[node] < site.fabric.levels - 1 and node >= site.fabric.first_tor:
+        is_lifeless_tor |= evidence.mirrors.passed_at[node] < now - SHUT_S  # its cell does not try the switches above
     is_missed = evidence.is_missed[node] and node not in evidence.gaps.dead and not evidence.mirrors.is_heard(now, node)
     may_be_off = bool(is_lifeless_tor and causes.looks_dead_if_off(site, node))
     return causes.unreachable(site, node, may_be_off, bool(is_missed and not _was_looped(evidence, node)))
