@@ -46,7 +46,27 @@ So switches and NICs keep their numbers only within a decider, for as long as th
 
 **So at that size `topology apply` takes one change in 6 s at best, not one in 2 s.** It is given the whole file. A call that takes only the difference was not built, and nor was storing only that.
 
+`drills/tenth-changing.yaml` is `tenth` (1,200 switches, 60 quiet faults) with 48 changes in 90 s, while a prober, an analyzer and a store are killed in turn. On real processes and eight cores,
+one run each; every run paged all 60 faults in time, with no false alert:
 
+| | time to alert: p50; worst | untouched sound switches `healthy` | ... 10 s or more from any node's failure | million probes a second | cores |
+| --- | --- | --- | --- | --- | --- |
+| one cell, no changes | 1.38 s; 4.13 s | 99.66% | 99.85% | 3.5 | 3.7 |
+| one cell, changes | 1.64 s; 6.55 s | **98.04%** | 99.77% | 2.4 | 4.8 |
+| `cell_size: 400`, no changes | 1.34 s; 4.16 s | 99.07% | 99.88% | 3.6 | 3.9 |
+| `cell_size: 400`, changes | 1.58 s; 4.12 s | **98.98%** | 99.87% | 3.0 | 4.9 |
+
+So alerts were a quarter of a second later, and the aim of 99% healthy was met only away from the failures. The changes cost about a core, of which checking a file every 2 s is a part.
+That filled the machine, and the probers shed headroom; a run with cores to spare was not made. In the last run the longest time without a probe was 46 ms, at a change with one prober left,
+which made the time up. When the other prober came back, half of the ToRs read `unobserved` in one reading. Their racks also had a gap at that handover without changes, but a shorter one.
+
+In the simulator, with a host changed every 2 s and a switch every 30 s, one seed each and no false alert in any:
+
+| scenario | result |
+| --- | --- |
+| `cables`, `routine-and-faults`, `plain-switches`, `false-all-clear` | every check held |
+| `tight-limits` | one of six faults was paged after 11.4 s, where without changes the worst took 8.3 s; and 7% of the sound switches were not `healthy`. Not traced. A successor is not told the policers' limits that its forerunner learnt |
+| `dead-switches` | 16% of the sound switches were not `healthy`; it was not run without changes. One fault was missed, of a kind that a smaller run misses without changes too |
 
 ## What went wrong on the way
 

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (44)
+## Open, or partly fixed (45)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -11,6 +11,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [CHG4](CHG4.md) | A changed file, or a change of the probers' links or of the number of cells, restarts the nodes | late or missed | `cluster/test_translation.py` |
+| [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late | late or missed | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
