@@ -77,11 +77,7 @@ class Exporter:
 
 
 def _is_counted_at(event: dict[str, Any], port: Port) -> bool:
-    direction = event.get("direction", "any")
     if event["kind"] == "congestion":
-        return fnmatchcase(port.switch, event["switch"]) and direction in ("any", port.faces)
-    return (
-        event["kind"] == "loss"
-        and {event["switch"], event.get("peer")} == {port.switch, port.peer}
-        and direction != port.faces
-    )
+        return fnmatchcase(port.switch, event["switch"]) and event.get("direction", "any") in ("any", port.faces)
+    ends = (port.peer, port.switch) if event.get("stage") == "egress" else (port.switch, port.peer)
+    return event["kind"] == "loss" and (event["switch"], event.get("peer")) == ends

@@ -26,7 +26,9 @@ export function repairSteps(parts, details) {
   const [check, works] = [follow(ofParts("drain-check", parts), 5000), followWorks()];
   const [drain, result, problem] = [h("div.stack"), h("div.stack"), h("p.problem", { role: "status" })];
   const hours = h("input", { type: "number", min: 0.1, max: 168, step: "any", value: 4 });
-  let verification;
+  const remembered = `verification ${parts}`; // so that it outlasts a look at another page
+  const followed = (id) => id && follow(`verifications/${id}`, 1000);
+  let verification = followed(sessionStorage.getItem(remembered));
 
   const action = (label, send) => h("button", {
     async onclick({ currentTarget: button }) {
@@ -44,7 +46,8 @@ export function repairSteps(parts, details) {
   const verify = action("Verify", async (by) => {
     verification = null;
     const { id } = await read("verifications", { method: "POST", body: { part: parts[0], by } });
-    verification = follow(`verifications/${id}`, 1000);
+    sessionStorage.setItem(remembered, id);
+    verification = followed(id);
   });
 
   function draw(world) {
