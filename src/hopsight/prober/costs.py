@@ -1,4 +1,4 @@
-"""What the steady probes for a promise cost: packets, copies, bandwidth and machines."""
+"""What the steady probes for a promise cost: packets, copies, bandwidth, cores and storage."""
 
 import math
 from dataclasses import dataclass
@@ -6,16 +6,25 @@ from random import Random
 
 import numpy as np
 
+from hopsight.cluster.holders import localizers_each
+from hopsight.plan.rates import FOLLOW_UP_SHARE, large_per_second, plan_rates
 from hopsight.plan.rounds import NICS, RACKS, SWITCHES, Avoided, Plan
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
-from hopsight.topology.fabric import EGRESS_ALL, EGRESS_NONE
+from hopsight.topology.fabric import EGRESS_ALL, EGRESS_NONE, Fabric
 from hopsight.wire.probe import IP_BYTES, TCP_BYTES
 
 FRAME_BYTES, SHORTEST_FRAME_BYTES = 38, 84  # Ethernet's header, checksum, preamble and gap; the least on a wire
 ERSPAN_BYTES = 62  # a copy's outer IP, GRE and type III headers, and the mirrored frame's own header
-# What one process is given, on UDP trains (docs/sizing.md).
-PROBES_PER_PROBER, COPIES_PER_ANALYZER = 3_500_000, 1_600_000
+DAY_S = 86_400
+
+# All these are measured, and docs/sizing.md says how.
+PROBES_PER_PROBER, COPIES_PER_ANALYZER = 3_500_000, 1_600_000  # steady; that leaves a process room for follow-up
+PROBE_S, COPY_S = 170e-9, 300e-9  # of CPU, on shared rings
+VETH_PROBE_S, VETH_COPY_S = 2200e-9, 1400e-9  # more, where the kernel copies each packet
+PROCESS_CORES, LOCALIZER_CORES, LEDGER_CORES = 0.15, 0.4, 0.9  # the last is for the stores and the api nodes together
+ARCHIVED_BYTES_PER_PROBER, ARCHIVED_BYTES_UNANSWERED, ARCHIVED_BYTES_FOLLOW_UP = 1000, 1.25, 0.2  # the first, a second
+UNANSWERED_SHARE = 0.01  # chosen: of the probes, for hosts that are off or stalled
 
 
 @dataclass(frozen=True)
@@ -35,9 +44,45 @@ class Costs:
     probers: int  # with one to spare
     analyzers: int
     tor_floor: float  # the least loss that the least probed ToR would be alerted for in time
+    classes: int
+    probers_listed: int  # in the topology
+    large_share: float  # of the large probes that the promise needs, those that fit under the caps
+    prober_gbit: float  # out of each of those probers
+    host_probes: int  # for the busiest host
+    host_mbit: float
+    nic_cap: int
+    prober_cores: float
+    analyzer_cores: float
+    copying_cores: float  # more for the two, on interfaces without zero-copy
+    localizers: int
+    other_cores: float  # theirs, the stores' and the api nodes'
+    archive_gb_a_day: float
+    most_archive_gb_a_day: float  # with the whole allowance of follow-up spent
 
 
-def costs_of(site: Site) -> Costs:
+def _probers_for_promise(site: Site) -> int:
+    """The planned rates are cut to fit the probers that there are, so they do not show how many it would take."""
+    probing, racks = site.probing, len(site.fabric) - site.fabric.first_tor
+    uncapped = probing.model_copy(update={"max_rate": 10**15, "max_gbit": 10**15, "headroom": 1})
+    rates = plan_rates(site.promise, uncapped, site.fabric)
+    large = site.classes * (rates.large * racks + sum(rate for _, rate in rates.zigzags) + sum(rates.short_zigzags))
+    probes = large + rates.census * len(site.fabric.nic_address)
+    return math.ceil(max(large / large_per_second(probing), probes / ((1 - FOLLOW_UP_SHARE) * probing.max_rate)))
+
+
+def _to_busiest_host(fabric: Fabric, rows: np.ndarray, amounts: np.ndarray) -> float:
+    """Each segment's amount is spread evenly over its NICs, or over its racks and then over the NICs of each."""
+    sizes = np.diff(fabric.rack_start)
+    by_kind = {NICS: np.zeros(sizes.sum()), RACKS: np.zeros(len(sizes))}
+    for (kind, first, span), amount in zip(rows[["kind", "first", "span"]].tolist(), amounts, strict=True):
+        if kind in by_kind:
+            by_kind[kind][first : first + span] += amount / span
+    to_nics = by_kind[NICS] + np.repeat(by_kind[RACKS] / sizes, sizes)
+    return float(np.bincount(np.unique(fabric.nic_host, return_inverse=True)[1], to_nics).max())
+
+
+def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
+    """The cores are for the topology's probers, and for the analyzers that are listed, or else needed."""
     fabric, rates, planner = site.fabric, site.rates, BaselinePlanner(site, Random(0))
     plan = Plan(0, planner.segments(0, 1, Avoided(), 1.0))
     rows, rate = plan.segments, plan.counts / BASELINE_S
@@ -58,6 +103,12 @@ def costs_of(site: Site) -> Costs:
     copies, overhead = probe_copies.sum() + reply_copies.sum(), ERSPAN_BYTES + FRAME_BYTES
     copy_bytes = probe_copies @ (size + overhead) + reply_copies.sum() * (IP_BYTES + TCP_BYTES + overhead)
     to_a_rack = ((planner.nic_rate - rates.census) * np.diff(fabric.rack_start)).min() / site.classes
+    probes, probers = float(rate.sum()), len(fabric.prober_names)
+    bits = 8 * rate * np.maximum(size + FRAME_BYTES, SHORTEST_FRAME_BYTES)
+    analyzers_needed = math.ceil(copies / COPIES_PER_ANALYZER) + 1
+    analyzers = analyzers_listed or analyzers_needed
+    localizers = analyzers * localizers_each(len(fabric), site.probing.cell_size, analyzers)
+    archived = ARCHIVED_BYTES_PER_PROBER * probers + ARCHIVED_BYTES_UNANSWERED * UNANSWERED_SHARE * probes
     return Costs(
         switches=len(fabric),
         nics=len(fabric.nic_address),
@@ -67,9 +118,23 @@ def costs_of(site: Site) -> Costs:
         loopbacks=round(rate[is_loopback].sum()),
         follow_up_allowance=round(rates.follow_up),
         copies=round(copies),
-        probe_gbit=round(float(rate @ np.maximum(size + FRAME_BYTES, SHORTEST_FRAME_BYTES)) * 8e-9, 2),
+        probe_gbit=round(float(bits.sum()) / 1e9, 2),
         copy_gbit=round(float(copy_bytes) * 8e-9, 2),
-        probers=math.ceil(rate.sum() / PROBES_PER_PROBER) + 1,
-        analyzers=math.ceil(copies / COPIES_PER_ANALYZER) + 1,
+        probers=max(math.ceil(probes / PROBES_PER_PROBER), _probers_for_promise(site)) + 1,
+        analyzers=analyzers_needed,
         tor_floor=min(1.0, site.promise.loss * rates.needed / max(float(to_a_rack), 1e-9)),
+        classes=site.classes,
+        probers_listed=probers,
+        large_share=round(rates.large / rates.needed, 2),
+        prober_gbit=round(float(bits.sum()) / 1e9 / probers, 2),
+        host_probes=round(_to_busiest_host(fabric, rows, rate)),
+        host_mbit=round(_to_busiest_host(fabric, rows, bits) / 1e6, 2),
+        nic_cap=site.probing.nic_cap,
+        prober_cores=round(PROCESS_CORES * probers + PROBE_S * probes, 1),
+        analyzer_cores=round(PROCESS_CORES * analyzers + COPY_S * float(copies), 1),
+        copying_cores=round(VETH_PROBE_S * probes + VETH_COPY_S * float(copies), 1),
+        localizers=localizers,
+        other_cores=round(LOCALIZER_CORES * localizers + LEDGER_CORES, 1),
+        archive_gb_a_day=round(archived * DAY_S / 1e9, 1),
+        most_archive_gb_a_day=round((archived + ARCHIVED_BYTES_FOLLOW_UP * rates.follow_up) * DAY_S / 1e9, 1),
     )
