@@ -151,7 +151,7 @@ def written(lot: Packets | Unwritten) -> Packets:
 
 def _copy_of(records: np.ndarray) -> np.ndarray:
     """As bytes, which NumPy copies many times faster than records."""
-    return np.frombuffer(bytearray(records.tobytes()), records.dtype)
+    return np.frombuffer(records.view(np.uint8).copy(), records.dtype)
 
 
 def _compiled(kernel: Any, *examples: object) -> Callable[..., Any]:

@@ -14,6 +14,7 @@ from hopsight.api.restricted import Restricted
 from hopsight.base.config import Promise, localizer_name
 from hopsight.base.records import Maintenance, Seal
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
+from hopsight.cluster.node import keep_freed_memory
 from hopsight.cluster.versions import Versions
 from hopsight.localizer.node import LocalizerNode
 from hopsight.plan.site import Site
@@ -45,6 +46,7 @@ SAMPLE = 7  # of the probes that no switch harmed the record keeps one in so man
 
 class Simulation:
     def __init__(self, scenario: Scenario) -> None:
+        keep_freed_memory()
         self.scenario = scenario = scenario.model_copy(deep=True)
         scenario.record.sample = max(scenario.record.sample, 1 if scenario.probe_budget else SAMPLE)
         fabric, secret = build_fabric(topology_of(scenario)), f"seed {scenario.seed}".encode()
