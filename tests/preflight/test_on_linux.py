@@ -43,11 +43,11 @@ SITE = TopologyFile(
 )
 
 
-def on_the_site(folder: Path, test: Callable[[LinuxSite], None]) -> None:
+def on_the_site(folder: Path, test: Callable[[LinuxSite], None], described: TopologyFile = SITE) -> None:
     """In a thread, since the site takes its caller out of the machine's network for good."""
 
     def run() -> None:
-        with LinuxSite(folder, SITE) as site:
+        with LinuxSite(folder, described) as site:
             test(site)
 
     with ThreadPoolExecutor(1) as thread:
@@ -93,6 +93,13 @@ def test_it_finds_what_is_amiss_on_real_switches_and_hosts(tmp_path: Path) -> No
         assert read_model(tmp_path / "measured.yaml", TopologyFile) == SITE
 
     on_the_site(tmp_path, test)
+
+
+def test_a_server_with_one_address_on_two_tors_needs_no_change_if_the_file_says_so(tmp_path: Path) -> None:
+    def test(_: LinuxSite) -> None:
+        assert preflight(tmp_path) == (0, {})
+
+    on_the_site(tmp_path, test, SITE.model_copy(update={"hosts": HOSTS | {"both": ["10.2.1.1"]}}))
 
 
 def test_copies_may_come_through_a_pipe(tmp_path: Path) -> None:
