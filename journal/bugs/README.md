@@ -54,7 +54,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (593)
+## Fixed (595)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -559,6 +559,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N990](N990.md) | Beside a dead spine, a dead link's alert gives a quarter of its rate | wrong answer | `lab/sim/test_side_by_side.py`, `localizer/test_shown_details.py` |
 | [N991](N991.md) | A link that loses both ways is told as its whole switch | wrong answer | `lab/sim/test_several_links.py` |
 | [N992](N992.md) | Probes that hosts drop while their ToR's mirror is dark are called network_timeout | wrong answer | `analyzer/test_verdict.py` |
+| [N993](N993.md) | Where copies of large packets are lost, a dead ToR reads as out of service | wrong answer | `lab/sim/test_dead_or_shut.py` |
+| [N994](N994.md) | Loss of the largest packets on their way up is called east-west | wrong answer | `localizer/test_shown_details.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |

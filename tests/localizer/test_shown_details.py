@@ -115,3 +115,11 @@ def test_replies_that_a_dead_spine_took_are_not_put_on_their_tor_once_it_is_mend
     assert bench.verdict(TOR) is Wait.rival
     known.set(bench.number[spine], None)
     assert bench.verdict(TOR) is Wait.rival
+
+
+def test_the_way_up_is_not_said_to_be_spared_by_a_fault_that_took_only_large_loopbacks(bench) -> None:
+    """They are shorter on their way up, so a fault of the largest packets would spare them there too."""
+    routes = [[*way[:4], LEAF, f"tor-1-{n}", *way[4:]] for way in bench.loopbacks(LEAF) for n in range(4)]
+    bench.drop(LEAF, 0.01, behind="tor-*", ahead="tor-*")
+    bench.probe(routes, run=4, large=True)
+    assert said_of(bench, LEAF).direction == "any"

@@ -353,7 +353,7 @@ class Links:
         # A probe is seen to die there only if the link's own switch copied it. What a policer takes of its copies is
         # known only roughly, so the odds are those that hold whether it takes all of that or less.
         # The same goes for a mirror that cannot copy large probes, since any share of them may be large.
-        drops_large = (side == LOWER) & _cannot_copy_large.py_func(self._missing, owner)
+        drops_large = (side == LOWER) & (_cannot_copy_large.py_func(self._missing, owner) | self.lacks_large_copies())
         policed = np.maximum(self._policed[owner], drops_large).clip(0, 1 - 1 / FEW)
         dying = links["dying"] - links["beyond"] + beside["claimed"]
         missed = np.maximum(policed, self._missing[owner, 0, LONE_COPY]).clip(max=1 - 1 / FEW)
@@ -373,6 +373,11 @@ class Links:
         most = np.where(is_beside_loud | (links["state"] >= State.shut), DEAD_ODDS / 2, np.inf)
         is_unseen = links["unseen"] > links["dying"] / 2  # what hosts lose then seems to die on any link that is shut
         return np.where(is_beside_loud, beside_loud, odds).clip(-most, np.where(is_unseen, 0, most))
+
+    def lacks_large_copies(self) -> bool:
+        """Whether full-sized probes may leave no copies. Only a top switch is sure to show that: loopbacks, which
+        measure the mirrors, have shrunk by the time that they reach a lower one."""
+        return bool(_cannot_copy_large.py_func(self._missing, np.flatnonzero(self._site.fabric.level == 0)).any())
 
     def has_newly_blocked(self, node: int, now: float) -> bool:
         ports = self.having(State.blocked, State.shut)

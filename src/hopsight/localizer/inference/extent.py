@@ -68,6 +68,7 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     # A loopback goes up through a switch just after crossing it east-west, so a short outage takes it at that crossing.
     is_in_spells = fault["pattern"] == OUTAGE and fault["rate"] < 1 / 2
     may_take_others = is_in_spells or _lost_unseen(fault, evidence.log.since(0), began) >= FEW / 2
+    may_take_others |= not by_size[..., 0].any()  # a loopback has shrunk by the time that it goes up
     worst = _at_its_worst(places, weighing, hops["cell"] & LARGE != 0)
     worst = max(_since_onset(places, weighing, worst), _of_routed(places, weighing), key=lambda each: each["rate"])
     is_one_class = is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY)
