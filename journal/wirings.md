@@ -1,8 +1,8 @@
-# Probers in racks, bonds and bundles
+# Probers in racks, bonds, unlike depth and in-band copies
 
-A prober may be under any switch, if all probers are equally far from the racks: each keeps its loopbacks to what lies below its own switches.
-Racks with a server bonded to two ToRs are left out and said to be, since probing them would name sound switches. Pods of unlike depth are still left out.
-The lab can break one member of a bundle, which showed a miss ([WIRE1](bugs/WIRE1.md)).
+A prober may be under any switch, and a rack at any level: a switch's level stays its hop number, and each probe has its own length.
+A server that is bonded to two ToRs is a NIC on each. The analyzer puts each marked run on the ToRs that copied it, so neither decider has to know of bonds.
+The lab can break one member of a bundle ([WIRE1](bugs/WIRE1.md)), and can send copies across the fabric.
 
 ## Probers under different switches
 
@@ -12,7 +12,7 @@ A switch's level is its distance from the probers, and a copy's hop comes from i
 | --- | --- | --- |
 | pin each probe to a spine, and take the way there for the prober's cable | the levels stay as wired | a faulty leaf on that way looks like one spine's link to the prober, so the spine would be paged |
 | take each prober's own switch for a part of that prober | no change to any core | that switch is never watched, and an alert on its link names the wrong far end |
-| **count levels from all the probers, and keep each to its own part** | the deciding core is unchanged | the other racks of a prober's pod are at the wrong level, and are left out |
+| **count levels from all the probers, and keep each to its own part** | the deciding core is unchanged | the other racks of a prober's pod are at another level: see [below](#pods-of-unlike-depth) |
 
 The limit of four levels was only the rule's and the lab's. Each prober adds the other probers' top switches to what its loopbacks avoid, which is in its plans, so every reader works out the same routes.
 An order that only some probers can send is shared by those.
@@ -21,7 +21,7 @@ An order that only some probers can send is shared by those.
 localizer crashed. Such links are now barred even as a last resort; a test draws what is avoided at random.
 
 A prober with a switch to itself cannot be told from that switch's way in. It first got no notice at all, even at 10% loss, since the notice asked for loss by way of several switches. It now gets one that names both.
-That switch's death is not paged ([WIRE2](bugs/WIRE2.md)).
+That switch's death was not paged at first ([WIRE2](bugs/WIRE2.md)).
 
 **Three more that 34 and then 20 random runs found,** each with one fault and one routine event or a lossy prober:
 
@@ -40,20 +40,65 @@ That core still draws a loopback's ways down and up apart, and those that end at
 
 ## Servers bonded to two ToRs
 
-Not built; these were thought through. The reply leaves by the member that the host's own hash picks, and both cores take a reply's first switch to be its probe's last.
+A leaf hashes a probe to either ToR, and the server hashes its reply to either. Both deciders took a NIC to have one ToR.
 
-| option | why not |
+| option | why, or why not |
 | --- | --- |
-| a NIC on each ToR, with one address | a probe that is lost before any ToR copies it is put on the wrong one half of the time |
-| the same, pinned to its ToR | replies still cross over, so B's loss counts against A, and A is called healthy by replies that never crossed it. And every steady probe would meet the policers of IP-in-IP |
+| leave such racks out | the first answer. A site with nothing else was refused |
+| a NIC on each ToR, taken at its word | a probe that is lost before any ToR copies it is put on the wrong one half of the time |
+| the same, pinned to its ToR | replies still cross over. And every steady probe would meet the policers of IP-in-IP |
 | the pair as one switch | 0.1% on one reads as 0.05%, and the page names a sound switch too |
 | a made-up switch below the pair | it ends no IP-in-IP, so the real ToRs could never read healthy; and every page and view would have to hide it |
-| learn which source ports return by which ToR | it would work, but each plan would need a table of ports for each NIC, learnt again whenever a bond changes |
-| **leave such racks out** | they are not watched |
+| learn which source ports return by which ToR | each plan would need a table for each NIC, and a bond that hashes only MACs has no such ports |
+| **a NIC on each ToR, corrected by the copies** | evidence already had a hop for the ToR each way, and told of each leg apart. It needs the four things below |
 
-Their single-homed servers are left out too: the pair announces one subnet, so a probe may come in by the other ToR. A bond to one switch is one NIC.
-NetBox's was called after its first member, which nothing had shown to be at fault; it is now called after its port channel.
+1. **Runs that neither ToR copied.** `analyzer/bonds.py` keeps, for each link into a ToR, how many runs nobody copied since it last copied one. A dead ToR, or one with no mirror, soon
+   stands out; one that routing avoids does not, since its partner copies everything. Failing that, such runs are dealt out as loopbacks are lost. Failing that too they are no evidence ([WIRE5](bugs/WIRE5.md)).
+2. **Credit.** Unmarked probes show no path. The analyzers measure each ToR's share on the census, and the prober scales its counts by that. So a backup ToR is not healthy.
+3. **The cap.** At first each half got `nic_cap`, and servers got 4,053 probes a second against 2,000. Halving it halves what a trial can send to one port.
+4. **The dose.** Half of a trial's probes cross the partner, so each order is sent for both racks.
+
+**Wrong guesses.** Loopback losses were first counted, not taken as shares; that would favour whichever ToR is on trial, and count a shut link's. An answered run that merely lacked its copies was put on the dead ToR,
+which then seemed to forward, and without IP-in-IP was never paged. And where runs are sprayed, each loss stood alone, so a full queue could never be ruled out; the probes that took the same ToR now count together.
+
+Two changes were needed in the first decider after all: a dead ToR's hosts go on answering, and last-hop notices must allow for the partner. With a fault of 1% or more the partner often reads `partial`, since half of the lost probes crossed it too.
+The decider that experiments had five runs at a pair. Three were right; 0.1% towards the hosts was not paged in 11 s, and a dead ToR was put on one link.
 
 ## Pods of unlike depth
 
-Every trace has one length, and both cores find the ToRs by their level. Doubling a shallow rack's switch into two would need two records for each copy, and two switches with one name. Not tried.
+| option | why, or why not |
+| --- | --- |
+| a made-up switch on each short link | a zigzag through it is no real path |
+| doubling the switch above | two records for each copy, two switches with one name, and two layers ended by one switch |
+| ToRs all at the last level, with links that skip levels | every route and every join takes a level for a hop number |
+| **true levels, with the ToRs numbered last** | traces already had their own length. About ten places in each decider told a ToR or a reply by the fabric's depth |
+
+Cells go by `Fabric.rank`, the level that a switch would have in the deepest pod. A rack straight under the spines is in a cell of pods, which tells the spines' cell of it.
+Only a prober's own pod reaches that pod's other racks by going down. Each prober has one stretch of racks, in every report and cap, so those racks are numbered in the middle of its stretch, and the stretches' ends keep clear of them.
+Random runs with no IP-in-IP found one crash, where a leaf's twins were sought among ToRs; and a shallow ToR that was switched off was paged as dead, without the other cause.
+
+## Copies that cross the fabric
+
+`in_band_copies` routes each copy to the top, as one flow for each switch, when the fresh copies are handed over. So it costs nothing while it is off. Copies meet faults and full queues, but not background loss, and are not delayed.
+
+On ERSPAN I without egress copies, 40 random faults on 29 switches named no sound switch. Two black holes took the faulty switch's own copies, and got `unobserved_loss` and no page; the other 38 got what was due.
+A border that ate 20% on the way up made 73% of the other switches `partial`.
+
+`tenth-production` on such gear, on real processes and 8 cores, once: all 50 faults that packets can decide were paged, p50 2.1 s and the slowest 5.3 s, with no false alert or notice. The ten between a ToR and its hosts
+each got `last_hop_loss` within 6.0 s. The drill still fails, since 13% of the sound switches read `partial`.
+
+## Every switch in turn
+
+`benchmarks/each_switch.py --quick --seed 8000`: 0.1% on each switch, one way each. No sound switch was named.
+
+| file | paged in time | slowest, s | healthy beforehand |
+| --- | --- | --- | --- |
+| `mlag-one-ip` | 6 of 6 | 3.5 | 100% |
+| `one-uplink-missing`, `parallel-links`, `rail-with-spines`, `two-ips-peer-link`, `two-nics-two-ips` | 34 of 34 | 4.6 | 100% |
+| `two-probers-each-under-own-leaf` | 8 of 8 | 8.5 | 100% |
+| `empty-rack` | 6 of 6 | 3.9 | 86%: the empty one is not probed |
+| `prober-under-leaf` | 6 of 6 | 2.3 | 83%: the prober's own ToR is `partial` |
+| `unlike-depth`, with racks of four hosts | 11 of 11 | 9.9 | 100% |
+| `probers-in-racks` | 19 of 20; the other is at unprobed hosts' ports | 7.8 | 90% |
+
+At 12,000 switches, loading takes 8.9 s, against 8.2 before; and 15.7 s with every server bonded. With its probers in racks, 16 switches are left out, which are the borders; before, 408 were.
