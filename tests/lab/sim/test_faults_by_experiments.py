@@ -71,3 +71,10 @@ def test_a_top_switch_that_is_off_is_not_paged_for_silent_hosts_while_all_copies
         {"at": 3.5, "kind": "mirror_delay", "switch": "*", "delay_ms": [3000, 9000]},
     ]
     assert not run(events, 7, fabric=FABRIC | {"erspan": 1, "mirror_egress": False}).alerts
+
+
+def test_a_tor_whose_mirror_and_hosts_stop_at_the_same_moments_is_not_paged() -> None:
+    stall = {"kind": "host_stall", "rack": "tor-0-0", "delay_ms": [0, 1]}
+    troubles = stall | {"drop": 1}, {"kind": "mirror_off", "switch": "tor-0-0"}
+    events = [{"at": 1 + 0.31 * number, "for": 0.03} | trouble for number in range(22) for trouble in troubles]
+    assert not run(events, 8, fabric=FABRIC | {"mirror_egress": False}).alerts

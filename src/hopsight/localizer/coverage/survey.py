@@ -7,6 +7,7 @@ import numpy as np
 
 from hopsight.base.records import Coverage, Reason, Suspect, Tally, Wait
 from hopsight.cluster.messages import MirrorHealth
+from hopsight.localizer.coverage.captures import Captures
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
 from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.notices.notices import Notices
@@ -21,7 +22,6 @@ from hopsight.localizer.tuning import ACTIVE_S, FEW, HEALTHY_ODDS, LOUD, RECENT_
 from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
-BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
 OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
 MOST_WATCHES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
@@ -40,8 +40,7 @@ class Surveyor:
         self._was_lossy = np.zeros(self._site.nodes, bool)  # in the last view
         self._were_off: set[int] = set()  # likewise
         self._overrun_at = self._silent_at.copy()
-        self._swamped_until: dict[str, float] = {}
-        self._overflows: dict[str, float] = {}
+        self._captures = Captures()
         self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
         self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
         self.far_ends: list[int] = []  # of lossy links that no alert names
@@ -49,18 +48,8 @@ class Surveyor:
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
 
     def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
-        overflows = health.counters.get("copies_overflowed", 0)
-        if health.counters.get("capture_behind_seconds", 0) > BEHIND_S or overflows > self._overflows.get(
-            analyzer, np.inf
-        ):
-            self._swamped_until[analyzer] = now + WINDOW_S  # its next report may be long in coming
-        elif analyzer in self._swamped_until:
-            self._swamped_until[analyzer] = min(self._swamped_until[analyzer], now + SILENT_S)
-        self._overflows[analyzer], self.notices.moved[analyzer] = overflows, health.moved
-
-    def _is_swamped(self, now: float) -> bool:
-        """Any analyzer's capture."""
-        return now < max(self._swamped_until.values(), default=now)
+        self._captures.hear(analyzer, health, now)
+        self.notices.moved[analyzer] = health.moved
 
     def take_over(self, view: Coverage, now: float) -> None:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
@@ -189,7 +178,7 @@ class Surveyor:
                 Reason.hosts_not_answering,
                 fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(passing * MUTE_SHARE)),
             ),
-            (Reason.mirror_lossy, is_lossy | self._is_swamped(now)),
+            (Reason.mirror_lossy, is_lossy | self._captures.are_swamped(now)),
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~evidence.baselines.is_probed),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
@@ -235,7 +224,7 @@ class Surveyor:
         usual = min(float(np.median(odds[0] - clean[0])), HEALTHY_ODDS / 3)
         is_slipping = odds[0] > np.maximum(-1.5 * needed - usual, clean[0] + HEALTHY_ODDS * 2 / 3 - 3 * usual)
         is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed)
-        if not self._is_swamped(now):  # then every mirror seems lossy, and more copies would keep it so
+        if not self._captures.are_swamped(now):  # then every mirror seems lossy, and more copies would keep it so
             is_wanted |= (reasons == Reason.mirror_lossy)[:, None, None]
         # Beside a loud fault unmarked probes earn little, and what they earned before will soon be out of date.
         if (self._evidence.known.faults["rate"][: self._site.fabric.first_tor] > LOUD).any():

@@ -100,6 +100,7 @@ class Surveyor:
                 (nodes["missed"] > MOST_MISSED * nodes["due"] + 10).any(axis=1)
                 & np.isinf(gear.policers["limit"][1, : gear.switches]),
             ),
+            (Reason.mirror_lossy, np.full(gear.switches, watch.captures.are_swamped(now))),
             (Reason.mirror_silent, is_silent),
             (Reason.not_probed, np.full(gear.switches, is_unprobed)),
             (Reason.no_mirror_session, fabric.erspan == 0),

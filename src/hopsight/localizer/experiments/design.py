@@ -14,6 +14,7 @@ from hopsight.localizer.experiments.stems import (
     SPOILT,
     draw,
     lay_loop,
+    lay_stem,
     lay_way_to_hosts,
     shape,
     sibling_of,
@@ -214,15 +215,21 @@ def _add_way_to_rack(gear, screen, tables, wish, arms, count, nic, rate, now, di
 @hot
 def _add_unpinned(gear, screen, wish, arms, count, now, dice):
     """For a switch above the racks that no loopback can test. Hashing deals the runs out to it and to its siblings,
-    which are its twins, and the copies show which took each. A rack under a sibling gives the rest their twins."""
+    which are its twins, and the copies show which took each. A rack under a sibling gives the rest their twins.
+    If only the switches below it end no IP-in-IP, the runs are pinned as far as it, and their twins to a sibling."""
     node, above = np.int64(wish["node"]), np.int64(gear.graph.peer[first_port(gear, wish["node"], UPPER)])
-    is_large = not wish["is_small"] and has_large_copies(gear, node)
+    below = np.int64(gear.graph.peer[first_port(gear, node, LOWER)])
+    is_large, is_pinned = not wish["is_small"] and has_large_copies(gear, node), gear.nodes[node]["cost"] < QUIET
+    is_pinned &= gear.policers[DECAP, node]["limit"] == np.inf
     for role in (np.int64(wish["role"]), TWIN):
-        under = node if role != TWIN else sibling_of(gear, above, node, above, False, screen.opens_at, now, dice)
-        if under != NONE and (
-            role != TWIN or (wish["twins"] and node >= gear.graph.peer[first_port(gear, gear.first_tor, UPPER)])
-        ):
-            lay_way_to_hosts(gear, arms[count], np.int64(NONE), tor_below(gear, under, dice), np.int64(NONE), dice)
+        under = node
+        if role == TWIN:
+            under = sibling_of(gear, above, node, below if is_pinned else above, is_pinned, screen.opens_at, now, dice)
+        if under != NONE and (role != TWIN or (wish["twins"] and (is_pinned or below >= gear.first_tor))):
+            arm, level = arms[count], np.int64(gear.graph.level[under])
+            lay_way_to_hosts(gear, arm, np.int64(NONE), tor_below(gear, under, dice), np.int64(NONE), dice)
+            if is_pinned and lay_stem(gear, under, np.int64(NONE), arm["route"], level, -1, dice) != NONE:
+                arm["hops"] = level + 1
             count = _add_runs(arms, count, wish, role, wish["rate"] / wish["ways"], is_large, HOST_RUN)
     return count
 

@@ -171,7 +171,7 @@ class Dispatcher:
         has_lost_replies = lost[:, [BACK, POOLED]].any(axis=(1, 2))
         wishes["twins"] = np.where(at_hosts & ~is_eaten & ~has_lost_replies, NO_CONTROL, controls)
         wishes["twin_ratio"] = np.where(trials["promise"] > 0, *TWIN_RATIOS)
-        needs_mirror = is_eaten & (trials["whole_runs"] > 0.5) & (is_loud | gear.nodes["copies_only_small"].any())
+        needs_mirror = is_eaten & (trials["whole_runs"] > 0.5)
         wishes["uplinks"] = at_hosts * np.where(needs_mirror, MARKED, controls * has_lost_replies)
 
         # Where copies are scarce, marked probes need only show the place. Unmarked ones show the rate.

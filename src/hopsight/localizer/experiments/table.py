@@ -322,8 +322,6 @@ def _add_own(gear, tables, slot, row, leg, gap, now):
     for column in (UPLINKS, MIRROR):
         compared = counts[ENTIRE] if column == MIRROR else events_in(counts)
         _add_compared(tables.controls[slot, leg, gap, column], counts, compared)
-    if has_large_probes(row["arm"]):  # they count as lost only while their hosts answer, as would those in the dark
-        _add_control(tables.controls[slot, leg, gap, MIRROR], counts[DUE], counts[RUNS] - counts[ENTIRE], 0.0)
     tables.controls[slot, leg, gap, MIRROR]["control_events"] += counts[DARK] * (
         counts[DARK] > 3 * missed**3 * counts[RUNS] + 1
     )

@@ -6,6 +6,7 @@ import numpy as np
 
 from hopsight.cluster import messages
 from hopsight.cluster.experiments import LOST_PROBE, PASSAGE, TALLY, ArmOrders, Census, Readings, Unmarked
+from hopsight.localizer.coverage.captures import Captures
 from hopsight.localizer.decider import Received
 from hopsight.localizer.experiments import links, policers, screen, table, ways
 from hopsight.localizer.experiments.design import NEW_BLOCK_S
@@ -56,7 +57,7 @@ class Watch:
         self._spared = np.zeros(site.nodes, bool)  # for their policers
         self._known: dict[tuple[int, int], float] = {}
         self._numbers: dict[str, int] = {}  # of each prober's last Unmarked
-        self._is_overrun = False
+        self._is_overrun, self.captures = False, Captures()
         self._copies: dict[str, tuple[np.ndarray, float]] = {}  # each analyzer's last rates, and when
         self._steady = np.zeros((8 * BACKGROUND_PERIODS, 2))  # by period, the latest first: loopbacks lost, and hops
         self._has_gap: set[str] = set()
@@ -96,6 +97,7 @@ class Watch:
                     self._read_baseline(sender, message, now)
                 case messages.MirrorHealth() if len(message.copies) == gear.switches:
                     gear.nodes["copied_at"][np.flatnonzero(message.copies)], self.moved[sender] = now, message.moved
+                    self.captures.hear(sender, message, now)
                     self._copies[sender] = message.copies / messages.HEALTH_S, now
                     fresh = (rates for rates, at in self._copies.values() if now - at < 1.5 * messages.HEALTH_S)
                     policers.note_copy_rates(gear, sum(fresh, np.zeros(gear.switches)))
