@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (45)
+## Open, or partly fixed (46)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -49,12 +49,12 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert (partly fixed) | late or missed | `lab/sim/test_fabric_files.py` |
-| [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py` |
+| [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (595)
+## Fixed (597)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -561,6 +561,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N992](N992.md) | Probes that hosts drop while their ToR's mirror is dark are called network_timeout | wrong answer | `analyzer/test_verdict.py` |
 | [N993](N993.md) | Where copies of large packets are lost, a dead ToR reads as out of service | wrong answer | `lab/sim/test_dead_or_shut.py` |
 | [N994](N994.md) | Loss of the largest packets on their way up is called east-west | wrong answer | `localizer/test_shown_details.py` |
+| [N995](N995.md) | Where copies of large packets are lost, a corrupting ToR reads healthy | wrong answer | `localizer/test_healthy.py` |
+| [N996](N996.md) | A sound leaf gets an ambiguous_loss notice for 0.009% | wrong answer | `localizer/test_notices.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |

@@ -10,6 +10,7 @@ from hopsight.cluster.messages import LARGE
 from hopsight.localizer.coverage.healthy import SHARPNESS, is_bounded
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
@@ -195,6 +196,16 @@ def test_marked_probes_that_lose_several_do_not_just_overrule_unmarked_ones(benc
         bench.drops.clear()
         [reason] = timeline.run(RECENT_S, lost=(PROMISED * 2 * bench.site.rates.needed, routes))
     assert (reason == Reason.watched) == is_healthy
+
+
+def test_marked_probes_that_leave_no_copies_do_not_overrule_unmarked_ones(bench):
+    timeline, routes = Timeline(bench, 2), bench.to_hosts(TOR)
+    for _ in range(20):
+        bench.send(routes, 950, 1, large=True)
+        timeline.run(RECENT_S, lost=(PROMISED * 2 * bench.site.rates.needed, routes))
+    assert bench.reason(TOR) == Reason.watched
+    bench.evidence.mirrors.shares[bench.number["border-0"], LARGE, ANY_COPY] = 0.5
+    assert bench.reason(TOR) == Reason.loss_not_located
 
 
 @pytest.mark.parametrize(("outages", "is_healthy"), [(range(20), False), ([12] * 20, True)], ids=["many", "one burst"])

@@ -91,6 +91,18 @@ def test_loss_on_links_is_not_called_ambiguous_while_the_tors_policers_are_overr
     assert (("ambiguous_loss", "leaf-1-1") in noticed(bench)) == is_noticed
 
 
+@pytest.mark.parametrize(("rate", "is_noticed"), [(5e-4, True), (1e-4, False)])
+def test_loss_with_which_a_switch_may_read_healthy_is_not_called_ambiguous(bench, rate, is_noticed) -> None:
+    node, lead = bench.number["leaf-1-1"], np.zeros(1, FAULT)[0]
+    lead["node"], lead["rate"], lead["events"] = node, rate, 30
+    trial = Trial(node, Stage.quiet, Aim(DOWN, 0, side=LOWER), 0, lead=lead, promising_since=bench.now)
+    bench.watch.trials[node] = trial
+    for _ in bench.rounds(4):
+        report(bench)
+    trial.lost_at = bench.now
+    assert (("ambiguous_loss", "leaf-1-1") in noticed(bench)) == is_noticed
+
+
 @pytest.mark.parametrize("rate", [1000, 8000])
 def test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds(new_bench, rate: int) -> None:
     """In a large fleet the ToR may get no more than the lesser rate of marked probes."""

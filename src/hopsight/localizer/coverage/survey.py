@@ -165,6 +165,7 @@ class Surveyor:
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
+            (Reason.loss_not_located, self._tors_cleared_unseen(odds)),
             (Reason.loss_not_located, self._bounds.losing_tops(odds)),
             (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._probed_since() < SILENT_S))),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
@@ -191,6 +192,13 @@ class Surveyor:
         ends = np.array([graph.owner[self.lossy_links.lossy], graph.peer[self.lossy_links.lossy]])
         reasons[ends[:, (reasons[ends] == Reason.watched).all(axis=0)]] = Reason.loss_not_located
         return reasons[: len(fabric)]
+
+    def _tors_cleared_unseen(self, odds: np.ndarray) -> np.ndarray:
+        """The ToRs whose unmarked probes speak for the promised loss, where large ones leave no copies. Marked ones
+        are then no better placed, and so cannot overrule them: the two must pass together."""
+        first = self._site.fabric.first_tor
+        is_open = (odds[0, first:] > HEALTHY_ODDS / 2) & (odds[:, first:].sum(axis=0) > -HEALTHY_ODDS)
+        return first + np.flatnonzero(is_open.any(axis=(1, 2)) & self._evidence.links.lacks_large_copies())
 
     def _off(self, now: float) -> list[int]:
         evidence, is_heard = self._evidence, self._evidence.mirrors.is_heard(now)

@@ -14,7 +14,7 @@ from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, QUIET_SHARE, SILENT_S
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
 FRESH_S = 2.0  # chosen: a suspect's probes lose many in this time, if its loss goes on
@@ -81,6 +81,8 @@ class Unlocated:
         fabric, lead = self._site.fabric, trial.lead
         if lead is None or trial.rival != NONE or trial.aim.side == NONE or not trial.is_doubted:
             return False
+        if lead["rate"] < QUIET_SHARE * self._site.promise.loss:
+            return False  # missing copies make as much of what hosts, or a heavy fault, lose elsewhere
         if self._is_amid_overrun_policers(trial.node, now):
             return False
         is_told = fabric.level[trial.node] == 0 and now - self._alone_at[len(fabric) :].min() < ACTIVE_S
