@@ -136,7 +136,9 @@ def test_a_busy_prober_sends_nearly_all_that_it_has_room_for(most):
 def test_on_a_full_machine_a_busy_prober_keeps_the_pace_that_healthy_needs():
     pacer = BusyPacer(lean_pace=0.7)
     assert [pacer.review(0.0, load=0.5) or pacer.pace for _ in range(60)][-1] == 1.0
-    assert [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(40)][-20:] == [0.7] * 20
+    paces = [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(40)][-20:]
+    assert 0.7 < min(paces) <= max(paces) < 0.82
+    assert [pacer.review(0.1, load=1.3) or pacer.pace for _ in range(20)][-10:] == [0.7] * 10
 
 
 @pytest.mark.parametrize(("load", "shares_a_machine"), [(0.5, False), (1.3, True)])

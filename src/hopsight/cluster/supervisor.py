@@ -15,7 +15,7 @@ from typing import Self
 import psutil
 
 from hopsight.base.config import load_config
-from hopsight.cluster.priority import ANALYZERS_LEAD, set_nice
+from hopsight.cluster.priority import ANALYZERS_LEAD, PROBERS_LEAD, set_nice
 
 ROLES = "store", "api", "analyzer", "prober"
 STOP_GRACE_S = 3.0
@@ -192,10 +192,11 @@ class Supervisor:
                 self._spawn(name, command)
             return list(crashed.values())
 
-    def keep_behind_analyzers(self, leader: int) -> None:
-        """Where they may not be put ahead, for want of root, that process's group makes way for them."""
-        if self.fills_machine and not self._are_analyzers_ahead:
-            set_nice(leader, os.nice(0) + ANALYZERS_LEAD)
+    def keep_behind_analyzers(self, leader: int, lead: int = 0) -> None:
+        """Gives a process's group that lead on a full machine. Where analyzers may not be put ahead, for want of root,
+        the others all step back instead."""
+        if self.fills_machine:
+            set_nice(leader, (0 if self._are_analyzers_ahead else os.nice(0) + ANALYZERS_LEAD) - lead)
 
     def process_groups(self) -> dict[int, str]:
         """The node that each running process group belongs to."""
@@ -236,7 +237,7 @@ class Supervisor:
         if role == "analyzer":
             self._are_analyzers_ahead = set_nice(self._groups[name, command].id, -ANALYZERS_LEAD)
         elif role in ("prober", "localizer"):
-            self.keep_behind_analyzers(self._groups[name, command].id)
+            self.keep_behind_analyzers(self._groups[name, command].id, PROBERS_LEAD * (role == "prober"))
 
     def _keys(self, names: Collection[str]) -> list[tuple[str, str]]:
         return [key for key in self._groups if not names or key[0] in names]

@@ -15,7 +15,7 @@ from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, WATCH_RATE, WINDOW
 from hopsight.plan.rounds import BOOST, RACKS, SEGMENT, SWITCHES, segment
 
 MARGIN = 0.5  # derived: in odds, what one period's probes earn; a test that has just had a loss must do without those
-MOST_SHARE = 0.08  # measured: of the baseline's large probes to racks (journal/top-ups.md)
+MOST_SHARE = 0.06  # measured: of the baseline's large probes to racks (journal/top-ups.md)
 LEAST_TELLING = 0.75  # chosen: of a rack's probes, the share whose loss must be told from a slow or silent host
 KINDS = np.array(
     [
