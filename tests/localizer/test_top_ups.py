@@ -57,12 +57,12 @@ def test_top_ups_do_not_make_up_for_the_promised_loss(new_bench, is_looped):
     assert passed[onset - 1] and not any(passed[2 * onset :])
 
 
-def test_loopbacks_count_as_far_as_their_loss_would_be_followed_up_and_half_if_all_took_one_route(new_bench):
+def test_loopbacks_count_as_far_as_their_loss_would_be_followed_up_and_less_if_all_took_one_route(new_bench):
     bench = new_bench(**BUSY)
     sent = np.array([segment(SWITCHES, bench.number[TOR], 100, purpose=BOOST, marked=False, visits=1)], SEGMENT)
     assert [crossings_of(bench.site, sent, share)["probes"].sum() for share in (1, 0.5, 0)] == [100, 50, 0]
     sent["stride"] = 0
-    assert [crossings_of(bench.site, sent, share)["probes"].sum() for share in (1, 0.5, 0)] == [50, 25, 0]
+    assert [crossings_of(bench.site, sent, share)["probes"].sum() for share in (1, 0.5, 0)] == [82, 41, 0]
     assert not len(crossings_of(replace(bench.site, rates=replace(bench.site.rates, is_busy=False)), sent))
 
 
@@ -96,8 +96,8 @@ def test_one_lost_probe_and_no_more_has_a_second_for_its_boost(new_bench, lost, 
     assert not passes(bench)
 
 
-@pytest.mark.parametrize(("lost_of_boost", "is_made_up_for"), [(0, True), (1, True), (2, False), (5, False)])
-def test_a_routes_boost_makes_up_for_its_lost_loopback_unless_it_loses_too(new_bench, lost_of_boost, is_made_up_for):
+@pytest.mark.parametrize(("lost_of_boost", "is_made_up_for"), [(0, True), (1, True), (2, True), (3, False), (9, False)])
+def test_a_routes_boost_makes_up_for_its_lost_loopback_unless_it_loses_more(new_bench, lost_of_boost, is_made_up_for):
     bench = new_bench(**BUSY)
     list(at_lean_pace(bench, 10))
     for _ in range(1 + lost_of_boost):

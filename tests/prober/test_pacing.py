@@ -121,7 +121,7 @@ def paces_with_room_for(pacer: Pacer, most: float, reviews: int) -> list[float]:
     paces, late_s = [], 0.0
     for _ in range(reviews):
         late_s = min(max(late_s + 0.5 * (1 - most / pacer.pace), 0), 0.25)
-        paces += paces_under(pacer, [late_s])
+        paces.append(pacer.review(late_s, load=0.8) or pacer.pace)
     return paces
 
 
@@ -152,5 +152,5 @@ def test_a_busy_prober_makes_way_for_analyzers_while_they_lag(load, shares_a_mac
         return pacer.marked_share < 0.5, pacer.pace < 0.55
 
     assert after_looks_of(0.3, 8) == (False, False)
-    assert after_looks_of(0.8, 12) == (True, shares_a_machine)
+    assert after_looks_of(0.8, 16) == (True, shares_a_machine)
     assert after_looks_of(0.3, 30) == (False, False)

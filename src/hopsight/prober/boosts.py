@@ -14,6 +14,7 @@ from hopsight.prober.tuning import (
     BOOST_DROPS,
     BUSY_BOOST,
     BUSY_SAVED_BOOSTS,
+    CHAIN_S,
     FIRST_BUSY_BOOST,
     NIC_BOOST,
     PRESSING_BOOSTS,
@@ -25,7 +26,7 @@ from hopsight.topology.renumbering import Renumbering, carry
 from hopsight.topology.routes import MAX_HOPS
 
 # Derived. A route's boost is all one flow, so towards `healthy` it may only make up for the loss that caused it.
-ROUTE_CREDIT = 0.5
+ROUTE_CREDIT = 0.82
 NOTHING_AVOIDED = Avoided()
 
 
@@ -39,6 +40,7 @@ class Boosts:
         self._site, self._counters, racks = site, counters, len(site.fabric.rack_start) - 1
         self._size = BOOST_DROPS / site.promise.loss
         self._owed_until, self._is_tried = np.zeros(racks), np.zeros(racks, bool)
+        self._lost_at = np.full(racks, -np.inf)
         self.flows = np.zeros(0, SEGMENT)  # their `runs` are those still to be sent; the marked ones come first
 
     def take_over(self, old: "Boosts", change: Renumbering) -> None:
@@ -61,8 +63,11 @@ class Boosts:
         rack's first boost smaller, and only another loss soon after earns a whole one.
         """
         rates, racks = self._site.rates, self._site.rack_of[lost["first"]]
-        is_first, each_s = self._owed_until[racks] < now, self._size / rates.needed
-        saved = BUSY_SAVED_BOOSTS if rates.is_busy else SAVED_BOOSTS
+        is_first, each_s = now - self._lost_at[racks] > CHAIN_S, self._size / rates.needed
+        self._lost_at[racks] = now
+        saved = np.where(is_first, *(BUSY_SAVED_BOOSTS if rates.is_busy else [SAVED_BOOSTS] * 2))
+        if self._site.batching == 1:  # only a large fleet cannot afford a whole boost for a loss a second later
+            is_first &= self._owed_until[racks] < now
         chosen = _take_credit(racks, self._is_tried, self._owed_until, now, each_s, saved)
         if not chosen.any():
             return
@@ -100,7 +105,7 @@ class Boosts:
 def _take_credit(racks, is_tried, owed_until, now, each_s, saved):
     chosen = np.zeros(len(racks), np.bool_)
     for at, rack in enumerate(racks):
-        if not is_tried[rack] and owed_until[rack] < now + (saved - 0.5) * each_s:
+        if not is_tried[rack] and owed_until[rack] < now + (saved[at] - 0.5) * each_s:
             owed_until[rack], chosen[at] = max(owed_until[rack], now) + each_s, True
     return chosen
 

@@ -26,6 +26,7 @@ from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, pick, segment
+from hopsight.prober.tuning import BOOST_DROPS
 from hopsight.topology.graph import DOWN, NONE, ports_of
 from hopsight.topology.routes import DETOUR_VISITS
 
@@ -175,8 +176,9 @@ class Dispatcher:
 
     def boosts(self) -> np.ndarray:
         """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""
-        level, probes, rows = self._site.graph.level, int(FEW / self._site.promise.loss), []
+        site, level, rows = self._site, self._site.graph.level, []
         for loss, is_marked in self._screen.leads:
+            probes = int((BOOST_DROPS if site.rates.is_busy and not is_marked else FEW) / site.promise.loss)
             path = loss["path"][: loss["hops"]]
             if np.isinf(self._evidence.policers.limits[: 1 + is_marked, path]).all():
                 lowest, shape = int(level[path].max()), {name: loss[name] for name in ("traffic", "large", "key")}

@@ -35,8 +35,8 @@ MOST_LEADS = 16  # chosen: routes that wait for a boost. FEW times as many in a 
 MOST_ODDS = 4  # chosen: times those that make a suspect
 STRONG_ODDS = 2.0  # chosen: about one more loss
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
-# Derived: with these of its losses counted, a route's boost does nothing on average for a faulty ToR's `healthy`.
-AGAINST_CREDIT = 2, 3
+BUSY_MARKED_AFTER = 3  # derived: the same from busy probers, whose boosts are smaller; each loss before earns another
+AGAINST_CREDIT = 5  # derived: with so many of their losses counted, those do a faulty ToR no good on average
 LOOPED_SHARE = 0.6  # measured: of a lost loopback's odds, towards a strong suspect; its boosts will show where
 ROUTE_ODDS = 6.5  # derived: for each loss of that one, so that one makes a weak suspect and two a strong one
 LOSSES_PER_NIC = 2  # chosen: a NIC's share of its rack's losses is measured over so many for each NIC
@@ -90,8 +90,11 @@ class Screen:
         for number in np.flatnonzero((losses["nic"] < 0) & (losses["flags"] == UNMARKED)).tolist():
             if (key := int(losses["key"][number])) in self._boosted:
                 is_steady[number], self._boosted[key] = False, self._boosted[key] + 1
-                self.leads += [(losses[number].copy(), True)] * (self._boosted[key] == MARKED_AFTER)
-                takes_credit[number] = self._evidence.site.rates.is_busy and self._boosted[key] in AGAINST_CREDIT
+                is_busy, lost = self._evidence.site.rates.is_busy, self._boosted[key]
+                is_marked = lost == (BUSY_MARKED_AFTER if is_busy else MARKED_AFTER)
+                if is_marked or (is_busy and lost < BUSY_MARKED_AFTER):
+                    self.leads.append((losses[number].copy(), is_marked))
+                takes_credit[number] = is_busy and lost <= AGAINST_CREDIT
             elif self.tables.is_crowded:  # or one run that a shut link took would make suspects of its whole route
                 is_same_run[number] = key in runs
                 runs.add(key)

@@ -768,7 +768,8 @@ class Trials(dict[int, Trial]):
         if trial.lead is None or not trial.is_promising or trial.lost_at < trial.began_at:
             return False
         missing = trial.lead["events"] * (self._crossed(trial.node) / (trial.crossed_by_then + 1) - 1)
-        return bool(trial.weighed_at - trial.lost_at > SILENT_S / 2 and missing > 2 * FEW)
+        gap_s = SILENT_S if trial.lead["pattern"] == OUTAGE else SILENT_S / 2  # a late prober's probes meet few outages
+        return bool(trial.weighed_at - trial.lost_at > gap_s and missing > 2 * FEW)
 
     def _has_enough(self, trial: Trial, now: float) -> bool:
         """More losses would add nothing, and the first may date from before a neighbour's fault was known."""
