@@ -62,7 +62,7 @@ A leaf hashes a probe to either ToR, and the server hashes its reply to either. 
 which then seemed to forward, and without IP-in-IP was never paged. And where runs are sprayed, each loss stood alone, so a full queue could never be ruled out; the probes that took the same ToR now count together.
 
 Two changes were needed in the first decider after all: a dead ToR's hosts go on answering, and last-hop notices must allow for the partner. With a fault of 1% or more the partner often reads `partial`, since half of the lost probes crossed it too.
-The decider that experiments had five runs at a pair. Three were right; 0.1% towards the hosts was not paged in 11 s, and a dead ToR was put on one link.
+The decider that experiments had five runs at a pair. Three were right; 0.1% towards the hosts was not paged in 11 s, and a dead ToR was put on one link. Later changes to that decider mended the second.
 
 ## Pods of unlike depth
 

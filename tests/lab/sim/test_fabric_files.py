@@ -131,3 +131,10 @@ def test_a_rack_straight_under_the_top_switches_is_not_called_dead_when_it_may_b
     fields = on_topology(FILES[0].with_stem("pairs-and-rails")).model_dump(exclude_unset=True)
     fields |= {"seed": 201, "duration": 7, "events": events, "probing": {"cell_size": 6}}
     assert findings_of(Simulation(Scenario.model_validate(fields)).run()).false_alerts == 0
+
+
+def test_a_far_tor_is_named_while_its_prober_has_only_one_leaf() -> None:
+    loss = {"at": 1, "kind": "loss", "switch": "tor4-1", "rate": 0.01, "direction": "down", "stage": "egress"}
+    off = {"at": 1, "kind": "switch_off", "switch": "leaf2-2"}
+    record = run_on("probers-in-racks", 9, loss | {"eats_mirror": True}, off, seed=202)
+    assert {alert.switch for alert in record.alerts} == {"tor4-1"}
