@@ -21,6 +21,7 @@ from hopsight.topology.graph import DOWN, NONE
 MISSING_MARGIN = 4.0  # chosen: a reply's first copy may be missing so many times as often as its mirror's mean says
 DOUBT_ODDS, DOUBT_TIMES = 1.5, 5  # chosen: a port that has just lost a probe gets so many times PORT_RATE
 EXCESS = 4.0  # chosen: runs lost at the hosts in SILENT_S, beyond those of quiet loss, that are more than chance
+REVIEW_EXCESS = 2.0  # derived: so it takes three reviews. At one moment, all of a reply's copies may be lost together
 
 
 class HostWatch(PortTest):
@@ -31,7 +32,7 @@ class HostWatch(PortTest):
         super().__init__(site, self.baselines, now)
         self.deliveries, self.passed_at = np.zeros((site.nodes, 2)), np.full(len(site.graph.peer), -np.inf)
         self._to_nics, self._to_racks = np.zeros(len(site.rack_of)), np.zeros(len(self._sizes))  # since the last review
-        self._excess = np.zeros(gear.switches)  # fading
+        self._excess, self._new_excess = np.zeros((2, gear.switches))  # fading; and since the last review
         self.arms = NO_ARMS  # to be ordered until the next review
 
     def add_census(self, census: Census, now: float) -> None:
@@ -41,7 +42,7 @@ class HostWatch(PortTest):
 
     def add_passages(self, passages: np.ndarray) -> None:
         quiet = QUIET_SHARE * self._site.promise.loss
-        _add_passages(self._gear, passages, quiet, self._to_nics, self._to_racks, self._new[1], self._excess)
+        _add_passages(self._gear, passages, quiet, self._to_nics, self._to_racks, self._new[1], self._new_excess)
 
     def add_tallies(self, tallies: np.ndarray) -> None:
         _add_tallies(tallies, self._to_nics, self._to_racks)
@@ -66,7 +67,8 @@ class HostWatch(PortTest):
         self.baselines.counts[self._gear.first_tor : self._gear.switches, DOWN] = 0
         self._to_nics[:] = self._to_racks[:] = 0
         self.deliveries *= kept
-        self._excess *= kept
+        self._excess = kept * self._excess + self._new_excess.clip(max=REVIEW_EXCESS)
+        self._new_excess[:] = 0
         self.arms = self._arms_for_ports()
 
     def _arms_for_ports(self) -> np.ndarray:

@@ -19,7 +19,7 @@ from hopsight.localizer.coverage.notices.unlocated import (
     UNOBSERVED,
 )
 from hopsight.localizer.experiments.faults import ACTIVE_S
-from hopsight.localizer.experiments.gear import REPLIES, SILENT_S
+from hopsight.localizer.experiments.gear import DECAP, REPLIES, SILENT_S
 from hopsight.localizer.experiments.watch import Watch
 from hopsight.topology.graph import LOWER, UPPER, ports_of
 
@@ -106,7 +106,8 @@ class Unlocated:
         gear, trials, nodes = self._gear, self._watch.trials, self._gear.nodes[: self._gear.switches]
         is_silent = (now - nodes["copied_at"] > SILENT_S) | (self._site.fabric.erspan == 0)
         is_suspect = (nodes["suspicion"] > self._watch.screen.opens_at) | (nodes["loss"] > 0)
-        is_limited = np.isfinite(gear.policers["limit"][REPLIES, : gear.switches])
+        is_limited = np.isfinite(gear.policers["limit"][[DECAP, REPLIES], : gear.switches]).any(axis=0)
+        is_limited &= nodes["loss"] == 0
         for node in np.flatnonzero(
             is_silent & is_suspect & ~(nodes["is_slow"] | nodes["is_mute"] | is_limited)
         ).tolist():

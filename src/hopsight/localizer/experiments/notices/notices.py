@@ -22,6 +22,7 @@ class Notices:
         self._is_below_loss = np.zeros(self._site.nodes, bool)
         hosts = Hosts(self._site, watch.hosts.baselines, watch.hosts.deliveries, watch.hosts.passed_at)
         hosts.moved, self.take_over = watch.moved, self._check.take_over
+        self._strays = hosts.strays
         self._sources: list[Source] = [
             SoundGear(watch, self._reasons, self._check.rival_at),
             Unlocated(watch, self._reasons),
@@ -34,6 +35,9 @@ class Notices:
         """A view's `notices`, of the cell's own switches; and its `port_floors`, for all."""
         self._reasons[:], self._blindness.why, owned = reasons, blindness, self._site.scope.owned
         self._note_rivals(now)
+        # The census leaves out a host that has moved. That it was found at all shows that its ToR copies its probes.
+        delivered, tors = self._watch.hosts.deliveries[:, 0], [*self._strays().values()]
+        delivered[tors] = np.maximum(delivered[tors], len(tors))
         spells = self._check.review([self._blindness] if blindness else self._sources, now)
         told = [spell for spell in spells if spell.finding.node == NONE or owned[spell.finding.node]]
         named = [nic for spell in told[:MOST_NOTICES] for nic in spell.finding.nics]
