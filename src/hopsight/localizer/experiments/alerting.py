@@ -187,6 +187,8 @@ class Alerting:
     def _news_of(self, name: str, fault: Fault, now: float) -> Part | None:
         """What its alert should say of it, if that is not what it does."""
         old, found, is_fresh = fault.said, fault.finding, now - fault.proved_at < FRESH_S
+        if fault.may_be_wider:
+            self._watch.trials.refine(fault, now)
         if old and not is_fresh:
             is_unproved = (
                 fault.proved_at == -math.inf and fault.was_seen and (name not in self._stood or old.kind == "blackhole")

@@ -21,6 +21,7 @@ from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, side_of
 
 # The sorts of probe, as an arm's `flow`: the fault's own, and those that differ. Class c is IN_CLASS + c.
+# That of its own class is for a fault on one link, and stands for the switch's other links.
 OWN, SMALL, DOWNWARD, UPWARD, IN_CLASS = range(5)
 # Each question is whether the fault hits one sort of probe and spares another.
 QUESTIONS = np.array(
@@ -61,6 +62,7 @@ ASKED = np.dtype(
         ("hit_odds", "f4", len(QUESTIONS)),
         ("states", "u1", len(QUESTIONS)),
         ("is_belied", "?"),
+        ("is_wider", "?"),  # its switch's other links lost as much as its own, at the same moments
     ],
     align=True,
 )
@@ -85,6 +87,8 @@ class Extents:
                 was_at, was = self._rows.get(fault, (NONE, ()))
                 self._asked[at] = before[was_at] if was == place else self._new_row(fault, place, now)
             self._rows = {fault: (at, place) for at, (fault, place) in enumerate(places.items())}
+        for fault, is_wider in zip(places, self._asked["is_wider"].tolist(), strict=True):
+            fault.may_be_wider = is_wider and now < fault.found_at + OPEN_S
         rates = np.clip([LOSSES / fault.finding.rate for fault in places], *RATES)
         self._asked["rate"] = rates * [fault.is_active(now) for fault in places]
 
@@ -98,11 +102,13 @@ class Extents:
         if not is_whole:  # the way in which it was found is not spared
             is_down = (side_of(self._gear.graph, fault.port) == UPPER) == (fault.finding.place.end == ENTRY)
             states[ONLY_UP if is_down else ONLY_DOWN] = CLOSED
+            states[NOT_CLASS + traffic] = OPEN * (self._gear.graph.far_port[fault.port] != NONE)
         elif sending == ROUTED:
             states[ONLY_UP if fault.leg == OUT else ONLY_DOWN] = CLOSED
         if (said := fault.said) and bool(said.peer) != is_whole:
             ways = [said.direction == way for way in ("down", "up", "across", "across")]
             is_said = [said.large_packets, *ways, *[said.traffic_class is not None] * (len(states) - NOT_CLASS)]
+            is_said[NOT_CLASS + traffic] = False
             is_kept = (states == OPEN) & is_said
             states[:] = np.where(is_kept, SHOWN, states * (fault.proved_at > -math.inf))
             states[[NOT_DOWN, NOT_UP]] *= not is_kept[[ONLY_DOWN, ONLY_UP]].any()
@@ -173,6 +179,8 @@ def _describe(gear, row, sort, is_routed, wish):
     wish["port"], wish["end"], wish["chip"] = row["port"], row["end"], row["chip"]
     wish["traffic"], wish["is_small"] = sort - IN_CLASS if sort >= IN_CLASS else np.int64(row["traffic"]), sort == SMALL
     wish["ways"], wish["is_marked"], wish["is_refining"] = 2, True, True
+    if sort == IN_CLASS + row["traffic"]:
+        wish["port"], wish["is_refining"] = NONE, False
     if not DOWNWARD <= sort <= UPWARD:
         return
     if is_routed:
@@ -202,6 +210,9 @@ def _sort_of(gear, row, passage):
         if is_of_way and enters != leaves:
             return DOWNWARD if enters == (side_of(gear.graph, row["port"]) == UPPER) else UPWARD
         is_here = not is_of_way and (enters if row["end"] == ENTRY else leaves)
+        if sort == IN_CLASS + row["traffic"]:
+            port = _port_at(gear, passage, row["end"])
+            is_here = not (enters or leaves) and port != NONE and gear.links[port]["loss"] == 0
     else:
         port = _port_at(gear, passage, row["end"])
         is_here = row["chip"] == NONE or (port != NONE and gear.graph.chip[port] == row["chip"])
@@ -250,7 +261,10 @@ def _answer(row, number, promised, now):
     hit_odds = row["hit_odds"][number] + losses * math.log(promised / BACKGROUND) - row["probes"][spared] * promised
     row["odds"][number], row["hit_odds"][number] = odds, max(hit_odds, 0) * (number != ONLY_LARGE)
     is_open = row["states"][number] == OPEN
-    if odds < CLOSED_ODDS or row["hit_odds"][number] > HIT_ODDS or (is_open and now > row["found_at"] + OPEN_S):
+    if number == NOT_CLASS + row["traffic"]:  # the screen watches the other links from then on
+        row["is_wider"] = odds < CLOSED_ODDS
+        row["states"][number] = OPEN * (CLOSED_ODDS <= odds < SHOWN_ODDS and now < row["found_at"] + OPEN_S)
+    elif odds < CLOSED_ODDS or row["hit_odds"][number] > HIT_ODDS or (is_open and now > row["found_at"] + OPEN_S):
         row["states"][number], row["is_belied"] = CLOSED, row["is_belied"] or not is_open
     elif odds >= SHOWN_ODDS:
         row["states"][number] = SHOWN

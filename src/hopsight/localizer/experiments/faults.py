@@ -65,6 +65,7 @@ class Fault:
     growth: float = 0.0  # the odds that it has grown
     listed: np.ndarray | None = None  # LOST_PROBE: its evidence, if no trial showed it; see `stopped.py`
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
+    may_be_wider: bool = False  # than the link on which it was found: see `extent.py`
     is_merged: bool = False  # it was found as several faults on single links
 
     @property

@@ -43,6 +43,7 @@ def _renew(known: Fault, new: Fault, now: float) -> None:
         known.flows, known.found_at, known.replays = None, now, 0 * known.replays
     is_there = (new.port, found.place.chip) == (known.port, old.place.chip)
     may_move = found.is_settled or not known.said or found.is_critical > old.is_critical or is_queue < was_queue
+    may_move |= known.may_be_wider
     may_move &= not (known.is_merged and new.port != NONE and _are_alike(known, new))
     if (is_there or may_move) and (not is_queue or was_queue or not known.said):
         known.site, known.leg, known.gap, known.port = new.site, new.leg, new.gap, new.port

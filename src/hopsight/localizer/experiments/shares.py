@@ -56,7 +56,7 @@ class Count:
     setting: Setting
     began_at: float
     sent: float = 0.0
-    routed: float = 0.0  # that got beyond the first switch
+    unrouted: float = 0.0  # that the first switch copied, and no other
     # By the neighbour above: those that got to it, and those that were last seen there.
     down: dict[int, np.ndarray] = field(default_factory=dict)
     # Replies that left a neighbour below, or if there is none, probes that left one above: those that died at once,
@@ -81,7 +81,7 @@ class Count:
         )
         after, is_first = rows["counts"][:, AFTER], rows["hop"] == 0
         self.sent += float(rows["counts"][is_first, BEFORE, PROBES].sum())
-        self.routed += float(after[rows["hop"] == 1, PROBES].sum())
+        self.unrouted += float(after[is_first, DIED].sum())
         for upper in setting.above:
             is_there = (
                 (rows["node"] == upper) & (rows["hop"] == level - 1) if level else is_first & (rows["behind"] == upper)

@@ -234,7 +234,8 @@ class Stopped:
         if may_be_off and died > NEARLY_ALL * arrived and not causes.looks_dead_if_off(self._site, stopped[0]):
             arrived = 0  # the top switches had no route for them
         if not arrived:
-            is_unrouted = count.routed < (1 - NEARLY_ALL) * count.sent
+            would_copy = now - gear.nodes["copied_at"][[*setting.above]].max() < STOPPED_S
+            is_unrouted = bool(would_copy and count.unrouted > count.sent / 2)
             life.is_off[stopped] |= is_unrouted
             if is_unrouted and not setting.working:  # it may come back before its mirror and its hosts do
                 life.was_mirrored[stopped] &= life.was_looped[stopped]
