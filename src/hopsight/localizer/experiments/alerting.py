@@ -249,7 +249,7 @@ class Alerting:
         since = fault.counted_from if is_fresh else now  # the losses that it would page for
         if max(self._worked_at.get(end, -math.inf) for end in (name, peer)) >= since:
             return Wait.maintenance
-        if fault.gap != AFTER and not fault.said and self._watch.stopped.may_lack_only_copies(fault.node, now):
+        if not fault.said and self._watch.stopped.may_be_sound(fault, now):
             self._dark_at[name] = now
         if not self._site.fabric.erspan[fault.node] or self._dark_at.get(name, -math.inf) >= since:
             return Wait.mirror

@@ -4,11 +4,11 @@ import numpy as np
 
 from hopsight.cluster.experiments import Census
 from hopsight.ledger.remembered import Fact
-from hopsight.localizer.evidence.baseline import LONGEST_STALL_S
 from hopsight.localizer.experiments.gear import SILENT_S, Gear
 from hopsight.localizer.keeper import has, put
 
 STOPPED_S = 0.9  # derived: a round of the census, and the time that its news takes
+FIRST_REPLY_S = 2.6  # chosen: with the time that news and a trial take, a stalled rack has 4 s for its first reply
 TOLD_LATER_S = -0.75, 1.0  # derived: hosts' silence is told up to two reports after loopbacks that stopped with it
 
 
@@ -65,12 +65,10 @@ class Life:
 
     def swallowing(self, now: float) -> np.ndarray:
         """The ToRs that drop all that they are sent. They copy each probe first, so their hosts seem to be off. The
-        control is the moment: their loopbacks and all their hosts stopped together, for longer than a stall."""
+        control is the moment: their loopbacks and all their hosts stopped together, and no late reply has come."""
         nodes = self._nodes
         is_so = (
-            (now - nodes["silenced_at"] > LONGEST_STALL_S)
-            & np.isinf(nodes["cost"])
-            & (now - self.entered_at < SILENT_S)
+            (now - nodes["silenced_at"] > FIRST_REPLY_S) & np.isinf(nodes["cost"]) & (now - self.entered_at < SILENT_S)
         )
         return np.flatnonzero(is_so & self._was_forwarding)
 

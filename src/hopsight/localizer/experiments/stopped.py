@@ -72,12 +72,15 @@ class Stopped:
     def is_off(self, node: int, now: float) -> bool:
         return bool(self.life.is_off[node])
 
-    def may_lack_only_copies(self, node: int, now: float) -> bool:
-        """Whether probes that vanish before it copies them say nothing of it. Late replies show that it forwards."""
-        is_heard = self._gear.nodes["copied_at"][node] > max(now - SILENT_S, self._began_at)
-        is_heard &= not self.life.is_stopped[node]
-        has_late_replies = now - self._late_reply_at[node] < STOPPED_S and np.isinf(self._gear.nodes["cost"][node])
-        return bool(has_late_replies or not (is_heard or self.life.was_mirrored[node]))
+    def may_be_sound(self, fault: Fault, now: float) -> bool:
+        """Late replies show that a ToR forwards, though every loopback dies there. And probes that vanish before a
+        switch copies them say nothing of it if its mirror had stopped first."""
+        node, state = fault.node, self._gear.nodes[fault.node]
+        has_late_replies = now - self._late_reply_at[node] < STOPPED_S and np.isinf(state["cost"])
+        if has_late_replies and fault.port == NONE and fault.finding.rate > NEARLY_ALL:
+            return True
+        is_heard = state["copied_at"] > max(now - SILENT_S, self._began_at) and not self.life.is_stopped[node]
+        return fault.gap == BEFORE and not (is_heard or self.life.was_mirrored[node])
 
     def either(self, node: int) -> Either | None:
         """What else would look as this switch does, if it is dead."""
