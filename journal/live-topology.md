@@ -64,7 +64,7 @@ In the simulator, with a host changed every 2 s and a switch every 30 s, one see
 
 | scenario | result |
 | --- | --- |
-| `cables`, `routine-and-faults`, `plain-switches`, `false-all-clear` | every check held |
+| `cell-owners`, `cables`, `routine-and-faults`, `plain-switches`, `false-all-clear` | every check held |
 | `tight-limits` | one of six faults was paged after 11.4 s, where without changes the worst took 8.3 s; and 7% of the sound switches were not `healthy`. Not traced. A successor is not told the policers' limits that its forerunner learnt |
 | `dead-switches` | 16% of the sound switches were not `healthy`; it was not run without changes. One fault was missed, of a kind that a smaller run misses without changes too |
 
