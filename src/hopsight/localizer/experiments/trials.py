@@ -42,7 +42,17 @@ from hopsight.localizer.experiments.table import (
     Tables,
 )
 from hopsight.localizer.experiments.tags import BELOW, OWN, OWN_PORT, ROUTED, TWIN, role_of, site_of
-from hopsight.localizer.experiments.verdict import CHIP_COST, COMPARED, LINK_COST, SPELLS, Finding, Gap, Sort, verdict
+from hopsight.localizer.experiments.verdict import (
+    CHIP_COST,
+    COMPARED,
+    LINK_COST,
+    POOLED_ODDS,
+    SPELLS,
+    Finding,
+    Gap,
+    Sort,
+    verdict,
+)
 from hopsight.plan.rounds import join
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE, UPPER, ports_of
@@ -179,7 +189,9 @@ class Trials:
             if wait is None:
                 self.waits.pop(slot, None)
                 return
-            waits.append(wait)
+            # Runs that vanish whole may be lost by hosts while the mirror is dark, which no neighbour has a part in.
+            may_be_dark = wait is Wait.rival and counts.mirror_odds < POOLED_ODDS and counts.whole_spells > 0
+            waits.append(Wait.losses if may_be_dark else wait)
         if waits and slot not in self.refined:
             self.waits[slot] = max(waits, key=lambda wait: wait is not Wait.losses)
 
