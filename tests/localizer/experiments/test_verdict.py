@@ -134,11 +134,3 @@ def test_heavy_loss_that_differs_twofold_between_ports_is_still_the_whole_switch
 def test_runs_lost_whole_at_one_moment_are_no_outage_whatever_else_was_lost_before() -> None:
     assert found(gap(shape=ENTIRE, whole_spells=4)).sort is Sort.outage
     assert isinstance(verdict(gap(shape=ENTIRE, whole_spells=2), CRITICAL), Wait)
-
-
-@pytest.mark.parametrize(("lost", "lost_by_twins", "pages"), [(0, 0, False), (40, 1, True), (40, 35, False)])
-def test_unmarked_probes_show_that_it_is_critical_unless_their_twins_are_lost_too(
-    lost: int, lost_by_twins: int, pages: bool
-) -> None:
-    table = gap((2, 2, 2, 2), (2, 2, 2, 2), probes=8000, unmarked=(40_000, lost, lost_by_twins))
-    assert found(table).is_critical == pages

@@ -21,7 +21,7 @@ from hopsight.localizer.experiments.stems import (
     tor_below,
 )
 from hopsight.localizer.experiments.table import BACK, ENTRY, EXIT, OUT, events_in
-from hopsight.localizer.experiments.tags import ABOVE, FOR_RATE, OWN, OWN_PORT, ROUTED, SURVEY, TWIN, UPLINK, tag_of
+from hopsight.localizer.experiments.tags import ABOVE, OWN, OWN_PORT, ROUTED, SURVEY, TWIN, UPLINK, tag_of
 from hopsight.plan.arms import LONGEST_RUN
 from hopsight.plan.rounds import RACKS
 from hopsight.topology.graph import LOWER, NONE, UPPER
@@ -177,16 +177,15 @@ def _add_loop(gear, screen, tables, wish, arms, count, now, dice):
     must_mark = sibling == NONE and wish["twins"] and gear.links[gear.graph.far_port[entry]]["is_dead"]
     if must_mark:
         sibling = sibling_of(gear, behind, node, ahead, False, screen.opens_at, now, dice)
-    is_for_rate = wish["role"] == OWN and wish["flow"] == FOR_RATE
     if sibling == NONE:
-        return model if is_for_rate else count
+        return count
     arms[count] = arms[model]
     arms[count]["route"][hop], sparing = sibling, min(wish["twin_ratio"], SCARCE_TWIN_RATIO)
     if wish["twins"] == MARKED or must_mark:
         return _add_runs(arms, count, wish, TWIN, rate * sparing, is_large, LONGEST_RUN)
     is_scarce = min(gear.policers[DECAP, behind]["limit"], gear.policers[DECAP, sibling]["limit"]) < np.inf
-    tag = tag_of(node, wish["sending"], wish["traffic"], TWIN, False, is_large, wish["flow"])
-    shape(arms[count], tag, rate * (sparing if is_scarce and not is_for_rate else wish["twin_ratio"]), 1, False)
+    tag = tag_of(node, wish["sending"], wish["traffic"], TWIN, False, is_large, 0)
+    shape(arms[count], tag, rate * (sparing if is_scarce else wish["twin_ratio"]), 1, False)
     return count + 1
 
 

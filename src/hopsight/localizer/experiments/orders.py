@@ -17,8 +17,8 @@ from hopsight.localizer.experiments.parts import PARTS
 from hopsight.localizer.experiments.policers import FULL_SHARE
 from hopsight.localizer.experiments.screen import HEADROOM, LOG_ROWS, NOISY, Screen
 from hopsight.localizer.experiments.table import BACK, OUT, POOLED, REFINING
-from hopsight.localizer.experiments.tags import ABOVE, BELOW, FOLLOW, FOR_RATE, OWN, REPLAY, ROUTED, SURVEY, tag_of
-from hopsight.localizer.experiments.trials import DOUBTED, PROMISING, Trials
+from hopsight.localizer.experiments.tags import ABOVE, BELOW, FOLLOW, OWN, REPLAY, ROUTED, SURVEY, tag_of
+from hopsight.localizer.experiments.trials import PROMISING, Trials
 from hopsight.localizer.experiments.verdict import Sort
 from hopsight.plan.arms import ANY_PROBER, ARM
 from hopsight.plan.rounds import EVERY_MS, NICS, SWITCHES, join
@@ -173,22 +173,7 @@ class Dispatcher:
         wishes["twin_ratio"] = np.where(trials["promise"] > 0, *TWIN_RATIOS)
         needs_mirror = is_eaten & (trials["whole_runs"] > 0.5)
         wishes["uplinks"] = at_hosts * np.where(needs_mirror, MARKED, controls * has_lost_replies)
-
-        # Where copies are scarce, marked probes need only show the place. Unmarked ones show the rate.
-        is_measured = (
-            (trials["promise"] >= DOUBTED) & (trials["sending"] != ROUTED) & ~np.array(is_paged, bool) & ~is_loud
-        )
-        is_scarce = np.isfinite(gear.policers["limit"][:, trials["node"]])
-        measures = wishes[is_measured & is_scarce[COPIES] & ~is_scarce[DECAP]]
-        measures["flow"], measures["is_marked"], measures["is_single"], measures["long_share"] = (
-            FOR_RATE,
-            False,
-            True,
-            0,
-        )
-        measures["twins"], measures["twin_ratio"], measures["rate"] = UNMARKED, 1, NEEDED_RATE
-        measures["rank"] = LIKELY_RANK
-        return join([wishes, measures])
+        return wishes
 
     def _of_sites(self, scores: np.ndarray, watched: np.ndarray, now: float) -> np.ndarray:
         """Looks and watches, which are unmarked wherever that shows anything."""

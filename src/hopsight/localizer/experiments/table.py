@@ -48,14 +48,12 @@ from hopsight.localizer.experiments.gear import (
 from hopsight.localizer.experiments.parts import hop_of
 from hopsight.localizer.experiments.tags import (
     BELOW,
-    FOR_RATE,
     OWN,
     OWN_PORT,
     ROUTED,
     SENDINGS,
     TWIN,
     UPLINK,
-    flow_of,
     has_large_probes,
     is_of_census,
     role_of,
@@ -110,7 +108,6 @@ TRIAL = np.dtype(
         ("node", "i4"),
         ("promise", "f4"),  # the highest of its gaps
         ("twin_losses", "f4"),  # of unmarked twins, beyond what sound paths lose
-        ("unmarked", "f4", 3),  # see `verdict.Gap`
         ("whole_runs", "f4"),  # lost, fading; and those that lost a part
         ("cut_runs", "f4"),
         ("long_probes", "f4"),  # these three are since it began
@@ -213,7 +210,6 @@ def _clear_gap(gear, tables, slot, leg, gap):
 def clear(gear, tables, slot, now):
     """Its counts begin again. What its controls have lost is kept."""
     tables.trials[slot]["counted_from"], tables.trials[slot]["promise"] = now, 0
-    tables.trials[slot]["unmarked"][:] = 0
     for leg in range(LEGS):
         for gap in (BEFORE, AFTER):
             _clear_gap(gear, tables, slot, leg, gap)
@@ -450,10 +446,6 @@ def add_tallies(gear, tables, tallies, now):
         (node, sending, traffic), role = site_of(row["arm"]), role_of(row["arm"])
         slot, lost = tables.slot_of[node, sending, traffic], row["unanswered"]
         trial = tables.trials[slot]
-        if slot != NONE and flow_of(row["arm"]) == FOR_RATE and role in (OWN, TWIN):
-            trial["unmarked"][0] += (row["answered"] + lost) * (role == OWN)
-            trial["unmarked"][1 + (role == TWIN)] += lost
-            continue
         if slot == NONE or (role != TWIN and role != UPLINK) or now < trial["twins_marked_until"]:
             continue
         hop, probes = gear.graph.level[node] + 2 * (sending == BELOW), row["answered"] + lost

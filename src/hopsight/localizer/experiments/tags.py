@@ -22,8 +22,7 @@ FOLLOW = 6  # through a fault that has been shown
 REPLAY = 7  # a lost probe's flow again
 
 MOST_FLOWS = 8
-OF_CENSUS = 2  # and that given to the census, where it must stand in for arms
-FOR_RATE = 1  # the flow of an unmarked OWN arm, and of its twin, that measure a fault's rate
+OF_CENSUS = 2  # the flow that is given to the census, where it must stand in for arms
 
 
 @step

@@ -222,7 +222,6 @@ class Trials:
             if needs_mirror or now < tables.controls[slot, leg, gap, MIRROR]["tainted_until"]
             else math.inf,
             (min(controls[UNKNOWN], controls[UPLINKS]), is_blocked.mean()) if leg == POOLED else None,
-            tuple(tables.trials[slot]["unmarked"].tolist()),
             int(summary["whole_spells"]),
         )
 

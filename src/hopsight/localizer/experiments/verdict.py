@@ -37,7 +37,6 @@ QUIET_SHARE = 0.2  # given: of `alerting.critical`; loss at this rate never page
 SPELLS = 4  # derived: gear that is switched off or on shows whole runs lost in two or three
 BEYOND_ODDS = 13.0  # derived: a month of trials at full size has some e^16, few of them at switches that lose so much
 CRITICAL_ODDS = 8.5  # derived: a minute at the quiet rate has some 30 fresh starts, and is to page once in 200
-AGREEING_ODDS = 2.0  # chosen: of those, from marked probes, since a full queue may be what takes the unmarked
 FAULT_COST = 3.0  # chosen: for supposing a fault in one more switch, as if one in twenty had one
 LINK_COST, CHIP_COST = (
     6.0,
@@ -86,8 +85,6 @@ class Gap(NamedTuple):
     mirror_odds: float = math.inf  # against whole runs being lost by hosts while the switch's mirror was dark
     # For a ToR's replies, taken together: the lesser odds from its two controls; and the share of blocked uplinks.
     pooled: tuple[float, float] | None = None
-    # Unmarked loopbacks through the switch, and as many through its siblings: those sent each way, and lost by each.
-    unmarked: tuple[float, float, float] = 0.0, 0.0, 0.0
     whole_spells: int = SPELLS  # those in which a run was lost whole
 
 
@@ -166,19 +163,11 @@ def _judge(gap: Gap, sort: Sort, critical: float) -> Finding | Wait:
         return Wait.rival
     lost = float(own[SHAPES[sort]].sum())
     loudness = -lost * math.log(QUIET_SHARE) - own[among] * critical * (1 - QUIET_SHARE)
-    loudness += _unmarked_loudness(*gap.unmarked, critical) if loudness > AGREEING_ODDS else 0
     is_settled = not -2 * CRITICAL_ODDS < loudness < CRITICAL_ODDS and not -WHOLE_ODDS < lead < NARROW_ODDS
     is_by_runs = sort is Sort.outage or (shown is Sort.random and own[SEVERAL] < own[SINGLE] / 4)
     rate = lost / own[among] if is_by_runs else (own[DIED] or lost) / own[PROBES]
     is_critical = loudness >= CRITICAL_ODDS and shown is not Sort.queue
     return Finding(shown, place, bool(is_critical), bool(is_settled), lost, min(float(rate), 1), float(own[among]))
-
-
-def _unmarked_loudness(sent: float, lost: float, lost_by_twins: float, critical: float) -> float:
-    """They cost no copies, and show how much is lost but not where. What the twins lose is taken to be lost anyway."""
-    floor = (lost_by_twins + 2 * math.sqrt(lost_by_twins) + 1) / (sent + 1)
-    each = math.log((floor + critical) / (floor + QUIET_SHARE * critical))
-    return max(lost * each - sent * critical * (1 - QUIET_SHARE), 0)
 
 
 def _likeliest_place(
