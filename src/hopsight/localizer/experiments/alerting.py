@@ -4,6 +4,7 @@ import math
 import time
 from typing import Any
 
+import numpy as np
 import structlog
 
 from hopsight.base.records import AlertEvent, Coverage, Part, Wait
@@ -36,6 +37,7 @@ class Alerting:
         self._groups = GroupPages(watch.site, watch.stopped, self._events, writer)
         self._worked_at: dict[str, float] = {}  # when each switch was last in maintenance
         self._dark_at: dict[str, float] = {}  # and when a fault of it was last held back for want of a mirror
+        self._lossy_since = np.full(watch.site.nodes, np.inf)  # each switch, by any cell's word
         self._matched: dict[int, AlertEvent] = {}  # each switch's alert, when its parts were last given to its faults
         self._sought_since: dict[str, float] = {}  # the fault of each open alert, while hopsight has not been blind
         self._stood: set[str] = set()  # in the last localizer's view. A loss of writes leaves no such view
@@ -76,6 +78,7 @@ class Alerting:
         writer, reopened = self._writer, self._writer.reopened()
         self._worked_at |= dict.fromkeys(writer.maintenance, now)
         self.held = {}
+        self._lossy_since = np.where(self._watch.gear.nodes["loss"] > 0, np.minimum(self._lossy_since, now), np.inf)
         for name, note in self._groups.write(now, in_charge).items():
             writer.resolve(name, now, note)
         for node in sorted({*(fault.node for fault in self._faults), *self.alerted()}):
@@ -182,7 +185,8 @@ class Alerting:
             return False
         is_as_grave = theirs.severity == "critical" or not fault.finding.is_critical
         is_there = theirs.chip in (None, self._site.graph.chip[self._site.graph.far_port[fault.port]])
-        return is_as_grave and is_there and ALIKE_FACTOR * theirs.share_lost > fault.finding.rate
+        is_as_new = now - self._lossy_since[peer] < ACTIVE_S
+        return is_as_grave and is_there and is_as_new and ALIKE_FACTOR * theirs.share_lost > fault.finding.rate
 
     def _news_of(self, name: str, fault: Fault, now: float) -> Part | None:
         """What its alert should say of it, if that is not what it does."""

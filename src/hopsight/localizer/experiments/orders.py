@@ -68,13 +68,13 @@ class Dispatcher:
         room = 2 * MOST_ARMS, doses.MOST_LOADS
         self._loads = np.zeros(room, np.int32), np.zeros(room, np.float32), np.zeros(room[0], np.int64)
 
-    def arms(self, scores: np.ndarray, watched: np.ndarray, now: float) -> np.ndarray:
-        """Both arrays are by site. `watched` has the rate that each needs whatever its score."""
+    def arms(self, scores: np.ndarray, watched: np.ndarray, others: np.ndarray, now: float) -> np.ndarray:
+        """The first two are by site. `watched` has the rate that each needs whatever its score. `others` are WISH."""
         gear, site = self._gear, self._site
         stems.price(gear, self._screen.opens_at, now)
         tests = self._arms[: design.design_tests(gear, site.classes, self._arms, now, self._dice)].copy()
         wishes = join([self._of_faults(now), self._of_trials(scores, now), self._of_sites(scores, watched, now)])
-        wishes = join([wishes, self._of_policers(), self._extents.wishes(EXTENT_RANK)])
+        wishes = join([wishes, others, self._of_policers(), self._extents.wishes(EXTENT_RANK)])
         wishes = wishes[np.argsort(-wishes["rank"], kind="stable")[:MOST_WISHES]]
         count = design.design(
             gear, self._screen, self._trials.tables, wishes, self._arms, self._owners, now, self._dice

@@ -29,6 +29,7 @@ class Sharing:
             peers = [] if fault.port == NONE else [int(graph.peer[fault.port])]
             if fault.is_active(now) and self._folding.owned[fault.node] and max(peers, default=0) < len(nodes):
                 faults.append(SharedFault(int(nodes[fault.node]), nodes[peers].tolist(), [fault.finding.rate]))
+        faults += [SharedFault(int(nodes[node]), [], [rate]) for node, rate in self._watch.unmirrored.losses.items()]
         places = [fault[:2] for fault in faults]
         if places == self._told[0] and (not places or now < self._told[1] + REPEAT_S):
             return None

@@ -16,13 +16,14 @@ from hopsight.localizer.experiments.gear import COPIES, DECAP, LOUD, REPLIES, SI
 from hopsight.localizer.experiments.health import HEALTHY_ODDS, odds_of_health
 from hopsight.localizer.experiments.notices.host_watch import HostWatch
 from hopsight.localizer.experiments.notices.pods import Pods
-from hopsight.localizer.experiments.orders import MARKED_WATCH_RATE, WATCH_RATE, Dispatcher
+from hopsight.localizer.experiments.orders import LIKELY_RANK, MARKED_WATCH_RATE, WATCH_RATE, Dispatcher
 from hopsight.localizer.experiments.parts import EAST_WEST, HOSTS, PARTS, sum_up_known_loss
 from hopsight.localizer.experiments.probers import Probers
 from hopsight.localizer.experiments.screen import HOP_LOSSES, NOISY, PERIOD_S, PERIODS, Screen
 from hopsight.localizer.experiments.stopped import Stopped
 from hopsight.localizer.experiments.tags import ABOVE, BELOW, ROUTED
 from hopsight.localizer.experiments.trials import Trials
+from hopsight.localizer.experiments.unmirrored import Unmirrored
 from hopsight.plan.rounds import Avoided, join
 from hopsight.plan.site import Site
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
@@ -45,6 +46,7 @@ class Watch:
         self.extents, self.hosts = Extents(site, self.gear, self.faults), HostWatch(site, self.gear, now)
         self.stopped = Stopped(site, self.gear, self.faults, self.hosts.baselines, now)
         self.lossy_pods = Pods(self.gear, self.screen.pod_of, site.classes)
+        self.unmirrored = Unmirrored(self.gear, site.classes)
         self._dispatcher = Dispatcher(site, self.gear, self.screen, self.trials, self.faults, self.extents)
         self.reports: dict[str, tuple[messages.Baseline, float]] = {}  # each prober's last, and when
         self.moved: dict[str, list[tuple[int, int]]] = {}  # by analyzer; see `MirrorHealth`
@@ -107,6 +109,7 @@ class Watch:
             screen.add_tallies(gear, self.screen, tallies, now)
             table.add_tallies(gear, self.trials.tables, tallies, now)
             self.hosts.add_tallies(tallies)
+            self.unmirrored.add_tallies(tallies)
         if rows["passages"] and len(passages := join([np.zeros(0, PASSAGE), *rows["passages"]])):
             ways.complete_passages(gear, passages)
             links.note_passages(gear, passages, now)
@@ -177,6 +180,7 @@ class Watch:
         known |= {
             (gear.switches + at, NONE): self.probers.losses[at] for at in np.flatnonzero(self.probers.losses).tolist()
         }
+        known |= {(node, NONE): rate for node, rate in self.unmirrored.losses.items()}
         if known == self._known:
             return False
         for (node, port), rate in (dict.fromkeys(self._known, 0.0) | known).items():
@@ -218,6 +222,7 @@ class Watch:
         self._steady = np.vstack([[0, 0], self._steady[:-1]])
         links.fade_deaths(gear, PERIOD_S)
         self.stopped.review(now)
+        self.unmirrored.review(self.screen.sites > self.screen.opens_at, PERIOD_S, now)
         self.lossy_pods.fade(PERIOD_S)
         self.probers.review(PERIOD_S, now)
         self.health = odds_of_health(gear, self.screen, site.promise.loss, now)
@@ -268,5 +273,11 @@ class Watch:
             (rack, float(limits[rack].round(-1)))
             for rack in np.flatnonzero(limits < self.site.probing.nic_cap).tolist()
         )
-        arms = join([self._dispatcher.arms(self.scores, self._watched, now), self.hosts.arms, self.stopped.arms])
+        arms = join(
+            [
+                self._dispatcher.arms(self.scores, self._watched, self.unmirrored.wishes(LIKELY_RANK), now),
+                self.hosts.arms,
+                self.stopped.arms,
+            ]
+        )
         return ArmOrders(arms, self.avoided, limited)

@@ -9,7 +9,7 @@ from hopsight.cluster.experiments import BEFORE, HOST, NEXT, PROBES, TAIL, Censu
 from hopsight.localizer.coverage.notices.port_test import MOST_FOLLOWED, PORT_RATE, PortTest
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.experiments.faults import LEAST_MISSED
-from hopsight.localizer.experiments.gear import SILENT_S, Gear
+from hopsight.localizer.experiments.gear import COPIES, SILENT_S, Gear
 from hopsight.localizer.experiments.table import events_in, missed_at
 from hopsight.localizer.experiments.tags import OWN, OWN_PORT, ROUTED, TWIN, role_of, tag_of
 from hopsight.localizer.experiments.verdict import QUIET_SHARE
@@ -67,7 +67,8 @@ class HostWatch(PortTest):
         self.baselines.counts[self._gear.first_tor : self._gear.switches, DOWN] = 0
         self._to_nics[:] = self._to_racks[:] = 0
         self.deliveries *= kept
-        self._excess = kept * self._excess + self._new_excess.clip(max=REVIEW_EXCESS)
+        has_copies = now - self._gear.policers["met_at"][COPIES, : self._gear.switches] > SILENT_S
+        self._excess = kept * self._excess + np.minimum(self._new_excess, REVIEW_EXCESS * has_copies)
         self._new_excess[:] = 0
         self.arms = self._arms_for_ports()
 

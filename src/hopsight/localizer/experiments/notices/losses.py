@@ -96,8 +96,8 @@ class Unlocated:
         self._worked_at = np.full(len(reasons), -np.inf)  # when each switch was last in maintenance
 
     def find(self, now: float) -> Iterator[Finding]:
-        """At a switch with no mirror it is enough that the screen keeps suspecting it. At any other, a trial must keep
-        losing probes that its neighbours could have lost."""
+        """Loss at a switch with no mirror is shown by `unmirrored.py`; at a ToR it is enough that the screen keeps
+        suspecting it. At any other, a trial must keep losing probes that its neighbours could have lost."""
         yield from self._of_groups(now)
         self._worked_at[self._reasons == Reason.maintenance] = now
         for tor, text in self._watch.lossy_pods.lossy():
@@ -105,9 +105,9 @@ class Unlocated:
                 yield Finding("ambiguous_loss", tor, f"{text}: {EITHER_SIDE}")
         gear, trials, nodes = self._gear, self._watch.trials, self._gear.nodes[: self._gear.switches]
         is_silent = (now - nodes["copied_at"] > SILENT_S) | (self._site.fabric.erspan == 0)
-        is_suspect = (nodes["suspicion"] > self._watch.screen.opens_at) | (nodes["loss"] > 0)
+        is_suspect = (nodes["suspicion"] > self._watch.screen.opens_at) & (np.arange(len(nodes)) >= gear.first_tor)
+        is_suspect |= nodes["loss"] > 0
         is_limited = np.isfinite(gear.policers["limit"][[DECAP, REPLIES], : gear.switches]).any(axis=0)
-        is_limited &= nodes["loss"] == 0
         for node in np.flatnonzero(
             is_silent & is_suspect & ~(nodes["is_slow"] | nodes["is_mute"] | is_limited)
         ).tolist():
