@@ -3,12 +3,11 @@
 import { acknowledger } from "./acknowledge.js";
 import { fill, h } from "./dom.js";
 import { asked, choice, field, hrefWith, text } from "./forms.js";
-import { alertNotes, href, link, severityTag, stateOf, stateTag } from "./parts.js";
-import { moment, span } from "./words.js";
+import { alertLink, alertNotes, link, severityTag, stateOf, stateTag } from "./parts.js";
 
 const STATES = { firing: "Firing", acknowledged: "Acknowledged", mitigated: "Mitigated" };
 const SCOPES = { host_port: "A server's port", link: "A link", chip: "A chip", switch: "A switch", group: "Several switches" };
-const HEADS = ["State", "Severity", "Fault", "Pod", "Open for", "In whose hands"];
+const HEADS = ["State", "Severity", "Fault", "Pod", "In whose hands"];
 
 /** Those that nobody has taken come first. The API gives the worst first, and that order stays within each state. */
 export function chosenAlerts(lines) {
@@ -32,11 +31,7 @@ export function alertFilters(layout) {
   return form;
 }
 
-const cells = (line) => [
-  stateTag(line), severityTag(line),
-  [h("a.sentence", { href: href("alert", line.switch, line.seq) }, `${line.fault}; ${line.affected}`), alertNotes(line)],
-  line.pod && link("pod", line.pod), h("span", { title: moment(line.fired_at) }, span(line.open_s)),
-];
+const cells = (line) => [stateTag(line), severityTag(line), [alertLink(line), alertNotes(line)], line.pod && link("pod", line.pod)];
 
 /** Rows are kept from one draw to the next, since someone may be typing a note in one. */
 export function alertTable() {
