@@ -2,7 +2,7 @@
 
 import random
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -17,14 +17,10 @@ class GarbageMaker:
         self._seen: dict[str, list[bytes]] = {receiver: [] for receiver in receivers}
         self._made_until: float | None = None
 
-    def overhear(self, receiver: str, packets: Packets) -> None:
+    def overhear(self, receiver: str, trains: np.ndarray, peek: Callable[[int, int], bytes]) -> None:
         """Keeps one of the real packets, to spoil or replay at any later time."""
-        offset, size, count, _, tail, gap = packets.trains[self._chance.randrange(len(packets.trains))].tolist()
-        start, seen = offset + (size - tail + gap) * self._chance.randrange(count), self._seen[receiver]
-        packet = packets.data[start : start + size - tail].tobytes()
-        if tail:
-            place = packets.data[start + size - tail :][:gap].view(np.int64).item()
-            packet += packets.data[place : place + tail].tobytes()
+        train, seen = self._chance.randrange(len(trains)), self._seen[receiver]
+        packet = peek(train, self._chance.randrange(trains["count"].item(train)))
         if len(seen) < REMEMBERED:
             seen.append(packet)
         else:

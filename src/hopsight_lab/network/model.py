@@ -3,6 +3,7 @@
 import bisect
 import math
 from collections.abc import Callable, Collection, Iterator
+from functools import partial
 from typing import Any
 
 import numba
@@ -10,7 +11,7 @@ import numpy as np
 
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import build_fabric
-from hopsight.wire.trains import TRAIN, Packets, pack
+from hopsight.wire.trains import TRAIN, Packets, pack, unpack
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.control import Counters
 from hopsight_lab.network.dataplane import delivery, loops
@@ -35,7 +36,13 @@ class Unwritten:
     def write(self) -> Packets:
         """Once. They are valid until others are written."""
         copies, self._copies = self._copies, NO_COPIES
-        return self._network.write_copies(copies, self.trains)
+        return self._network.write_copies(copies, self.trains, True)
+
+    def peek(self, train: int, number: int) -> bytes:
+        """One packet of one train."""
+        alone, place = _copy_of(self.trains[train : train + 1]), sum(self.trains["count"][:train].tolist()) + number
+        alone["offset"], alone["count"] = 0, 1
+        return unpack(self._network.write_copies(self._copies[place : place + 1], alone, False))[0]
 
     def __del__(self) -> None:
         if len(self._copies):
@@ -68,7 +75,7 @@ class Network:
         self._carry = _compiled(loops.carry, self._tables, np.zeros(1, SENDER), *pack([b"any"])[:2], NO_TAILS, 0.0)
         self._release_replies = _compiled(loops.release_replies, self._tables, 0.0)
         self._release_copies = _compiled(loops.release_copies, self._tables, 0.0)
-        self._write_copies = _compiled(delivery.write_copies, self._tables, NO_COPIES, np.zeros(0, TRAIN))
+        self._write_copies = _compiled(delivery.write_copies, self._tables, NO_COPIES, np.zeros(0, TRAIN), True)
         self._forget_copies = _compiled(delivery.forget_copies, self._tables, NO_COPIES)
         self.steer(self.analyzers)
 
@@ -98,7 +105,8 @@ class Network:
         garbage_per_second = float(self.events.garbage_per_second[0]) / len(self._workers)
         for receiver, packets in self._released(now, with_copies):
             if garbage_per_second:
-                self._garbage.overhear(receiver, packets := written(packets))
+                peek = packets.peek if isinstance(packets, Unwritten) else partial(_peek, packets)
+                self._garbage.overhear(receiver, packets.trains, peek)
             if not self.is_cut(receiver):
                 yield receiver, packets
         yield from (lot for lot in self._garbage.due(garbage_per_second, now) if not self.is_cut(lot[0]))
@@ -118,8 +126,8 @@ class Network:
                 yield analyzer, Unwritten(self, _copy_of(copies[start:stop]), _copy_of(lot.trains))
         self.next_due_at = min(self.next_due_at, queued_until)
 
-    def write_copies(self, copies: np.ndarray, trains: np.ndarray) -> Packets:
-        self._write_copies(self._tables, copies, trains)
+    def write_copies(self, copies: np.ndarray, trains: np.ndarray, is_last_use: bool) -> Packets:
+        self._write_copies(self._tables, copies, trains, is_last_use)
         return Packets(self._tables.to_analyzers.data, trains)
 
     def forget_copies(self, copies: np.ndarray) -> None:
@@ -147,6 +155,13 @@ class Network:
 
 def written(lot: Packets | Unwritten) -> Packets:
     return lot.write() if isinstance(lot, Unwritten) else lot
+
+
+def _peek(packets: Packets, train: int, number: int) -> bytes:
+    offset, size, _, _, tail, gap = packets.trains[train].tolist()
+    head = packets.data[offset + (size - tail + gap) * number :]
+    place = head[size - tail :][:gap].view(np.int64).item() if tail else 0
+    return head[: size - tail].tobytes() + packets.data[place : place + tail].tobytes()
 
 
 def _copy_of(records: np.ndarray) -> np.ndarray:

@@ -78,6 +78,8 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
         "lane": zeros(1, t.LANE),
         "watched": zeros(MOST_WATCHED, t.PASSAGE),
         "met": zeros(MOST_WATCHED * t.EVENTS_PER_NODE, t.MEETING),
+        "crossings": zeros(MOST_WATCHED, t.CROSSING),
+        "risks": zeros(MOST_WATCHED * t.EVENTS_PER_NODE, t.RISK),
         "tail_sums": zeros(t.KEPT_TAILS, t.TAIL_SUM),
         "frame": zeros(t.MAX_PACKET_BYTES + 64, np.uint8),
         "probe": zeros(1, t.TRUTH),

@@ -31,6 +31,8 @@ other_events = st.sampled_from(
         {"kind": "switch_down", "switch": "leaf-0-1"},
         {"kind": "loss", "switch": "spine-0-0", "rate": 0.5, "chip": 1, "every": 3, "active": 2},
         {"kind": "loss", "switch": "leaf-1-0", "rate": 0.5, "peer": "tor-1-0", "min_bytes": 100},
+        {"kind": "loss", "switch": "tor-0-0", "rate": 0.5, "peer": "leaf-0-1", "stage": "egress"},
+        {"kind": "loss", "switch": "tor-0-0", "rate": 0.5, "peer": "host-0-0-1"},
     ]
 )
 congestions = st.fixed_dictionaries(
@@ -59,6 +61,10 @@ switch_conditions = st.builds(
             {"kind": "mirror_limit", "per_second": 1},
             {"kind": "loss", "rate": 0.3, "burst_ms": 0.0005, "queue": "default"},
             {"kind": "loss", "rate": 0.3, "per_bytes": 200},
+            {"kind": "loss", "rate": 0.05, "stage": "egress", "per_bytes": 200, "min_bytes": 100},
+            {"kind": "loss", "rate": 0.05, "direction": "across"},
+            {"kind": "loss", "rate": 0.3, "queue": "storage"},
+            {"kind": "uniform_dscp"},
         ]
     ),
     st.sampled_from(SWITCHES),

@@ -3,9 +3,10 @@
 import numpy as np
 
 from hopsight.base.jit import hot, inner, signed
-from hopsight.base.memory import expect
+from hopsight.base.memory import claim, expect
 from hopsight.topology.fabric import look_up
 from hopsight.wire.octets import copy_bytes, put16, put32, put64
+from hopsight.wire.streaming import LINE_BYTES
 from hopsight_lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
 from hopsight_lab.network.dataplane.tables import MAX_COPY_BYTES, MAX_PACKET_BYTES
 from hopsight_lab.network.dataplane.waiting import RUN, expect_packet, let_go, take_due
@@ -14,7 +15,7 @@ ANYCAST_ADDRESS, SESSION, MAC_PREFIX = 0x0A0000FE, 1, 0x0200
 WRAPPING_BYTES = np.array([0, 4, 8 + 8, 8 + 12 + 8])  # GRE and ERSPAN, by type
 ETHERNET_BYTES = 14
 PORT_SUBHEADER = 3  # the platform whose subheader holds the port and the clock's upper half
-WRITE_AHEAD = 16
+WRITE_AHEAD, CLAIM_AHEAD_BYTES = 16, 2048  # copies whose packets are fetched; and of the outbox
 
 
 @inner
@@ -126,7 +127,7 @@ def line_up_copies(net, now):
 
 
 @hot
-def write_copies(net, copies, trains):
+def write_copies(net, copies, trains, is_last_use):
     """Gives one analyzer's trains their bytes, in the outbox."""
     place = 0
     for train in trains:
@@ -135,8 +136,11 @@ def write_copies(net, copies, trains):
             coming = copies[np.uint32(min(place + WRITE_AHEAD, len(copies) - 1))]
             expect_packet(net, coming.stored, coming.bytes_at + coming.length - coming.tail - coming.stored)
             copy = copies[np.uint32(place)]
+            for line in range(at, at + size, LINE_BYTES):
+                claim(net.to_analyzers.data, line + CLAIM_AHEAD_BYTES)
             _write_copy(net, copy, at, size)
-            let_go(net, copy.stored)
+            if is_last_use:
+                let_go(net, copy.stored)
             at, place = at + size, place + 1
 
 

@@ -1,8 +1,8 @@
 """The quick way for a train of unmarked probes: all of them through one stage, and then all through the next.
 
-It serves only those that meet nothing but healthy switches, open links, queues with room and a host that answers at
-once, and it leaves the rest untouched. `forwarding` is its reference: that takes any packet, and gives the same
-results for these.
+It serves only those that meet nothing but switches that spare them, open links, queues with room and a host that
+answers at once, and it leaves the rest untouched. `forwarding` is its reference: that takes any packet, and gives the
+same results for these.
 The stages without a branch or a table become vector instructions.
 """
 
@@ -13,6 +13,7 @@ from hopsight.base.memory import expect
 from hopsight.wire.octets import fold, get64, put64, word_sum
 from hopsight.wire.shared_rings import PLACE_BYTES
 from hopsight_lab.network.dataplane.conditions import queue_of
+from hopsight_lab.network.dataplane.express_faults import is_spared, list_risks, note_crossing
 from hopsight_lab.network.dataplane.express_loopbacks import unwrap, watch_routes
 from hopsight_lab.network.dataplane.express_ports import pass_watched, watch
 from hopsight_lab.network.dataplane.headers import (
@@ -31,6 +32,7 @@ from hopsight_lab.network.dataplane.lot import start_of, tail_slot
 from hopsight_lab.network.dataplane.outbox import add_trains, has_room
 from hopsight_lab.network.dataplane.routing import addressee, choose
 from hopsight_lab.network.dataplane.tables import (
+    EVENTS_PER_NODE,
     FAULTY,
     FIRST_ADDRESS,
     LINK_EVENTS,
@@ -148,10 +150,13 @@ def _watch_paths(net, count):
     """Notes the ports on them that have events. Returns how many."""
     lane, nodes, path, watched, others = net.lane[0], net.nodes, net.lane[0].paths, 0, np.uint64(0)
     for packet in range(count):
+        expect(net.links, lane.last_links[packet])
+        expect(net.node_events, lane.places[packet] * EVENTS_PER_NODE)
         traits = 0
         for hop in range(2 * TIERS - 1):
             traits |= nodes[path[hop, packet]].traits
-        is_clear = lane.clear[packet] & (traits & (FAULTY | SPRAYS | OFF) == 0)
+        is_clear = lane.clear[packet] & (traits & (SPRAYS | OFF) == 0)
+        lane.traits[packet] = traits * is_clear
         lane.clear[packet], lane.queues[packet] = is_clear, queue_of(lane.words[0, packet] >> 50 & 0x3F)
         watched = watch(net, watched, packet, 1, lane.queues[packet], lane.places[packet], lane.last_links[packet])
         lane.chosen[others], others = packet, others + np.uint64(is_clear & (traits & LINK_EVENTS != 0))
@@ -161,6 +166,20 @@ def _watch_paths(net, count):
             link = here.first_link + (here.uplinks + ahead.place_below if hop < TIERS - 1 else ahead.place_above)
             watched = watch(net, watched, signed(packet), 1, lane.queues[packet], signed(here.switch), link)
     return watched
+
+
+@inner
+def _note_faulty(net, lot):
+    lane, path = net.lane[0], net.lane[0].paths
+    for packet in range(lot.packets):
+        for hop in range(2 * TIERS if lane.traits[packet] & FAULTY else 0):
+            row = hop - (hop >= TIERS)  # the ToR is crossed twice
+            if net.nodes[path[row, packet]].traits & FAULTY:
+                nic = signed(addressee(net, lot.data, start_of(lot, packet))) if row == TIERS - 1 else NONE
+                behind = nic if hop == TIERS else signed(path[row - 1, packet])  # before the first is the last
+                ahead = nic if hop == TIERS - 1 else signed(path[row + 1, packet])
+                size, queue = lot.size if hop < TIERS else RESET_BYTES, lane.queues[packet]
+                note_crossing(net, packet, 1, (behind, signed(path[row, packet]), ahead), (size, size), (queue, queue))
 
 
 @inner
@@ -180,7 +199,7 @@ def look_over(net, prober, lot, now):
     """Says how many layers the first packet has, and notes in the lane which packets are clear, and any resets.
     NONE if the packets are not for the express way."""
     lane, shape, layers = net.lane[0], net.settings[0], 0
-    sender = net.nodes[shape.first_prober + prober]
+    sender, lane.crossings = net.nodes[shape.first_prober + prober], 0
     while (layers + 1) * IP_BYTES + SMALLEST_PROBE_BYTES <= lot.size - lot.tail:
         if protocol(lot.data, lot.start + layers * IP_BYTES) != IP_IN_IP:
             break
@@ -196,6 +215,8 @@ def look_over(net, prober, lot, now):
         _find_hosts(lane, net.calm_hosts, lot.packets, now)
         _follow_paths(lane, net.nodes, shape, lot.packets, sender)
         watched = _watch_paths(net, lot.packets)
+        _note_faulty(net, lot)
+    list_risks(net, lot.packets, now)
     pass_watched(net, lot, watched, net.wire_free_at[prober])
     if not layers:
         _expect_others(net, lot)
@@ -221,13 +242,15 @@ def _record(net, data, at, stride, count, is_loopback, sent_at):
 
 @inner
 def bring_home(net, prober, lot, layers, first, sent_at, now):
-    """Delivers packets from `first` on. Returns the first that is not clear, or that background loss will hit."""
+    """Delivers packets from `first` on. Returns the first that is not clear, or that some loss will hit."""
     lane, current, outbox, size = net.lane[0], net.current[0], net.to_probers, lot.size
     hops, home_size = (layers, size - layers * IP_BYTES) if layers else (2 * TIERS, RESET_BYTES)
     most, done = min(lot.packets - first, (current.hops_until_loss - 1) // hops), 0
-    while done < most and lane.clear[np.uint32(first + done)]:
+    if not has_room(outbox, most * (home_size + PLACE_BYTES)):
+        return first
+    while done < most and lane.clear[np.uint32(first + done)] and is_spared(net, np.uint32(first + done)):
         done += 1
-    if not done or not has_room(outbox, done * (home_size + PLACE_BYTES)):
+    if not done:
         return first
     if layers:
         unwrap(outbox, lot, layers, first, done)

@@ -6,7 +6,9 @@ from hopsight.base.jit import inner, signed
 from hopsight.base.memory import expect
 from hopsight.wire.octets import are_equal, copy_bytes, put_raw64
 from hopsight.wire.shared_rings import PLACE_BYTES
+from hopsight.wire.streaming import LINE_BYTES
 from hopsight_lab.network.dataplane.conditions import is_mark, queue_of
+from hopsight_lab.network.dataplane.express_faults import note_crossing
 from hopsight_lab.network.dataplane.express_ports import watch
 from hopsight_lab.network.dataplane.headers import (
     IP_BYTES,
@@ -23,9 +25,9 @@ from hopsight_lab.network.dataplane.headers import (
 from hopsight_lab.network.dataplane.lot import start_of
 from hopsight_lab.network.dataplane.outbox import keep_tail
 from hopsight_lab.network.dataplane.routing import addressee, is_only_way, link_to
-from hopsight_lab.network.dataplane.tables import FAULTY, LIMITS_DECAP, LINK_EVENTS, NONE, OFF
+from hopsight_lab.network.dataplane.tables import FAULTY, LIMITS_DECAP, LINK_EVENTS, NONE, OFF, OVERWRITES_DSCP
 
-READ_AHEAD, LINE_BYTES = 8, 64  # packets
+READ_AHEAD = 8  # packets
 
 
 @inner
@@ -33,20 +35,28 @@ def _watch_route(net, sender, lot, layers, packet, packets, watched):
     """Each switch must take off a layer, and find a neighbour's address on the next. The last one is the prober's.
     Returns how many ports are watched now; NONE if the packets need the general way."""
     data, start, here, shape = lot.data, start_of(lot, packet), sender, net.settings[0]
+    behind = NONE
     for layer in range(layers + 1):
         at = start + layer * IP_BYTES
         goal = signed(addressee(net, data, at))
         if layer < layers:
             fits = protocol(data, at) == IP_IN_IP and 0 <= goal < shape.first_nic
-            fits = fits and not net.nodes[np.uint32(goal)].traits & (FAULTY | LIMITS_DECAP | OFF)
+            fits = fits and not net.nodes[np.uint32(goal)].traits & (LIMITS_DECAP | OFF)
         else:
             fits = protocol(data, at) == TCP and goal == sender and payload_start(data, at) == at + IP_BYTES + TCP_BYTES
         fits = fits and is_sound(data, at, start + lot.size) and not is_mark(shape.marks, dscp(data, at))
         if not (fits and ttl(data, at) > 1 and is_only_way(net, here, goal)):
             return NONE
-        if net.nodes[np.uint32(here)].traits & LINK_EVENTS:
-            watched = watch(net, watched, packet, packets, queue_of(dscp(data, at)), here, link_to(net, here, goal))
-        here = goal
+        traits, queue = net.nodes[np.uint32(here)].traits, queue_of(dscp(data, at))
+        queue_in = queue_of(dscp(data, max(at - IP_BYTES, start)))
+        if traits & OVERWRITES_DSCP and queue != queue_in:
+            return NONE
+        if traits & LINK_EVENTS:
+            watched = watch(net, watched, packet, packets, queue, here, link_to(net, here, goal))
+        if traits & FAULTY:
+            size = lot.size - layer * IP_BYTES
+            note_crossing(net, packet, packets, (behind, here, goal), (size + IP_BYTES, size), (queue_in, queue))
+        behind, here = here, goal
     return watched
 
 

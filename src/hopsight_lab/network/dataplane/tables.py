@@ -116,11 +116,27 @@ LANE = _record(
     clear=f"{LANE_PACKETS}i8",
     last_links=f"{LANE_PACKETS}i8",  # the ToR's port for its host
     paths=f"({2 * TIERS},{LANE_PACKETS})u4",  # its switches there and back, and its prober
+    traits=f"{LANE_PACKETS}i8",  # of all those switches, if it is clear
     queues=f"{LANE_PACKETS}i8",
     wire_times=f"{LANE_PACKETS + 1}f8",
     chosen=f"{LANE_PACKETS + 1}u4",  # the packets that a stage has picked out
+    first_risks=f"{LANE_PACKETS}u4",  # its range of `Tables.risks`; 0 only if it crosses no faulty switch
+    end_risks=f"{LANE_PACKETS}u4",
     met="i8",  # rows of `Tables.met` in use
+    crossings="i8",  # likewise
 )
+CROSSING = _record(  # of a faulty switch, by packets in a row
+    packet="i4",
+    packets="i4",
+    behind="i4",
+    switch="i4",
+    ahead="i4",
+    size_in="i2",
+    size_out="i2",
+    queue_in="i1",
+    queue_out="i1",
+)
+RISK = _record(event="u4", packet_bytes="i4")  # a fault that could drop a packet
 PASSAGE = _record(switch="u4", link="u4", packet="u2", packets="u2", queue="i4")  # of a port, by packets in a row
 MEETING = _record(packet="u4", event="u4", link="u4")  # of a packet and a congestion that could hit it
 KEPT_TAIL = _record(source="i8", length="i8", place="i8")
@@ -248,6 +264,8 @@ class Tables(NamedTuple):
     lane: np.ndarray  # one LANE: the train on the express way
     watched: np.ndarray  # PASSAGE; its ports with events
     met: np.ndarray  # MEETING; the congestions at those
+    crossings: np.ndarray  # CROSSING; its faulty switches
+    risks: np.ndarray  # RISK; the faults at those
     tail_sums: np.ndarray  # TAIL_SUM; of the tails that have been met since the packets were handed over
     current: np.ndarray  # one CURRENT: the packet being forwarded
     frame: np.ndarray  # uint8; its bytes
