@@ -64,6 +64,9 @@ which then seemed to forward, and without IP-in-IP was never paged. And where ru
 Two changes were needed in the first decider after all: a dead ToR's hosts go on answering, and last-hop notices must allow for the partner. With a fault of 1% or more the partner often reads `partial`, since half of the lost probes crossed it too.
 The decider that experiments had five runs at a pair. Three were right; 0.1% towards the hosts was not paged in 11 s, and a dead ToR was put on one link. Later changes to that decider mended the second.
 
+One drill on `pairs-and-rails.yaml`, with real processes, killed an analyzer just after a ToR died, then killed a prober and paused another analyzer. All four faults were paged within 4.1 s, and nothing else was.
+The check that every NIC is probed failed, since the wire has one address for a bond's two; it now shares that address's probes between them.
+
 ## Pods of unlike depth
 
 | option | why, or why not |
@@ -86,6 +89,7 @@ A border that ate 20% on the way up made 73% of the other switches `partial`.
 
 `tenth-production` on such gear, on real processes and 8 cores, once: all 50 faults that packets can decide were paged, p50 2.1 s and the slowest 5.3 s, with no false alert or notice. The ten between a ToR and its hosts
 each got `last_hop_loss` within 6.0 s. The drill still fails, since 13% of the sound switches read `partial`.
+In a small cluster, 0.1% there reached a real Alertmanager as a warning after 3.1 s.
 
 ## Every switch in turn
 

@@ -8,6 +8,7 @@ import numpy as np
 from hopsight_lab.checks.downtime import Downtime, Spans
 from hopsight_lab.checks.limits import MARKED_PER_NIC, fewest, most
 from hopsight_lab.record.record import NULL, Record
+from hopsight_lab.scenario.fabric_file import FabricFile
 
 WINDOW_S = 5
 INGRESS_COPIES = 2  # at each tier: one of the probe, one of its reply
@@ -55,6 +56,8 @@ def every_nic_probed(record: Record) -> Iterator[str]:
     each_due = marked_per_nic(record) * seconds / record.sample
     none_missed_by_chance = nics * math.exp(-each_due) < 0.001
     each = np.bincount(record.wire.nic[_marked_to_nics(record)], minlength=nics)
+    if isinstance(shape := record.scenario.fabric, FabricFile):
+        each = (each + each[shape.bond_mates]) // 2  # the wire shows only the address, which a bond's two NICs share
     if (neglected := each < max(fewest(each_due / 2), none_missed_by_chance)).any():
         yield f"{neglected.sum()} NICs got too few marked probes, such as NIC {neglected.argmax()}"
 

@@ -9,6 +9,7 @@ from pydantic import Field
 
 from hopsight.base.inputs import Strict
 from hopsight.topology.check import check_files
+from hopsight.topology.load import fabric_of
 from hopsight.topology.order import in_order
 from hopsight.topology.rules import levels_of, partners_in
 from hopsight.topology.schema import Switch, TopologyFile
@@ -40,6 +41,10 @@ class FabricFile(Strict):
     @property
     def never_healthy(self) -> list[str]:
         return self._part.with_unprobed_hosts
+
+    @cached_property
+    def bond_mates(self) -> list[int]:
+        return [*fabric_of(self.topology).bond_mate.tolist()]
 
     @cached_property
     def partners(self) -> dict[str, set[str]]:

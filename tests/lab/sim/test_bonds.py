@@ -1,11 +1,13 @@
 """Servers that are bonded to two ToRs under one address. In mlag-one-ip.yaml, leaf1 and leaf2 are such a pair."""
 
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from hopsight.cli.sandbox import on_topology
-from hopsight_lab.checks import evidence, notices
+from hopsight.localizer.coverage.notices.check import Check, Finding, Rival
+from hopsight_lab.checks import evidence, load, notices
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of
@@ -28,7 +30,16 @@ def run(simulation: Simulation) -> Record:
 def test_a_dead_tor_is_named_and_nothing_is_said_of_its_partner_though_that_loses_half_its_replies() -> None:
     record = run(simulation_of(7, {"at": 2, "kind": "switch_down", "switch": "leaf2"}))
     assert {(alert.switch, alert.kind) for alert in record.alerts} == {("leaf2", "down")}
-    assert findings_of(record, [evidence.alert_evidence, notices.notices_true]).problems == []
+    assert findings_of(record, [evidence.alert_evidence, notices.notices_true, load.every_nic_probed]).problems == []
+
+
+def test_loss_at_the_last_hop_names_the_partner_too_and_is_not_told_once_that_is_proved_faulty() -> None:
+    site = simulation_of(1).site
+    source = SimpleNamespace(find=lambda now: [Finding("last_hop_loss", site.fabric.number["leaf1"], "probes vanish")])
+    check, beside_fault = Check(site, 0), Check(site, 0)
+    assert "also bonded to leaf2" in check.notices(check.review([source], 1), 1)[0].text
+    beside_fault.rival_at[Rival.proved_loss, site.fabric.number["leaf2"]] = 1
+    assert beside_fault.review([source], 1) == []
 
 
 def test_a_dead_tor_is_named_where_no_switch_ends_ip_in_ip() -> None:
