@@ -27,7 +27,7 @@ def odds_of_health(gear, screen, promised, now):
     """By node, sending and class: the odds over the whole window; those if nothing had been lost; and those that a
     window like its last part would earn. They are infinite for a site that there is no need to test."""
     passed, gain = screen.passed, promised * (1 - QUIET_SHARE)
-    lost, first = np.zeros_like(passed), max(screen.logged[0] - LOG_ROWS, 0)
+    lost, first = np.zeros_like(passed), max(screen.logged[0] - LOG_ROWS + 1, 0)  # the next row is scratch
     since = (int(now / PERIOD_S) - PERIODS) * PERIOD_S
     known_from = screen.log[first % LOG_ROWS]["at"] + PERIOD_S if first else since
     for number in range(screen.logged[0] - 1, first - 1, -1):
