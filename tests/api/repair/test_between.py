@@ -57,8 +57,7 @@ def past(store: Store, scene, hosts: str, start: int, end: int) -> BetweenReport
     """As a node that has just started answers it."""
     chosen, span = scene.labels.select([hosts]), (ZERO + start, ZERO + end)
     paths, seen = Paths(scene.wiring, chosen.hosts), Seen(np.zeros(len(scene.fabric), SWITCH))
-    for stretch in Recorder(store).stretches(scene.wiring, *span, ZERO + 4000):
-        seen.add(stretch, paths.is_crossed, *span, paths.meets)
+    seen.add(Recorder(store).stretches(scene.wiring, *span, ZERO + 4000), paths.is_crossed, *span, paths.meets)
     return between.answer(scene.labels, chosen, paths, seen, span, False)
 
 

@@ -77,8 +77,7 @@ class Night:
             )
         for due in [each for each in self._running if at > each.at + each.seconds + LAST_COUNTS_S]:
             seen = Seen(np.zeros(len(site.fabric), SWITCH))
-            for stretch in self._recorder.stretches(wiring, due.at, at, at):
-                seen.add(stretch, np.zeros(0, int), due.at, at, matters)
+            seen.add(self._recorder.stretches(wiring, due.at, at, at), np.zeros(0, int), due.at, at, matters)
             tables = [table for (name, _), table in self._counts.items() if name == due.id]
             self.results.append(
                 judge(due, tables, [*site.probing.classes], doubts_about(due, wiring, seen, picture, self.alerts, at))

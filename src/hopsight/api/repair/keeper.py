@@ -115,10 +115,9 @@ class RepairKeeper:
         self, wiring: Wiring, names: Collection[str], span: tuple[float, float], matters: Callable[[Happening], object]
     ) -> Seen:
         """Of those switches and hosts. Raises LedgerUnavailable."""
-        seen = Seen(np.zeros(len(wiring.fabric), SWITCH), hashes_of(names))
+        seen = Seen(np.zeros(len(wiring.fabric), SWITCH), set(hashes_of(names).tolist()))
         which = np.array([wiring.fabric.number[name] for name in names if name in wiring.fabric.number], int)
-        for stretch in self.recorder.stretches(wiring, *span, time.time()):
-            seen.add(stretch, which, *span, matters)
+        seen.add(self.recorder.stretches(wiring, *span, time.time()), which, *span, matters)
         return seen
 
     def catch_up_once(self) -> None:

@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 
 import numpy as np
 
@@ -17,6 +18,7 @@ from hopsight.ledger.repairs.timeline import WIDTHS, TimelineStore
 
 MINUTE = WIDTHS[-1]
 MOST_UNSAVED = 30  # chosen: minutes. Without the ledger a node soon sees nothing anyway
+ADDED_AT_ONCE = 24  # chosen: after each call of numpy a thread waits for the interpreter, if others are busy
 REWIRED = np.uint64(1 << 63)  # among a switch's `reasons`: the topology then lacked it, or wired it otherwise
 
 
@@ -119,7 +121,7 @@ class Seen:
     """What is known of some switches, at one moment or over a span."""
 
     switches: np.ndarray  # SWITCH, for the whole fabric. Of its gaps it tells only whether there were any
-    names: np.ndarray | None = None  # if given, hashes of the switches and hosts at which all that matters ends
+    names: set[int] | None = None  # if given, hashes of the switches and hosts at which all that matters ends
     happenings: dict[tuple[str, str, str], Happening] = field(default_factory=dict)
     untested: dict[str, None] = field(default_factory=dict)
     recorded: Spans = ()
@@ -140,19 +142,37 @@ class Seen:
         return cls(happenings.coverage_of(picture, np.uint64(1)), None, met, dict.fromkeys(picture.untested))
 
     def add(
-        self, stretch: Stretch, which: np.ndarray, since: float, until: float, matters: Callable[[Happening], object]
+        self,
+        stretches: Iterable[Stretch],
+        which: np.ndarray,
+        since: float,
+        until: float,
+        matters: Callable[[Happening], object],
     ) -> None:
-        own, theirs, slots = self.switches, stretch.switches, stretch.slots_of(since, until)
-        own["gaps"] |= (gaps := theirs["gaps"] & slots)
-        own["port_gaps"] |= theirs["port_gaps"] & slots
-        own["reasons"] |= theirs["reasons"] * (gaps != 0)
+        remaining = iter(stretches)
+        while batch := list(islice(remaining, ADDED_AT_ONCE)):
+            self._add_switches(batch, which, since, until)
+            for stretch in batch:
+                self.recorded = joined([*self.recorded, *stretch.seen])
+                self.untested |= dict.fromkeys(stretch.untested)
+                found = filter(matters, self._candidates(stretch))
+                add_happenings(
+                    self.happenings, (e for e in found if any(a <= until and since <= b for a, b in e.spans))
+                )
+
+    def _add_switches(self, batch: list[Stretch], which: np.ndarray, since: float, until: float) -> None:
+        own, slots = self.switches, np.array([[stretch.slots_of(since, until)] for stretch in batch])
+        theirs = np.frombuffer(b"".join(stretch.switches.data for stretch in batch), SWITCH).reshape(len(batch), -1)
+        gaps = theirs["gaps"] & slots
+        own["gaps"] |= np.bitwise_or.reduce(gaps)
+        own["port_gaps"] |= np.bitwise_or.reduce(theirs["port_gaps"] & slots)
+        own["reasons"] |= np.bitwise_or.reduce(theirs["reasons"] * (gaps != 0))
         for name in FLOORS:
-            own[name] = np.maximum(own[name], theirs[name])
-        self.recorded = joined([*self.recorded, *stretch.seen])
-        self.with_gaps = joined([*self.with_gaps, *stretch.spans_of(int(np.bitwise_or.reduce(gaps[which])))])
-        self.untested |= dict.fromkeys(stretch.untested)
-        found: Iterable[Happening] = stretch.happenings.values()
-        if packed := stretch.packed:
-            found = packed.unpacked(range(len(packed.rows))) if self.names is None else packed.ending_at(self.names)
-        found = filter(matters, found)
-        add_happenings(self.happenings, (e for e in found if any(a <= until and since <= b for a, b in e.spans)))
+            own[name] = np.maximum(own[name], theirs[name].max(axis=0))
+        for stretch, hit in zip(batch, np.bitwise_or.reduce(gaps[:, which], axis=1).tolist(), strict=True):
+            self.with_gaps = joined([*self.with_gaps, *stretch.spans_of(hit)])
+
+    def _candidates(self, stretch: Stretch) -> Iterable[Happening]:
+        if not (packed := stretch.packed):
+            return stretch.happenings.values()
+        return packed.unpacked(range(len(packed.rows))) if self.names is None else packed.ending_at(self.names)

@@ -6,6 +6,7 @@ decoded only if it is wanted.
 
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import compress
 from typing import Any, NamedTuple
 
 import google_crc32c
@@ -88,6 +89,7 @@ class Packed(NamedTuple):
             Happening._make(msgpack.unpackb(self.rows[row], use_list=False)[: len(Happening._fields)]) for row in rows
         )
 
-    def ending_at(self, names: np.ndarray) -> Iterator[Happening]:
+    def ending_at(self, names: set[int]) -> Iterator[Happening]:
         """Among them is each with a place that is one of those switches, or a link to one of those peers."""
-        return self.unpacked(np.unique(self.places["row"][np.isin(self.places["far_end"], names)]).tolist())
+        is_wanted = map(names.__contains__, self.places["far_end"].tolist())
+        return self.unpacked(dict.fromkeys(compress(self.places["row"].tolist(), is_wanted)))
