@@ -8,7 +8,7 @@ import pytest
 from hopsight.api.repair import absences, happenings
 from hopsight.api.repair.keeper import LAST_COUNTS_S
 from hopsight.api.repair.recorder import Recorder, Seen
-from hopsight.api.repair.verify_doubts import doubts_about, matters
+from hopsight.api.repair.verify_doubts import Doubts, doubts_about, matters
 from hopsight.api.repair.verify_plan import plan
 from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
 from hopsight.api.repair.verify_verdict import judge
@@ -125,7 +125,7 @@ def test_a_verification_and_the_round_trips_go_on_while_the_topology_changes(mon
     monkeypatch.setattr(Errands, "_follow", lambda errands, prober, _: follow(errands, prober, [asked]))
     fault = {"at": 4, "kind": "loss", "rate": 0.004} | CABLE  # after the change
     night = Night(monkeypatch, [], duration=9, events=[fault], topology_churn={})
-    assert judge(asked, [*night._counts.values()], ["default"], ([], [])).verdict == "failed"
+    assert judge(asked, [*night._counts.values()], ["default"], Doubts(None, [], False)).verdict == "failed"
     assert {report.topology for report in night.delays.values()}.isdisjoint([site.fabric.fingerprint])
     assert sum(np.isfinite(report.p50_s).sum() for report in night.delays.values()) == 3
 
