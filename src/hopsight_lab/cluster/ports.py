@@ -7,6 +7,7 @@ from pathlib import Path
 
 BLOCK = 64
 LOWEST = 10_240
+HIGHEST = 64_000  # further localizers listen some hundreds above the first
 
 
 class Ports:
@@ -18,7 +19,7 @@ class Ports:
 
     def __init__(self) -> None:
         low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
-        self._blocks = [first for first in range(LOWEST, 65536, BLOCK) if first + BLOCK <= low or first > high]
+        self._blocks = [first for first in range(LOWEST, HIGHEST, BLOCK) if first + BLOCK <= low or first > high]
         random.SystemRandom().shuffle(self._blocks)
         self._claims: list[socket.socket] = []
         self._left: list[int] = []
