@@ -63,15 +63,17 @@ def test_a_node_is_paused_killed_and_metered_together_with_its_etcd(tmp_path):
 
 
 def test_no_thread_of_a_node_runs_once_it_is_paused(tmp_path):
-    scenario = Scenario.model_validate({"duration": 1, "fabric": SHAPE, "cluster": {"stores": 1}})
-    with Cluster(scenario, tmp_path).nodes as nodes:
+    cluster = Cluster(Scenario.model_validate({"duration": 1, "fabric": SHAPE, "cluster": {"stores": 1}}), tmp_path)
+    port = int(cluster.config.stores["store-0"].client.reach.rpartition(":")[2])
+
+    def serving() -> list[psutil.Process]:
+        """Before that, a store runs etcd for a moment on other ports."""
+        listeners = (each for each in psutil.net_connections("tcp") if each.status == psutil.CONN_LISTEN)
+        found = (psutil.Process(each.pid) for each in listeners if each.laddr.port == port and each.pid)
+        return [process for process in found if process.name() == "etcd"]
+
+    with cluster.nodes as nodes:
         nodes.start("store-0")
-        (group,) = nodes.process_groups()
-
-        def serving() -> list[psutil.Process]:
-            listeners = {each.pid for each in psutil.net_connections("tcp") if each.status == psutil.CONN_LISTEN}
-            return [each for each in group_members({group})[group] if each.pid in listeners and each.name() == "etcd"]
-
         assert soon(serving)
         (etcd,) = serving()
         os.sched_setscheduler(etcd.pid, os.SCHED_BATCH, os.sched_param(0))  # so it does not run as soon as it is woken
