@@ -4,8 +4,11 @@ import re
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from typing import Annotated
 
+import psutil
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from hopsight.api.readers.turns import QUERIES
@@ -17,6 +20,8 @@ _MAY_READ = re.compile(r"\b(select|from|values|describe|summarize|show|pivot|tab
 
 # A character takes up to 12 bytes of a URL, and the server drops a request whose head passes 64 kB.
 _MOST_CHARACTERS = 4000
+MOST_MEMORY = 2 << 30  # chosen: twice DuckDB's own limit, which leaves out long strings and lists
+LOOK_S = 0.05
 
 router = APIRouter()
 
@@ -25,15 +30,32 @@ router = APIRouter()
 def query(
     node: Node, sql: Annotated[str, Query(max_length=_MOST_CHARACTERS, description="in DuckDB's dialect")]
 ) -> Response:
-    """As `hopsight query`. It can read the views and nothing else, and gets a minute, 1 GB and 10,000 rows."""
+    """As `hopsight query`. It can read the views and nothing else, and gets a minute, 2 GB and 10,000 rows."""
     if not _MAY_READ.search(sql):
         raise HTTPException(400, "query: expected a SELECT or a DESCRIBE")
     command = ["nice", sys.executable, "-m", "hopsight.api.sql_worker", str(node.config.path)]
-    ran = subprocess.run(command, input=sql.encode(errors="replace"), stdout=subprocess.PIPE)
-    if ran.returncode == -signal.SIGALRM:
+    code, output = run_within(MOST_MEMORY, command, sql)
+    if code == -signal.SIGALRM:
         raise HTTPException(400, f"query: it took over {QUERY_S} s; bound `archived_at`, or run it beside the archive")
-    if ran.returncode == 2:
-        raise HTTPException(400, ran.stdout.decode(errors="replace").strip())
-    if ran.returncode:
+    if code == 2:
+        raise HTTPException(400, output.decode(errors="replace").strip())
+    if code:
         raise HTTPException(503, "the query could not run; this api node's log has the cause")
-    return Response(ran.stdout, media_type="application/json")
+    return Response(output, media_type="application/json")
+
+
+def run_within(most_bytes: int, command: list[str], sql: str) -> tuple[int, bytes]:
+    """Its exit code and output."""
+    with (
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        meter = psutil.Process(worker.pid)
+        talk = pool.submit(worker.communicate, sql.encode(errors="replace"))
+        with suppress(psutil.NoSuchProcess):
+            while not wait([talk], LOOK_S).done:
+                if meter.memory_info().rss > most_bytes:
+                    worker.kill()
+                    raise HTTPException(400, "query: it took too much memory; run it beside the archive")
+        output = talk.result()[0]
+    return worker.returncode, output

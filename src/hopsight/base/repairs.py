@@ -22,6 +22,7 @@ class Work(Maintenance):
     """The maintenance of a switch, or of one of its links."""
 
     peer: str | None = Field(None, description="the link's lower end: a switch or a host")
+    since: float | None = Field(None, description="of a link: when it began. `at` is when it was last extended")
 
     @property
     def part(self) -> str:

@@ -1,5 +1,6 @@
 """`hopsight between`, `impact` and `timeline`: is it the network, who is hurt, and what happened."""
 
+import re
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -22,8 +23,11 @@ Until = Annotated[str, typer.Option(help="Likewise; now by default.")]
 
 def hosts_given(hosts: list[str] | None, file: Path | None) -> list[str]:
     """A hostfile's comments and its counts of slots are skipped."""
-    text = "" if file is None else sys.stdin.read() if str(file) == "-" else read_text(file)
-    words = (word for line in text.splitlines() for word in line.partition("#")[0].split())
+    if str(file) == "-":
+        text = sys.stdin.buffer.read().decode("utf-8-sig", "surrogateescape")
+    else:
+        text = read_text(file) if file else ""
+    words = (re.sub(r":[0-9]+$", "", word) for line in text.splitlines() for word in line.partition("#")[0].split())
     given = [*(hosts or ()), *(word for word in words if not word.startswith(("slots=", "max_slots=", "max-slots=")))]
     if not given:
         raise BadInput(f"{file}: names no host" if file else "give some hosts, or a file of them with --hosts")

@@ -146,7 +146,7 @@ def _replace(
         repairs, taken = RepairClient(client), set()
         for name, hosts in labels.items():
             try:
-                _show(repairs.set_label(name, LabelRequest(hosts=hosts, by=login_name(), note=note)))
+                _show(repairs.set_label(name, LabelRequest(hosts=hosts, literal=True, by=login_name(), note=note)))
                 taken.add(name)
             except Missing as refusal:
                 print(f"{name}: {refusal}", file=sys.stderr)

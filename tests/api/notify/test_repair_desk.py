@@ -17,14 +17,17 @@ from prometheus_client import CollectorRegistry, start_http_server
 from typer.testing import CliRunner, Result
 
 from hopsight.api.client import ApiUnavailable, Client, Conflict
+from hopsight.api.repair.absences import is_held_back
 from hopsight.api.repair.client import RepairClient
 from hopsight.api.repair.drain_schema import WorksRequest
 from hopsight.api.repair.verify_schema import VerifyRequest
+from hopsight.api.repair.wiring import Wiring
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import Notice
 from hopsight.base.repairs import DelayReport, StandingQueue, Work
 from hopsight.cli.main import app
 from hopsight.ledger import keys
+from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import get_under
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import change_works, read_works
@@ -290,3 +293,20 @@ def test_a_query_needs_only_the_api_and_can_read_nothing_but_the_views(desk, tmp
     (file := tmp_path / "private").write_text("not for viewers")
     for sql in (f"SELECT * FROM read_text('{file}')", f"COPY (SELECT 1) TO '{file}'", "SET threads = 9; SELECT 1"):
         assert isinstance(query(sql).exception, BadInput) and file.read_text() == "not for viewers"
+
+
+def test_an_inventorys_other_devices_give_their_owner_to_no_server(run, tmp_path):
+    rows = ["name,tenant", "host-0-2-0,search", "tor-0-2,network", "host-0-2-1 bmc,plant", "panel [A],plant"]
+    (table := tmp_path / "devices.csv").write_text("\n".join(rows))
+    assert run(f"labels import {table}")[0] == 0
+    listed = [json.loads(line) for line in run("labels list --json")[1].splitlines() if "tenant=" in line]
+    assert [(label["name"], label["hosts"]) for label in listed] == [("tenant=search", 1)]
+
+
+def test_a_page_that_is_held_back_stays_so_when_the_maintenance_is_extended(desk, run):
+    run("maintenance start leaf-1-1:tor-1-7")
+    event = desk.append("tor-1-7", peer="leaf-1-1")
+    run("maintenance start leaf-1-1:tor-1-7 --hours 8")
+    extended = read_works(desk.ledger.etcd, time.time()).in_force.values()
+    run("maintenance end leaf-1-1:tor-1-7")
+    assert is_held_back(AlertState().followed_by([event]).last["tor-1-7"], Wiring(desk.fabric), extended)

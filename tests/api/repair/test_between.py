@@ -1,5 +1,8 @@
 """`between` says that no fault was found only of what was measured, and blames only what lies on the hosts' paths."""
 
+import io
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -8,6 +11,7 @@ from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.schema import BetweenReport
 from hopsight.base.records import Reason
+from hopsight.cli.between import hosts_given
 from hopsight.ledger.repairs.stretch import SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import WIDTHS, _tiles
 
@@ -175,3 +179,15 @@ def test_the_past_is_read_across_a_change_of_topology_but_vouches_for_no_new_rac
         ["too_few_probes"],
         ["rewired"],
     ]
+
+
+def test_a_label_with_a_host_that_is_not_probed_is_never_clear(scene):
+    scene.labelled["job=1"] = ["host-0-0-0", "host-0-0-1", "stranger"]
+    found = now(scene, "job=1")
+    assert (found.verdict, found.unknown_hosts) == ("unknown", ["stranger"])
+
+
+def test_a_hostfile_from_windows_or_for_mpich_reads_as_a_clean_one_from_a_pipe_too(monkeypatch):
+    saved = b"\xef\xbb\xbfgpu1:8\r\ngpu2 slots=8 # spare\r\n"
+    monkeypatch.setattr("sys.stdin", io.TextIOWrapper(io.BytesIO(saved), "utf-8"))
+    assert hosts_given(None, Path("-")) == ["gpu1", "gpu2"]

@@ -150,3 +150,23 @@ def test_a_links_maintenance_holds_back_only_a_later_page_for_that_link(scene):
         is_held_back(scene.alerts.last[name], scene.wiring, works(scene, "leaf-0-0:tor-0-0", at)) for name, at in cases
     ]
     assert held == [True, False, False]
+
+
+def test_an_open_warning_that_turns_critical_in_its_links_maintenance_is_not_held_back(scene):
+    """Alertmanager is told that the warning is over, so without the page it would have an all-clear."""
+    scene.alert("tor-0-0", peer="leaf-0-0", at=10, severity="warning")
+    scene.alert("tor-0-0", "updated", peer="leaf-0-0", at=20)
+    assert not is_held_back(scene.alerts.last["tor-0-0"], scene.wiring, works(scene, "leaf-0-0:tor-0-0", 15))
+
+
+def test_an_alert_for_a_link_or_its_whole_switch_is_not_put_aside_by_that_link_alone(scene):
+    causes = [{"kind": "link", "switches": ["leaf-0-0", "spine-0-0"]}, {"kind": "fault", "switches": ["leaf-0-0"]}]
+    either = {"causes": [cause | {"text": ""} for cause in causes]}
+    scene.alert("leaf-0-0", peer="spine-0-0", at=10, either=either, signature=[0])
+    scene.notice("link_shut", "spine-0-0", "leaf-0-0")
+    assert not mitigations(scene.picture, scene.wiring, scene.alerts)
+    assert not is_held_back(scene.alerts.last["leaf-0-0"], scene.wiring, works(scene, "leaf-0-0:spine-0-0"))
+    assert check(scene, "leaf-0-1", least=0.25).verdict == "unsafe"
+    for peer in ("spine-0-1", "tor-0-0", "tor-0-1", "tor-0-2"):
+        scene.notice("link_shut", peer, "leaf-0-0")
+    assert mitigations(scene.picture, scene.wiring, scene.alerts)

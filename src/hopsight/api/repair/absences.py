@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair.happenings import faulty_places
+from hopsight.api.repair.happenings import faulty_places, switches_in_place_of_links
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.web.host import PORT_TROUBLE, SILENCES
 from hopsight.base.records import AlertEvent
@@ -41,6 +41,7 @@ def _broken(claim: AlertEvent, wiring: Wiring) -> Iterator[Place]:
     if claim.is_of_group or claim.switch not in fabric.number:
         yield from faulty_places(claim, wiring)
         return
+    yield from switches_in_place_of_links(claim)
     for part in claim.all_parts:
         if part.peer or part.chip is None:
             yield wiring.place(claim.switch, part.peer)
@@ -76,6 +77,7 @@ def _why_unused(place: Place, shut: set[Place], wiring: Wiring) -> str:
 
 
 def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
-    """Whether it names only links that were in maintenance as it was raised, and still are."""
-    worked_on = {Place(work.switch, work.peer) for work in works if work.peer and work.at <= alert.raised.at}
+    """Whether it names only links that were in maintenance as it fired, and still are."""
+    earlier = (work for work in works if (work.since or work.at) <= alert.fired.at)
+    worked_on = {Place(work.switch, work.peer) for work in earlier if work.peer}
     return bool(worked_on) and worked_on.issuperset(faulty_places(alert.claim, wiring))

@@ -72,6 +72,9 @@ def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: AsOf) ->
     while time.monotonic() < give_up_at:
         read = read_works(etcd, now := time.time(), since)
         wanted = [Work(switch=place.switch, peer=place.peer, at=now, **signed) for place in places]
+        for work in (work for work in wanted if work.peer):
+            earlier = read.in_force.get((work.switch, work.peer), work)
+            work.since = earlier.since or earlier.at
         report = _check(node, places, read.in_force.values())
         if read.changed.intersection(places):
             standing = [read.in_force[place] for place in places if place in read.in_force and place in read.changed]

@@ -36,7 +36,15 @@ def faulty_places(claim: AlertEvent, wiring: Wiring) -> list[Place]:
     """Every part that the alert names, or that it lists among its possible causes."""
     if claim.is_of_group:
         return [Place(switch) for switch in claim.suspects]
-    return list(dict.fromkeys(wiring.place(claim.switch, part.peer) for part in claim.all_parts))
+    named = (wiring.place(claim.switch, part.peer) for part in claim.all_parts)
+    return list(dict.fromkeys([*named, *switches_in_place_of_links(claim)]))
+
+
+def switches_in_place_of_links(claim: AlertEvent) -> Iterator[Place]:
+    """Where it says that the fault is on a link, or else in a switch."""
+    for causes in (part.either.causes for part in claim.all_parts if part.peer and part.either):
+        if any(cause.kind == "link" for cause in causes):
+            yield from (Place(switch) for cause in causes if cause.kind == "fault" for switch in cause.switches)
 
 
 def scope_of(claim: AlertEvent, fabric: Fabric) -> str:

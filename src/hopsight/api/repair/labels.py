@@ -56,7 +56,17 @@ class Labels:
                 is_chosen[hosts] = True
             else:
                 unknown.append(term)
-        return Selection(np.flatnonzero(is_chosen), unknown)
+            if term in self.members and 0 < len(hosts) < len(self.labels[term].hosts):
+                unknown += [host for host in self.labels[term].hosts if host not in known]
+        return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)])
+
+    def select_devices(self, names: list[str]) -> Selection:
+        """An inventory lists switches too, and a ToR's owner is not that of its servers."""
+        known, switches = self.wiring.host_number, self.wiring.fabric.number
+        others = [name for name in dict.fromkeys(names) if name not in known and name not in switches]
+        addressed = self._by_address(others)
+        hosts = [*(known[name] for name in names if name in known), *(host for (host,) in addressed.values())]
+        return Selection(np.unique(np.array(hosts, int)), [name for name in others if name not in addressed])
 
     def _hosts_of(self, term: str) -> list[int] | np.ndarray:
         wiring = self.wiring

@@ -59,7 +59,7 @@ def labels(
 def set_label(node: Node, name: LabelName, asked: LabelRequest, caller: Caller, as_of: AsOf) -> LabelReport:
     """Gives the label to these hosts, and to no others. A host may have several values of one key. Safe to repeat."""
     known = node.repairs.fresh_labels(node.tracker.picture())
-    chosen = known.select(asked.hosts)
+    chosen = known.select_devices(asked.hosts) if asked.literal else known.select(asked.hosts)
     if not len(chosen.hosts):
         raise NotFound(_none_of(chosen.unknown))
     hosts = sorted(

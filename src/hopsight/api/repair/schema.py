@@ -15,6 +15,7 @@ LabelCounts = Annotated[
 
 class LabelRequest(Signature):
     hosts: list[str] = Field(min_length=1, description="names, ranges such as gpu[01-64], globs, addresses or ToRs")
+    literal: bool = Field(False, description="each is one device's name or address, as an inventory lists them")
 
 
 class LabelReport(BaseModel):
