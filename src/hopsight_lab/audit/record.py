@@ -19,7 +19,7 @@ PROMISED_LOSS, QUIET_LOSS = 0.001, 0.0002  # from the one up a fault pages; up t
 CLAIMS = ("firing", "updated")
 SWITCH_FAULTS = ("loss", "blackhole", "corruption", "switch_down")
 STARTING_S = 1  # no store's process has even loaded by then
-TOO_MANY_DOWN = {"store": 2, "prober": 2, "analyzer": 3}
+USUAL_CLUSTER = {"stores": 3, "probers": 2, "analyzers": 3}
 
 Columns = dict[str, np.ndarray]
 
@@ -95,7 +95,9 @@ class Record:
         """When the stores had no quorum, or every prober or every analyzer was down."""
         found: list[Outage] = []
         moments = sorted(event[edge] for event in self.failures for edge in ("started_at", "ended_at"))
-        for role, too_many in TOO_MANY_DOWN.items():
+        has = USUAL_CLUSTER | self.scenario.get("cluster", {})
+        too_many_down = {"store": (has["stores"] + 1) // 2, "prober": has["probers"], "analyzer": has["analyzers"]}
+        for role, too_many in too_many_down.items():
             for start, end in pairwise(moments):
                 during = (event for event in self.failures if event["started_at"] <= start < self._back_at(event))
                 if len({node for event in during for node in event["nodes"] if node.startswith(role)}) >= too_many:

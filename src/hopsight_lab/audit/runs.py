@@ -1,4 +1,4 @@
-"""The runs. But for `crowded`, each has at most 207 switches. Each ends with everything killed and read again."""
+"""The runs. But for the last two, each has at most 207 switches. Each ends with everything killed and read again."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -269,6 +269,10 @@ def crowded(seed: int) -> Run:
     return Run(scenario.draw(seed), scenario.CHORES)
 
 
+def larkfield(seed: int) -> Run:
+    return Run(scenario.draw_at_full_size(seed), scenario.CHORES)
+
+
 RUNS: dict[str, Callable[[int], Run]] = {
-    run.__name__: run for run in (crowded, singles, stutters, together, restores, rollbacks, changes)
+    run.__name__: run for run in (crowded, larkfield, singles, stutters, together, restores, rollbacks, changes)
 }

@@ -27,16 +27,24 @@ STORE_FAILURES = [
 CHORES = [{"at": 0, "for": MAINTENANCE_ENDS_S, "do": "maintain", "switch": MAINTAINED}]
 
 
-def draw(seed: int) -> dict:
+def draw_at_full_size(seed: int) -> dict:
+    """As many faults and failures in all of Larkfield. A tenth as many of the probes are sampled."""
+    drawn = draw(seed, 10 * PODS)
+    drawn["fabric"] |= {"spines_per_plane": 48, "borders": 16}
+    return drawn | {"cluster": {"probers": 8, "analyzers": 6}, "record": {"sample": 10 * SAMPLE + 1}}
+
+
+def draw(seed: int, pods: int = PODS) -> dict:
     chance = Random(seed)
-    faults = [fault | {"expect": "either"} if looks_like_hosts(fault) else fault for fault in _faults(chance)]
+    faults = _faults(chance, [*range(FAULT_PODS), *range(PODS, pods)])
+    faults = [fault | {"expect": "either"} if looks_like_hosts(fault) else fault for fault in faults]
     events = faults + _at_the_limits() + _distractions(chance) + _routine(chance) + _failures(chance)
     return {
         "name": "audit",
         "seed": seed,
         "duration": DURATION_S,
         "fabric": {
-            "pods": PODS,
+            "pods": pods,
             "tors_per_pod": TORS,
             "leaves_per_pod": LEAVES,
             "spines_per_plane": SPINES,
@@ -71,9 +79,9 @@ def _decidable(fault: dict) -> dict:
     return fault | {"eats_mirror": False} if looks_like_hosts(fault) else fault
 
 
-def _faults(chance: Random) -> list[dict]:
-    def names(tier: str, groups: int, size: int) -> list[str]:
-        every = [f"{tier}-{group}-{member}" for group in range(groups) for member in range(size)]
+def _faults(chance: Random, pods: list[int]) -> list[dict]:
+    def names(tier: str, groups: list[int], size: int) -> list[str]:
+        every = [f"{tier}-{group}-{member}" for group in groups for member in range(size)]
         return chance.sample(every, len(every))
 
     def quiet(switch: str) -> dict:
@@ -86,8 +94,8 @@ def _faults(chance: Random) -> list[dict]:
             "eats_mirror": chance.random() < 0.3,
         }
 
-    tors, leaves = names("tor", FAULT_PODS, TORS), names("leaf", FAULT_PODS, LEAVES)
-    spines, link = names("spine", LEAVES, SPINES), leaves.pop()
+    tors, leaves = names("tor", pods, TORS), names("leaf", pods, LEAVES)
+    spines, link = names("spine", [*range(LEAVES)], SPINES), leaves.pop()
     worsening = _decidable(quiet(tors.pop()))
     faults = [quiet(tors.pop()) for _ in range(26)] + [quiet(leaves.pop()) for _ in range(6)]
     faults += [

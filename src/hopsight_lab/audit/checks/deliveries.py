@@ -62,7 +62,7 @@ def alertmanager_gets_an_alert_at_once_and_keeps_it(record: Record) -> Findings:
         until, had_it = min(ends, default=record.run["ended_at"]), False
         for row in record.answers["alertmanager"]:
             if alert["at"] < row["asked_at"] and row["seen_at"] < until:
-                has_it = any(held.get("switch") == switch for held in row["alerts"])
+                has_it = any((it["alertname"], it.get("switch")) == ("SwitchFault", switch) for it in row["alerts"])
                 if not has_it and (had_it or row["asked_at"] > due_at):
                     yield f"it {'no longer' if had_it else 'not yet'} had {switch} at {record.when(row['seen_at'])}"
                     break
