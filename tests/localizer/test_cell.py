@@ -9,8 +9,11 @@ import numpy as np
 
 from hopsight.base.config import Promise
 from hopsight.cluster.encoding import encode
+from hopsight.localizer.search.screen import LOUDER
+from hopsight.localizer.search.trials import Trials
 from hopsight.plan.site import Site
 from hopsight.prober.caps import FOLLOW_UP_S
+from hopsight.topology.graph import DOWN
 from hopsight.topology.load import fabric_of
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.sim.agenda import Agenda
@@ -32,7 +35,6 @@ def work_of_a_cell(pods: int) -> Counter[str]:
     fleet = Fleet(site, draw_world(site, scenario, random), random, in_turns=False)
     owner = Owner(site, len(site.cells) - 1, fleet, agenda, [])
     owner.share = lambda *_: None
-    fleet.take_orders = lambda *_: None  # one chance suspect's probes would outweigh all else, in either fleet
 
     def count_call(*_: object) -> None:
         work["calls"] += 1
@@ -54,7 +56,13 @@ def work_of_a_cell(pods: int) -> Counter[str]:
     return work + Counter(nodes=len(graph.level), ports=len(graph.peer))
 
 
+def only_its_last_tor(trials: Trials, tier: int, since: float) -> list[tuple[int, int, int]]:
+    """Both fleets get the same one suspect. A chance suspect's probes would outweigh all else, in either."""
+    return [(int(np.flatnonzero(trials.may_try)[-1]), DOWN, 0)] * (tier == LOUDER)
+
+
 def test_a_cells_work_does_not_grow_with_the_fleet(monkeypatch):
+    monkeypatch.setattr(Trials, "_own_suspects", only_its_last_tor)
     monkeypatch.syspath_prepend(BENCHMARKS)
     small, large = work_of_a_cell(24), work_of_a_cell(192)
     assert len(small) == 5

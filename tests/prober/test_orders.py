@@ -1,10 +1,12 @@
 """A prober joins the cells' orders. What one cell does, or fails to do, costs no other its probes."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from hopsight.cluster.messages import Orders
-from hopsight.plan.rounds import RACKS, SEGMENT, Avoided, segment
+from hopsight.plan.rounds import RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.prober.orders import ORDERS_LIFE_S, OrderBook
 
 
@@ -48,3 +50,11 @@ def test_a_boost_is_sent_once(site):
     book, boost = OrderBook(site), np.array([segment(RACKS, 0, 1)], SEGMENT)
     book.take(0, orders_for(0, 100, boosts=boost), 0.0, 0.0)
     assert [len(book.joined().boosts) for _ in range(2)] == [1, 0]
+
+
+@pytest.mark.parametrize("is_busy", [True, False], ids=["busy", "small"])
+def test_orders_are_taken_though_a_marked_boost_follows_an_unmarked_one(site, is_busy):
+    book = OrderBook(replace(site, rates=replace(site.rates, is_busy=is_busy)))
+    boosts = np.array([segment(SWITCHES, 0, 100, marked=marked, visits=1) for marked in (False, True)], SEGMENT)
+    assert book.take(0, orders_for(0, 100, boosts=boosts), 0.0, 0.0)
+    assert len(book.joined().boosts) == 2
