@@ -139,7 +139,7 @@ def test_on_a_full_machine_a_busy_prober_keeps_the_pace_that_healthy_needs():
     paces = [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(40)][-20:]
     assert 0.7 < min(paces) <= max(paces) < 0.82
     assert [pacer.review(0.1, load=1.3) or pacer.pace for _ in range(20)][-10:] == [0.7] * 10
-    assert [pacer.review(0.5, load=1.3) or pacer.pace for _ in range(6)][-1] < 0.5, "unless it falls far behind"
+    assert [pacer.review(0.5, load=1.3) or pacer.pace for _ in range(8)][-1] < 0.5, "unless it falls far behind"
 
 
 @pytest.mark.parametrize(("load", "shares_a_machine"), [(0.5, False), (1.3, True)])

@@ -81,6 +81,7 @@ class LocalizerNode:
         self._holders = Holders(peers, len(site.cells))
         self._share = Share(peers, self._holders, len(site.cells))
         self._gather_s = PASS_S * site.batching * (len(site.cells) > 1)  # a cell's messages wait so long for company
+        self._standby_gather_s = self._gather_s * site.batching
         self._now = -math.inf
         self.counters: Counter[str] = Counter()
         self.cells: dict[int, HeldCell] = {}
@@ -112,7 +113,8 @@ class LocalizerNode:
                 self.counters["letters_of_unknown_topology"] += 1
             elif (cell := self.cells.get(number)) and now >= cell.rests_until:
                 cell.received.append((sender, message, now, version))
-                cell.due_at = min(cell.due_at, now + self._gather_s)
+                is_owned = cell.decider and cell.decider.in_charge
+                cell.due_at = min(cell.due_at, now + (self._gather_s if is_owned else self._standby_gather_s))
         due = [cell for cell in self.cells.values() if now >= (cell.due_at if self._gather_s else cell.rests_until)]
         for cell in sorted(due, key=lambda cell: cell.spent_s(now)):
             began = self._stopwatch()

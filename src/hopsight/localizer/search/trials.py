@@ -94,6 +94,7 @@ class Trials(dict[int, Trial]):
         self._behind_at = -math.inf
         self.area_of, self.is_crowded = _areas(evidence), self._site.scope.fleet_nodes > LARGE_FLEET
         self.changes = 0  # of what is known
+        self.opens_weak = True  # a large fleet's standbys leave those suspects, and quiet ones, to the owner
         self.in_maintenance: Container[str] = ()
         self.may_try = self._site.scope.owned.copy()  # and the nodes of other cells, while those are not heard from
         self.referred: dict[int, Aim] = {}  # other cells' switches that are to name a link
@@ -242,7 +243,7 @@ class Trials(dict[int, Trial]):
         unsure = [trial for trial in unsure if trial.is_strong or not self.is_crowded]  # the weak have their own places
         fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         is_starved = self.is_starved(now)
-        most_weak = max(np.count_nonzero(self._site.scope.owned) / SWITCHES_PER_WEAK, 2)
+        most_weak = max(np.count_nonzero(self._site.scope.owned) / SWITCHES_PER_WEAK, 2) * self.opens_weak
         weak = sum(t.stage is Stage.suspect and not (t.may_page or t.is_congested) for t in self.values())
         for node, way, cell in self._own_suspects(LOUDER, now - 1):
             is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
@@ -261,7 +262,7 @@ class Trials(dict[int, Trial]):
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
-        room *= not self.is_overloaded(now)
+        room *= self.opens_weak and not self.is_overloaded(now)
         for node, way, cell in self._own_suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
