@@ -1,7 +1,7 @@
 # Analyzers run first on a full machine
 
 The supervisor and the systemd unit give analyzers a nice value of -10. A prober that is short of CPU sends less; an analyzer can only fall behind,
-and every alert waits for it. It needs root, and is no back-pressure: nothing yet slows the probers for an analyzer that lags.
+and every alert waits for it. Without root, a large drill's other processes step back instead. [Probers also slow down](one-machine.md) for an analyzer that lags.
 
 ## How it showed
 
@@ -23,6 +23,4 @@ Both the process's and its session's nice value are set, since with autogroups L
 
 ## Not tried
 
-- Lowering the probers' priority instead, which would need no root; and raising the localizers', which also wait for cores.
-- Telling probers and cells how far the analyzers lag, so that they send fewer marked probes.
 - Reading copies on a thread of its own: `Capture.read` is about a third of an analyzer's main thread.
