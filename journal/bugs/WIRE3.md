@@ -10,4 +10,4 @@ On `two-probers-each-under-own-leaf.yaml`, with `svc1`'s mirror off, 1% that `sp
 **Cause.** A leaf in a prober's pod has one probed link on that side, so both faults leave the same packets. In the second case the other link's losses could not be placed, since its far end sent no copies.
 The proof knew that, and after half a second the alert named the link all the same.
 
-**Fix.** In both cases the alert lists the link and the switch as its causes (`inference/either.py`). The lab's check now takes a link among the causes as named, as it already did a switch.
+**Fix.** In both cases the alert lists the link and the switch as its causes (`inference/either.py`). The lab's check now takes a link among the causes as named, if it is that switch's only link towards the probers. It already took a switch so.

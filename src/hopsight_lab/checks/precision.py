@@ -112,8 +112,9 @@ def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
     """A link has one chip at each end, and a chip may have a single link."""
     causes = {(cause.kind, *cause.switches) for cause in alert.either.causes} if alert.either else set()
     if fault.peer:
-        if not alert.peer and causes & {("link", fault.switch, fault.peer), ("link", fault.peer, fault.switch)}:
-            return None  # it says that the fault is on that link, or in the switch at one end
+        is_listed = causes & {("link", fault.switch, fault.peer), ("link", fault.peer, fault.switch)}
+        if is_listed and (alert.peer, alert.chip) == (None, None) and _is_only_uplink(record, alert.switch, fault):
+            return None  # it says that link or its switch, which then give the same packets
         if {alert.switch, alert.peer} != {fault.switch, fault.peer}:
             return "does not name the link"
         return None if alert.chip is None or alert.chip == _chip_of_link(record, alert) else "names a sound chip"
@@ -123,6 +124,12 @@ def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
     if alert.peer and (fault.chip is None or _chip_of_link(record, alert) != fault.chip):
         return "puts it on one link"
     return None if alert.chip in (None, fault.chip) else "names a sound chip"
+
+
+def _is_only_uplink(record: Record, switch: str, fault: SwitchFault) -> bool:
+    layout = record.layout
+    above = {near for near in layout.neighbours(switch) if layout.number[near] < layout.number[switch]}
+    return above | {switch} == {fault.switch, fault.peer}
 
 
 def _settled(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:

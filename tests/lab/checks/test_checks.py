@@ -484,9 +484,11 @@ def test_an_alert_gives_only_the_direction_class_and_size_of_its_fault(fault, sa
     assert (not complaints(record, "alert_details_true")) == true
 
 
-@pytest.mark.parametrize(("far_end", "true"), [(LEAF, True), ("host-0-1-3", False)])
-def test_an_alert_on_a_whole_switch_names_a_bad_link_only_if_that_is_among_its_causes(far_end, true):
+@pytest.mark.parametrize(("far_end", "uplinks", "true"), [(LEAF, 1, True), (LEAF, 2, False), ("host-0-1-3", 1, False)])
+def test_an_alert_on_a_whole_switch_may_list_a_bad_link_as_a_cause_only_if_it_has_no_other(far_end, uplinks, true):
     record = sound_record()
+    if uplinks == 1:
+        record.layout.neighbours = lambda switch: [LEAF]
     alter(record, peer=LEAF)
     causes = [Cause(kind="link", switches=[FAULTY, far_end], text=""), Cause(kind="fault", switches=[FAULTY], text="")]
     tell(record, either=Either(causes=causes))

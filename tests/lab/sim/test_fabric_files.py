@@ -95,7 +95,9 @@ EATS_FROM_ABOVE = {"switch": "spine1", "rate": 0.01, "direction": "down", "eats_
 )
 def test_a_link_that_no_other_can_be_compared_with_is_not_told_from_its_switch(name, fault, dark, link) -> None:
     mirrors = [{"at": 0, "kind": "mirror_off", "switch": switch} for switch in dark]
-    page = run_on(name, 7, {"at": 4, "kind": "loss"} | fault, *mirrors).firing[0]
+    record = run_on(name, 7, {"at": 4, "kind": "loss"} | fault, *mirrors)
+    assert [timing.names_part for timing in findings_of(record).timings] == [True]
+    page = record.firing[0]
     assert {(cause.kind, *cause.switches) for cause in page.either.causes} == {("link", *link), ("fault", link[0])}
 
 
