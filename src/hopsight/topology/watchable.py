@@ -30,7 +30,7 @@ class Watchable:
         told, rack = {*self.off_level, *self.paired}, "that is probed" if self.paired else "with a host"
         gaps = {
             f"switches that lead to no rack {rack}, and their links": [n for n in self.left_out if n not in told],
-            "switches that are behind a rack or too far from the probers, with their hosts": self.off_level,
+            "switches behind a rack or too deep, at another level than most racks', with those hosts": self.off_level,
             "switches that servers' bonds join otherwise than in pairs of ToRs, with their hosts": self.paired,
             "the ports of hosts that are above the racks, on": self.with_unprobed_hosts,
             "links between switches of one level": self.peer_links,
