@@ -39,6 +39,7 @@ from hopsight.localizer.experiments.tags import (
     REPLAY,
     ROUTED,
     SENDINGS,
+    SURVEY,
     has_large_probes,
     has_long_runs,
     role_of,
@@ -261,6 +262,8 @@ def add_losses(gear, screen, rows, is_marked, slot_of, now):
         if is_marked:
             loss["first"], loss["last"] = row["last"] >> 1, row["limit"] >> 1
             hops = loss["last"] - loss["first"]
+            if role == SURVEY and row["nic"] != NONE and loss["first"] == row["outward_hops"] - 1:
+                continue  # the checks of a blocked link count even what is sent to hosts that are off
             usual = GAP_LOSS + screen.hop_loss[0] * hops
             is_by_host = row["nic"] != NONE and row["limit"] == 2 * row["outward_hops"]
             if is_by_host and gear.nodes[row["path"][row["outward_hops"]]]["is_slow"]:
