@@ -184,7 +184,7 @@ def _add_loop(gear, screen, tables, wish, arms, count, now, dice):
     if wish["twins"] == MARKED or must_mark:
         return _add_runs(arms, count, wish, TWIN, rate * sparing, is_large, LONGEST_RUN)
     is_scarce = min(gear.policers[DECAP, behind]["limit"], gear.policers[DECAP, sibling]["limit"]) < np.inf
-    tag = tag_of(node, wish["sending"], wish["traffic"], TWIN, False, is_large, 0)
+    tag = tag_of(node, wish["sending"], wish["traffic"], TWIN, False, is_large, wish["flow"])
     shape(arms[count], tag, rate * (sparing if is_scarce else wish["twin_ratio"]), 1, False)
     return count + 1
 
