@@ -28,10 +28,10 @@ REPORT = """\
                     {copy_gbit:>12} of copies
   the busiest host  {host_probes:>12,} probes a second, or {host_mbit} Mbit/s; with follow-up, up to {nic_cap:,} a NIC
   processes         {probers:>12} probers and {analyzers} analyzers, one of each to spare
-  cores             {prober_cores:>12} for probers and {analyzer_cores} for analyzers, as measured on shared rings
+  steady cores      {prober_cores:>12} for probers and {analyzer_cores} for analyzers, as measured on shared rings
                     {copying_cores:>12} more where the kernel copies each packet, as measured on veths
                     {other_cores:>12} for the localizers ({localizers}), stores and api nodes
-  archive, GB a day {archive_gb_a_day:>12} when quiet, and up to {most_archive_gb_a_day} with all the follow-up
+  archive, GB a day {archive_gb_a_day:>12} at least, and up to {most_archive_gb_a_day} with all the follow-up
 
 The least probed ToR is covered down to {tor_floor:.3%} loss."""
 TOO_FEW_LARGE = """\

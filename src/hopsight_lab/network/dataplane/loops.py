@@ -1,6 +1,8 @@
 """The loops that the rest of the lab calls."""
 
-from hopsight.base.jit import hot, inner, signed
+import numba
+
+from hopsight.base.jit import hot, signed
 from hopsight.base.memory import expect
 from hopsight.wire.octets import copy_bytes
 from hopsight.wire.trains import stride_of
@@ -22,7 +24,7 @@ from hopsight_lab.network.dataplane.waiting import TICK_S, next_time, take_due
 SLOW_WAIT_S = 0.02
 
 
-@inner
+@numba.njit(inline="always")  # as an `inner` step, all that it calls would be compiled once more
 def _carry_some(net, prober, lot, sent_at, now):
     """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
     sender, packet, admitted = net.settings[0].first_prober + prober, 0, lot.packets
