@@ -28,7 +28,7 @@ from hopsight_lab.network.dataplane.headers import (
     protocol,
 )
 from hopsight_lab.network.dataplane.hosts import ACK, RESET_BYTES, RST, SYN, calm_ticks
-from hopsight_lab.network.dataplane.lot import start_of, tail_slot
+from hopsight_lab.network.dataplane.lot import pasted, start_of, tail_slot
 from hopsight_lab.network.dataplane.outbox import add_trains, has_room
 from hopsight_lab.network.dataplane.routing import addressee, choose
 from hopsight_lab.network.dataplane.tables import (
@@ -194,7 +194,7 @@ def _expect_others(net, lot):
         expect(net.hosts, nic - net.settings[0].first_nic)
 
 
-@inner
+@pasted
 def look_over(net, prober, lot, now):
     """Says how many layers the first packet has, and notes in the lane which packets are clear, and any resets.
     NONE if the packets are not for the express way."""

@@ -26,6 +26,7 @@ from hopsight_lab.network.dataplane.headers import (
     ttl,
 )
 from hopsight_lab.network.dataplane.hosts import RESET_BYTES, answer
+from hopsight_lab.network.dataplane.lot import pasted
 from hopsight_lab.network.dataplane.mirror import dispatch_copies, mirror
 from hopsight_lab.network.dataplane.rerouting import default_border, off_by, sending_nic, shut_by, steer
 from hopsight_lab.network.dataplane.routing import addressee, link_to
@@ -229,7 +230,7 @@ def _next_hop(net, here, goal, flow):
     return ahead
 
 
-@inner
+@pasted
 def travel(net, sender, wire_at, now):
     """Takes the packet in the frame from a prober or a NIC as far as it gets, and its reset too."""
     current, here, behind = net.current[0], sender, NONE

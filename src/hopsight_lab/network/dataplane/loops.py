@@ -1,7 +1,5 @@
 """The loops that the rest of the lab calls."""
 
-import numba
-
 from hopsight.base.jit import hot, signed
 from hopsight.base.memory import expect
 from hopsight.wire.octets import copy_bytes
@@ -15,7 +13,7 @@ from hopsight_lab.network.dataplane.express_ports import count_congestions
 from hopsight_lab.network.dataplane.forwarding import admit, travel
 from hopsight_lab.network.dataplane.headers import IP_BYTES, SMALLEST_PROBE_BYTES, dscp
 from hopsight_lab.network.dataplane.hosts import RESET_BYTES, become_reply
-from hopsight_lab.network.dataplane.lot import Lot, copy_packet, forget_tails, start_of
+from hopsight_lab.network.dataplane.lot import Lot, copy_packet, forget_tails, pasted, start_of
 from hopsight_lab.network.dataplane.mirror import dispatch_copies
 from hopsight_lab.network.dataplane.tables import ANSWERED, LANE_PACKETS, LATE, MAX_PACKET_BYTES, NONE
 from hopsight_lab.network.dataplane.truth import is_recorded
@@ -24,7 +22,7 @@ from hopsight_lab.network.dataplane.waiting import TICK_S, next_time, take_due
 SLOW_WAIT_S = 0.02
 
 
-@numba.njit(inline="always")  # as an `inner` step, all that it calls would be compiled once more
+@pasted
 def _carry_some(net, prober, lot, sent_at, now):
     """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
     sender, packet, admitted = net.settings[0].first_prober + prober, 0, lot.packets

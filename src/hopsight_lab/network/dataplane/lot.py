@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+import numba
 import numpy as np
 
 from hopsight.base.jit import inner
@@ -9,6 +10,9 @@ from hopsight.wire.octets import copy_bytes
 from hopsight_lab.network.dataplane.tables import KEPT_TAILS
 
 TAIL_PLACE_BITS = 11  # a prober's tails lie 2,048 bytes apart
+
+# For a large step that becomes part of its caller. As an `inner` one, all that it calls would be compiled once more.
+pasted = numba.njit(inline="always")
 
 
 class Lot(NamedTuple):
