@@ -7,6 +7,7 @@ from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.coverage.survey import OVERLOADED
 from hopsight.localizer.evidence.merging import Merger
+from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import QUIET_RATE
@@ -258,3 +259,17 @@ def test_a_strong_suspect_whose_losses_pause_is_counted_again_before_it_is_clear
         assert bench.watch.trials[trial.node].stage is Stage.suspect and bench.now < 120
     bench.probe(routes, 1)
     assert trial.node not in bench.watch.trials
+
+
+@pytest.mark.parametrize(("spells", "is_named"), [(2, False), (4, True)])
+def test_a_busy_probers_losses_name_a_link_only_after_several_outages(new_bench, spells, is_named):
+    bench = new_bench(pods=5, tors_per_pod=40)
+    routes = bench.loopbacks(FAULTY) + bench.loopbacks("leaf-3-0", "tor-3-[4-7]")
+    bench.probe(routes, 0.5)
+    routes += bench.to_hosts(FAULTY)
+    for _ in range(spells):
+        bench.drop(FAULTY, 0.3, behind="leaf-3-0", shape="whole", eats_copy=True)
+        bench.probe(routes, 0.125)
+        bench.drops.clear()
+        bench.probe(routes, 0.625)
+    assert isinstance(bench.verdict(FAULTY), Proof) == is_named, bench.verdict(FAULTY)

@@ -183,7 +183,9 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         if fault["pattern"] == OUTAGE and not is_dead
         else RECENT_S / 2
     )
-    if times[-1] - times[0] < least_s:
+    if times[-1] - times[0] < least_s or (
+        not is_dead and _may_be_few_outages(evidence, fault, rows["sent_by"][is_sure])
+    ):
         return Wait.losses  # one burst, or a link in the moment of being shut
     if wait := _doubt_about_link(evidence, weighing, now):
         return wait
@@ -205,6 +207,14 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         bool(weighing.shares @ (rows["loss"]["flags"] & CORRUPTED > 0) > 0.5),
         _takes_all_flows(weighing),
     )
+
+
+def _may_be_few_outages(evidence: Evidence, fault: np.void, sent_by: np.ndarray) -> bool:
+    """A busy prober that is late sends many steps at once, so one outage reads as several. By chance it takes the
+    probes of one link and not the controls, and a whole switch's fault then seems to be that link's."""
+    is_on_a_port = fault["pattern"] == OUTAGE and fault["port"] != NONE
+    spells = len(np.unique(sent_by // (RECENT_S / 2))) if is_on_a_port and evidence.site.rates.is_busy else FEW
+    return spells < FEW
 
 
 def _takes_all_flows(weighing: Weighing) -> bool:
