@@ -2,7 +2,7 @@
 
 A busy prober sheds racks' probes and loopbacks alike, in small steps. Each lost probe's boost makes up for it, so ToRs read healthy on 70% of the plan.
 A large fleet makes a fifth as many false suspects, works in rounds twice as long, and no longer loses orders on their way to the probers.
-With the lab's cheaper packets, `larkfield-production` went from 273-280 to 300 of 300 faults in time; [the runs](#the-runs) say where `healthy` stands.
+With the lab's cheaper packets, `larkfield` and `larkfield-day` pass on 32 cores. `larkfield-production` still fails, with 297 to 300 of 300 in time and at best 12% `partial`.
 
 ## The question for a machine of 32 cores
 
@@ -20,7 +20,7 @@ Each figure is of one run, most with a tracer on. Their hosts took 0 to 1.5 core
 | other marked probes | 0.33 | 0.37 | open alerts take under a third |
 
 The lab took 9.1 cores, probers 4.9, analyzers 4.8 and localizers 4.5, of which standbys 1.7. **A fifth of the machine was idle, with 43 threads runnable.**
-About four cores stayed idle in every later run. The likely cause is that Linux stops looking for an idle core when most are busy; that was not proved.
+About four cores stayed idle in every later run. Kept to 25 cores, the drill used all of those. The likely cause is that Linux stops looking for an idle core when 85% are busy; that was not proved.
 
 ## Why nearly all read `partial`
 
@@ -55,10 +55,16 @@ The check aims at 0.25%. And at 70%, a fault in one class drops no probe in time
 | Probers dropped most orders that held a marked boost ([SCALE1](bugs/SCALE1.md)) | The boosts are sorted first | Marked boosts sent: 9,000 to 42,000 probes a second. Onset of loss to suspect, p99: 7.1 to 3.0 s |
 | A run's last probe may have lost all later copies to a policer, so one bad link made strong suspects of its whole route, which filled the pod's six places | Only the two hops at the last copy count towards a strong suspect | With the noise cap below: false strong trials at a time, 7.9 to 2.7-3.9 |
 | A lost run of four loopbacks counted four times. A leaf's proved fault kept making suspects of its pod | Counted once; a proved fault is allowed for on all ways; a proof withdraws the suspects beside it | Together: 21 to 7.9 |
-| A fault that began slowly became its ToR's noise, and was never suspected | That noise is capped | Not seen again |
+| A fault that began slowly became its ToR's noise, and was never suspected | That noise is capped | The same fault still took 11.3 s once, for want of boosts |
 | A suspect was cleared by a count that spanned an analyzer's death, or a gap between outages | It is counted once more | Not seen again |
-| Background had used up a rack's boosts before its fault began | Eight more are kept for chains | Not seen again |
+| Background had used up a rack's boosts before its fault began | Eight more are kept for chains | Not enough: at seed 8307 a small congested rack's fault never got a trial |
 | A late prober sends each 10 ms at once, so its probes meet few of the 2 ms outages | Nothing. **Outages are now the latest faults,** with bad links between two cells | |
+
+## A false page
+
+At seed 8307 a leaf had outages of 2 ms. A ToR below it was paged for their link, and resolved 0.8 s later. All the probes that the page listed were lost in one millisecond.
+The analyzers tell outages apart by the steps at which probes were *planned*, and a late prober sends five steps at once; so one outage most likely counted as several.
+From busy probers, outages now name a link only if its losses fall in four different quarters of a second. That mends this case, and not the count: a whole switch's outages are still counted too often.
 
 ## Cores
 
@@ -80,7 +86,7 @@ The check aims at 0.25%. And at 70%, a fault in one class drops no probe in time
 
 ## The runs
 
-By the judge; none had a false alert.
+By the judge. Only seed 8307 had a false alert.
 
 | drill, and what it had | seed | in time | p50, p99 s | `partial` | million probes a second | system cores |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -88,6 +94,9 @@ By the judge; none had a false alert.
 | ... the lab's cheaper large probes; the probers' priority | 8303 | 298 | 2.9, 8.9 | 36% | 26.5 | 17.7 |
 | ... boosts in chains, which made SCALE1 worse | 8305 | 297 | 2.9, 9.1 | 24% | 28.1 | 16.9 |
 | ... SCALE1 mended; the lab's quick way past lossy switches; six of its workers for each prober | 8306 | 300 | 2.8, 5.9 | 12% | 30.6 | 17.5 |
+| ... four workers, as by default; gentler falls, cheaper standbys; its host took 1.1 cores | 8307 | 298, and **a false page** | 2.9, 9.2 | 24% | 27.8 | 17.3 |
+| the first 60 s of that, on 25 cores | 8308 | 88 of 89 | 2.8, 11.8 | 44% | 25.4 | 15.2 |
+| `larkfield-day`, as for seed 8307: **passes** | 8309 | 30 of 30 | 2.4, 6.0 | 0.5% | 31.4 | 16.7 |
 | `larkfield`, as for seed 8303: **passes** | 8304 | 300 | 1.8, 3.5 | 0.04% | 28.3 | 13.6 |
 | the first 60 s of `larkfield-production` at e90436e4 | 8300 | 89 of 89 | 2.7, 9.8 | 96% | 21.3 | 15.1 |
 | the same with `probing.experiments` | 8300 | 37 of 89 | 15.0, never | 98% | 18.6 | 16.5 |

@@ -2,8 +2,10 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/prober/test_pacing.py::test_a_prober_that_cannot_keep_switches_healthy_leaves_the_machine_room_for_alerts`, `tests/localizer/test_crowding.py::test_a_localizer_that_is_behind_lets_a_fault_that_has_paged_wait`, `tests/localizer/test_crowding.py::test_one_policer_does_not_have_every_switchs_probes_looked_up`, `tests/lab/network/test_processes.py::test_on_a_full_machine_each_worker_has_the_claim_of_a_node`. Expected to fail: `tests/prober/test_rates.py::test_at_the_pace_that_one_machine_has_room_for_all_of_larkfield_gets_the_probes_that_healthy_takes`, which sets the pace that `healthy` needs, 65%, against the 40% that was measured. No test shows the late alerts, since in the simulator computing takes no time
-- **Known issue:** At full size on one 32-core machine, beside its lab, one to three faults in a hundred are alerted late or never, and more if the machine's cores are shared. Bit errors on replies are the latest. 67 to 90% of switches read `partial` there.
+- **Test:** `tests/prober/test_pacing.py::test_a_busy_prober_makes_way_for_analyzers_while_they_lag`, `tests/localizer/test_crowding.py::test_a_localizer_that_is_behind_lets_a_fault_that_has_paged_wait`, `tests/localizer/test_crowding.py::test_one_policer_does_not_have_every_switchs_probes_looked_up`, `tests/lab/network/test_processes.py::test_on_a_full_machine_each_worker_has_the_claim_of_a_node`, `tests/prober/test_rates.py::test_at_the_pace_that_one_machine_has_room_for_all_of_larkfield_gets_the_probes_that_healthy_takes`. No test shows the late alerts, since in the simulator computing takes no time
+- **Known issue:** At full size on one 32-core machine, beside its lab and among 300 faults, up to one fault in a hundred is alerted late or never; more on slower or shared cores. Short outages are the latest, with faults in small congested racks.
+
+[All of Larkfield on one machine](../one-machine.md) has the present causes and runs. What follows is older.
 
 What follows was measured with one cell. [Cells](../cells.md) and [suspects at full size](../suspects-at-size.md) have the later runs.
 
