@@ -78,3 +78,9 @@ def test_a_tor_whose_mirror_and_hosts_stop_at_the_same_moments_is_not_paged() ->
     troubles = stall | {"drop": 1}, {"kind": "mirror_off", "switch": "tor-0-0"}
     events = [{"at": 1 + 0.31 * number, "for": 0.03} | trouble for number in range(22) for trouble in troubles]
     assert not run(events, 8, fabric=FABRIC | {"mirror_egress": False}).alerts
+
+
+def test_a_black_hole_for_replies_is_paged_at_a_tor_that_ends_no_ip_in_ip() -> None:
+    hole = {"kind": "blackhole", "switch": "tor-0-1", "direction": "up", "rate": 0.05, "within": 5}
+    [(_, seconds)] = times_to_alert(run([NO_DECAP | {"switch": "tor-0-1"}, hole], 6))
+    assert seconds < 5
