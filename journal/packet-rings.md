@@ -93,4 +93,4 @@ A call can also end between a head and its tail, which the first version of that
 
 ## Not done
 
-`hopsight fleet` on rings between real machines. `tenth` on veths: the lab has one worker for each prober there. A million NICs. `hopsight plan` from an operator's configuration.
+`hopsight fleet` on rings between real machines. `tenth` on veths: the lab has one worker for each prober there. A million NICs. [lab-speed.md](lab-speed.md) has the work that followed.
