@@ -1,13 +1,12 @@
 """Loss that no switch can be named for: at a prober, on the last hop, or where the evidence fits several."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 import numpy as np
 
 from hopsight.base.records import CUT_OFF, Reason, Wait
 from hopsight.localizer.coverage.notices.check import Finding
-from hopsight.localizer.coverage.notices.port_test import of_lossy_ports
+from hopsight.localizer.coverage.notices.last_hop_source import LastHopSource
 from hopsight.localizer.coverage.notices.probers import BEYOND_CHANCE, ON_ALL_LINKS, WITH_ITS_SWITCH
 from hopsight.localizer.coverage.notices.unlocated import (
     AMBIGUOUS,
@@ -64,30 +63,14 @@ class LossyProbers:
         return finding.text == CUT_OFF
 
 
-class LastHop:
+class LastHop(LastHopSource):
     def __init__(self, watch: Watch, reasons: np.ndarray, strays: Callable[[], dict[int, int]]) -> None:
-        self._site, self._gear, self._hosts = watch.site, watch.gear, watch.hosts
-        self._reasons, self._strays = reasons, strays
-        self._with_lossy_ports: set[int] = set()  # the ToRs, at the last look
+        super().__init__(watch.site, watch.hosts, reasons, strays)
+        self._gear = watch.gear
 
-    def find(self, now: float) -> Iterator[Finding]:
-        """Not of a port with a fault that has been shown, nor of hosts that limit their replies."""
-        fabric, strays, by_tor = self._site.fabric, self._strays(), defaultdict[int, dict[int, float]](dict)
-        nics, rates = self._hosts.lossy()
-        is_explained = self._gear.links["loss"][self._site.graph.nic_port[nics]] > 0
-        is_explained |= np.isfinite(self._gear.policers["limit"][REPLIES, fabric.nic_switch[nics]])
-        for nic, rate in zip(nics[~is_explained].tolist(), rates[~is_explained].tolist(), strict=True):
-            if nic not in strays:
-                by_tor[int(fabric.nic_switch[nic])][nic] = rate
-        self._with_lossy_ports = {*by_tor}
-        yield from (of_lossy_ports(fabric, tor, by_nic) for tor, by_nic in by_tor.items())
-        for tor in np.flatnonzero(self._reasons == Reason.last_hop_loss).tolist():
-            yield Finding("last_hop_loss", tor, Reason.last_hop_loss.sentence)
-
-    def refutes(self, finding: Finding, now: float) -> bool:
-        if finding.nics:  # a port's test ends only on evidence, so it needs no more time
-            return finding.node not in self._with_lossy_ports
-        return self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance)
+    def _is_explained(self, nic: int) -> bool:
+        limit = self._gear.policers["limit"][REPLIES, self._site.fabric.nic_switch[nic]]
+        return bool(self._gear.links["loss"][self._site.graph.nic_port[nic]] > 0 or np.isfinite(limit))
 
 
 class Unlocated:
