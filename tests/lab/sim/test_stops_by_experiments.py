@@ -42,3 +42,13 @@ def test_without_ip_in_ip_a_tor_that_dies_while_the_localizer_restarts_is_paged(
 
 def test_but_not_one_whose_mirror_stops_after_its_rack_went_off() -> None:
     assert not run(8, NO_IP_IN_IP, {"at": 0, "kind": "host_off", "rack": TOR}, stops(TOR, "mirror_off", 3.5)).alerts
+
+
+def test_a_leaf_that_was_off_and_comes_back_dead_is_paged() -> None:
+    record = run(12, stops("leaf-0-0", "switch_off") | {"for": 7}, stops("leaf-0-0", at=8))
+    assert [(alert.switch, alert.seen_at > 8) for alert in record.firing] == [("leaf-0-0", True)]
+
+
+def test_a_dead_tor_whose_other_leaf_is_off_is_paged_with_its_last_link() -> None:
+    record = run(8, stops("leaf-0-0", "switch_off", 0), stops(TOR, at=3))
+    assert [(alert.switch, alert.peer) for alert in record.firing] == [(TOR, "leaf-0-1")]

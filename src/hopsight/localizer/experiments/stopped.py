@@ -19,7 +19,7 @@ from hopsight.localizer.experiments.gear import LOUD, SILENT_S, Gear
 from hopsight.localizer.experiments.life import STOPPED_S, Life
 from hopsight.localizer.experiments.links import CLEAR_SCORE
 from hopsight.localizer.experiments.shares import MOST_LISTED, RUN, Count, Setting
-from hopsight.localizer.experiments.table import MOST_MISSED, OUT
+from hopsight.localizer.experiments.table import ENTRY, MOST_MISSED, OUT
 from hopsight.localizer.experiments.tags import ABOVE, FOLLOW, ROUTED, SURVEY, role_of, tag_of
 from hopsight.localizer.experiments.trials import LISTED
 from hopsight.localizer.experiments.verdict import Finding, Place, Sort
@@ -108,7 +108,7 @@ class Stopped:
             if self._judge_by_replies(count, now) or self._judge_by_probes(count, now):
                 self._counts[setting] = Count(setting, now)
         for fault in self._faults:
-            if fault.node in self._dead and fault.port == NONE:
+            if fault.node in self._dead and (fault.port == NONE or fault.listed is not None):
                 fault.note_seen(now)
         self.arms = join([NO_ARMS, *map(self._arms_for, self._counts)])
         self.arms["rate"] *= min(MOST_RATE / (self.arms["rate"].sum() + 1), 1)
@@ -184,8 +184,12 @@ class Stopped:
         unknown = [node for node in others if not life.is_off[node]]
         shares = count.died / (count.each + 1) - len(known_dead)
         if count.each < SHARE_PROBES:
-            if count.died > LEAST_PROBES / 4 and shares > 1 / 2 and others and not self._found.get(setting):
-                self._found.pop(setting, None)  # one may have come back dead
+            # One that was off may have come back dead. Then it is counted afresh, and fast.
+            has_more_deaths = count.died > LISTED + len(known_dead) * (1 + SHARE_SLACK) * (count.each + LISTED)
+            is_doubted = bool(has_more_deaths and life.is_off[others].any() and setting in self._found)
+            if is_doubted and not self._found[setting]:
+                del self._found[setting]
+                return True
             return False
         slack, was_found = SHARE_SLACK * max(len(known_dead), 1) ** 0.5, self._found.get(setting)
         self._found[setting] = None
@@ -265,13 +269,20 @@ class Stopped:
         return True
 
     def _name_by_ways(self, setting: Setting, above: list[int], rows: np.ndarray, may_be_off: bool, now: float) -> None:
-        """A switch is dead if it is the only way on from several above it. With one, it may be their link."""
+        """A switch is dead if it is the only way on from several above it. With one, their link is named,
+        if no probe gets to its other neighbours above: the switches beside it then show that this one forwards."""
         gear, hop = self._gear, self._gear.graph.level[setting.stopped[0]] - 1
         uppers = {node: {*gear.neighbours(node, UPPER).tolist()} & {*above} for node in setting.stopped}
         for node, own in uppers.items():
             own = own.difference(*(theirs for other, theirs in uppers.items() if other != node))
-            if len(own) > 1 and (node >= gear.first_tor or not may_be_off):
-                self._call_dead(node, rows[np.isin(rows["path"][:, hop], [*own])][-MOST_LISTED:], now)
+            if not own or (may_be_off and (node < gear.first_tor or len(own) == 1)):
+                continue
+            lost, ports = rows[np.isin(rows["path"][:, hop], [*own])][-MOST_LISTED:], ports_of(gear.graph, node, UPPER)
+            is_used = np.isin(peers := gear.graph.peer[ports], [*own])
+            if len(own) > 1:
+                self._call_dead(node, lost, now)
+            elif np.isinf(gear.nodes["cost"][peers[~is_used]]).all() and self.life.was_looped[node]:
+                self._call_dead(node, lost, now, ports[int(is_used.argmax())])
 
     def _is_known_dead(self, node: int) -> bool:
         return node in self._dead or self._gear.nodes["loss"][node] > NEARLY_ALL
@@ -293,20 +304,22 @@ class Stopped:
         is_own = (rows["path"][:, hop] == node) & (rows["last"] >> 1 == hop - 1) & self.life.was_looped[node]
         return rows[is_own][-MOST_LISTED:]
 
-    def _call_dead(self, node: int, rows: np.ndarray, now: float) -> None:
+    def _call_dead(self, node: int, rows: np.ndarray, now: float, port: int = NONE) -> None:
         self.life.is_off[node], faults = False, self._faults.at(node)
-        known = next((fault for fault in faults if fault.port == NONE), None)
+        known = next((fault for fault in faults if fault.port in (port, NONE)), None)
         if len(rows) < LISTED or not (known or self.life.was_mirrored[node]):
             return
         self._dead.add(node)
-        if not (known and known.said and known.said.kind == "down" and known.proved_at > -np.inf):
-            found = Finding(Sort.outage, Place(), True, True, LEAST_PROBES, 1.0, LEAST_PROBES)
+        if not (known and known.said and (known.said.kind == "down" or port != NONE) and known.proved_at > -np.inf):
+            found = Finding(
+                Sort.outage, Place(NONE if port == NONE else ENTRY), True, True, LEAST_PROBES, 1.0, LEAST_PROBES
+            )
             site = node, ABOVE if self.life.was_looped[node] and self.life.is_stopped[node] else ROUTED, 0
             take_in(
                 self._gear,
                 self._faults,
                 known,
-                Fault(site, OUT, BEFORE, found, NONE, now, now, now, now - 2 * CUT_OFF_S, listed=rows),
+                Fault(site, OUT, BEFORE, found, port, now, now, now, now - 2 * CUT_OFF_S, listed=rows),
                 [],
                 now,
             )
