@@ -10,5 +10,7 @@ events:
   - {at: 25, for: 15, kind: switch_down, switch: tor-0-1}
   - {at: 26, for: 15, kind: switch_down, switch: spine-1-1}
   - {at: 28, for: 15, kind: loss, switch: tor-3-1, rate: 0.001, direction: up}
-  - {at: 44, for: 15, kind: loss, switch: tor-1-1, rate: 1.0, direction: down, stage: egress}
+  # This gives the same packets as a rack that is off, so it is due no page: see docs/outcomes.md.
+  - {at: 44, for: 15, kind: loss, switch: tor-1-1, rate: 1.0, direction: down, stage: egress, expect: not_healthy}
   - {at: 45, for: 15, kind: corruption, switch: tor-1-3, rate: 0.005, keeps_checksum: true}
+  - {at: 46, for: 15, kind: loss, switch: tor-2-4, rate: 1.0, direction: down, stage: egress, eats_mirror: true}
