@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (47)
+## Open, or partly fixed (48)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -48,15 +48,15 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
+| [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert (partly fixed) | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
-| [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (597)
+## Fixed (599)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -565,6 +565,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N994](N994.md) | Loss of the largest packets on their way up is called east-west | wrong answer | `localizer/test_shown_details.py` |
 | [N995](N995.md) | Where copies of large packets are lost, a corrupting ToR reads healthy | wrong answer | `localizer/test_healthy.py` |
 | [N996](N996.md) | A sound leaf gets an ambiguous_loss notice for 0.009% | wrong answer | `localizer/test_notices.py` |
+| [N997](N997.md) | While copies come late, silent hosts are called off | wrong answer | `localizer/test_notices.py` |
+| [N998](N998.md) | A mended ToR that ends no IP-in-IP pages again, for 100% loss | wrong answer | `localizer/test_rise_to_critical.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |

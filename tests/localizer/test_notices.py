@@ -6,6 +6,7 @@ import pytest
 from hopsight.base.records import Wait
 from hopsight.cluster import messages
 from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan.rounds import Avoided
@@ -45,6 +46,11 @@ def of_a_silent_host(bench, seconds: float) -> set[tuple[str, str]]:
 
 def test_a_tor_without_egress_copies_cannot_show_that_a_host_is_off(new_bench) -> None:
     assert of_a_silent_host(new_bench(mirror_egress=False), 6) == {("hosts_silent", TOR)}
+
+
+def test_no_host_is_called_off_while_its_tors_copies_come_too_late_to_be_seen(bench) -> None:
+    bench.evidence.mirrors.shares[bench.number[TOR], 0, ANY_COPY] = 0.98
+    assert not of_a_silent_host(bench, 6)
 
 
 def test_hosts_have_time_to_answer_once_their_tor_is_back(bench) -> None:

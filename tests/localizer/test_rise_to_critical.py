@@ -13,12 +13,13 @@ from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.links import State
 from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.recount import Recount
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS
 from hopsight.plan.rounds import RACKS, RUN
-from hopsight.topology.graph import DOWN, LOWER, ports_of
+from hopsight.topology.graph import DOWN, LOWER, UPPER, ports_of
 from hopsight_lab.sim.agenda import Agenda
 from hopsight_lab.sim.ledger import MemoryLedger
 
@@ -338,3 +339,20 @@ def test_congestion_is_told_only_if_fresh_probes_show_it_again(new_bench, then: 
     bench.drops = [bench.drops[0]._replace(shape=then)]
     desk.run(6)
     assert desk.ledger.alerts[0][1].kind == kind
+
+
+@pytest.mark.parametrize("has_replies", [True, False])
+def test_loopbacks_that_a_tor_refuses_raise_no_page_while_its_replies_get_home(bench, has_replies):
+    """A fault that is over has left its uplinks reading as dead."""
+    bench.drop(TOR, 0.1, behind="leaf-*", ahead="leaf-*")
+    bench.probe(bench.loopbacks("tor-3-*"))
+    node, proof, desk = bench.number[TOR], bench.verdict(TOR), Desk(bench, most=0)
+    uplinks, links = ports_of(bench.site.graph, node, UPPER), bench.evidence.links.table
+    proof.rows["is_on_dead_link"], links["state"][uplinks], links["passed_at"][uplinks] = True, State.dead, 0
+    bench.evidence.links.review = lambda *_: None
+    bench.evidence.baselines.answered_at[node] = bench.now if has_replies else 0
+    bench.watch.trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault, proof=proof, lost_at=bench.now
+    )
+    desk.run(1)
+    assert desk.written() == ([] if has_replies else [("firing", "critical")])

@@ -32,7 +32,17 @@ from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, odds_against
 from hopsight.localizer.naming import Naming
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, FEW, FULL_SHARE, LOUD, PRECISE_ODDS, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    BACKGROUND,
+    CLEAR_ODDS,
+    FEW,
+    FULL_SHARE,
+    LOUD,
+    PRECISE_ODDS,
+    RECENT_S,
+    SILENT_S,
+)
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 
@@ -210,19 +220,13 @@ class Events:
         """The rate, rows and hops of a fault that was proved by loopbacks alone, on a side whose links all seem dead.
         A switch that ends no IP-in-IP loses all of those in any case. What made its links seem dead are the routed
         probes that it lost too, so those are what it is known to drop."""
-        evidence, fault, rows = self._evidence, np.array([proof.fault])[0], proof.rows
-        if fault["mode"] == EATEN or fault["slot"] >= BY_CHIP or not rows["is_on_dead_link"].all():
+        evidence, fault, node = self._evidence, np.array([proof.fault])[0], int(proof.fault["node"])
+        if (side := self._side_that_seems_dead(proof)) is None:
             return None
-        node, side = int(fault["node"]), int(rows[-1]["path"][proof.hops[-1]]["way"]) & 1
-        if (evidence.links.table["state"][ports_of(self._site.graph, node, side)] < State.blocked).any():
-            return None
-        routed = evidence.log.since(0)
-        routed = routed[np.searchsorted(routed["at"], now - SILENT_S) :]
-        last, losses = routed["path"][np.arange(len(routed)), routed["seen_at"]], routed["loss"]
-        is_own = (losses["nic"] >= 0) & (losses["flags"] < SLOW_HOST) & (last["weights"][:, HOST] < 0.5)
-        own = np.flatnonzero(is_own & (last["node"] == node) & (last["way"] & 1 == side))
+        routed, own = self._routed_losses(node, side, now)
         if len(own) < FEW - 1:
             return None
+        last, losses = routed["path"][np.arange(len(routed)), routed["seen_at"]], routed["loss"]
         lately = np.exp((routed["at"][own] - now) / RECENT_S)  # as the counts of probes fade
         rates = evidence.places.rates(np.array([evidence.places.first[node] + SIDE + 2 * LEAVING + side]), now)[0]
         fault["probed"] = max(RECENT_S * rates[np.unique(last["cell"][own]), PROBES].sum(), 1)
@@ -234,6 +238,34 @@ class Events:
         if fault["rate"] < LOUD and looped_at > now - SILENT_S:
             return None  # it does end IP-in-IP, and so few are strays that lack their last copies
         return fault, take(routed, own[-2 * FEW :]), routed["seen_at"][own[-2 * FEW :]]
+
+    def _side_that_seems_dead(self, proof: Proof) -> int | None:
+        """The side by which its probes were to leave, if all were loopbacks and every link there stops those."""
+        fault, rows = proof.fault, proof.rows
+        if fault["mode"] == EATEN or fault["slot"] >= BY_CHIP or not rows["is_on_dead_link"].all():
+            return None
+        side = int(rows[-1]["path"][proof.hops[-1]]["way"]) & 1
+        states = self._evidence.links.table["state"][ports_of(self._site.graph, int(fault["node"]), side)]
+        return side if (states >= State.blocked).all() else None
+
+    def _routed_losses(self, node: int, side: int, now: float) -> tuple[np.ndarray, np.ndarray]:
+        """The latest rows, and the numbers of the routed probes among them that were to leave by that side."""
+        rows = self._evidence.log.since(0)
+        rows = rows[np.searchsorted(rows["at"], now - SILENT_S) :]
+        last, losses = rows["path"][np.arange(len(rows)), rows["seen_at"]], rows["loss"]
+        is_own = (losses["nic"] >= 0) & (losses["flags"] < SLOW_HOST) & (last["weights"][:, HOST] < 0.5)
+        return rows, np.flatnonzero(is_own & (last["node"] == node) & (last["way"] & 1 == side))
+
+    def shows_only_refusal(self, proof: Proof, now: float) -> bool:
+        """Whether it shows no more than that a ToR ends no IP-in-IP. A fault that has ended may have left its uplinks
+        reading as dead, but replies now get home by them and none is lost there."""
+        evidence, node = self._evidence, int(proof.fault["node"])
+        if node < self._site.fabric.first_tor or self._side_that_seems_dead(proof) != UPPER:
+            return False
+        looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node, UPPER)].max()
+        replied_at = max(evidence.baselines.answered_at[node], evidence.baselines.late_reply_at[node])
+        is_refusing = looped_at < now - ACTIVE_S and replied_at > now - SILENT_S / 2
+        return bool(is_refusing and len(self._routed_losses(node, UPPER, now)[1]) < FEW - 1)
 
     def _listed(self, proof: Proof, now: float) -> tuple[np.ndarray, np.ndarray]:
         """Its rows, and the hop at which each was lost. Loopbacks bound for a dead ToR never left a leaf that ends no

@@ -14,11 +14,13 @@ from hopsight.localizer.coverage.notices.probers import Probers
 from hopsight.localizer.coverage.notices.unlocated import Unlocated
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
+from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import LOUD, RECENT_S
 from hopsight.prober.losses import SENT, TO_SLOW
 from hopsight.topology.graph import NONE, UPPER
 
+LAGGING_SHARE = 0.9  # measured: a mirror whose copies take a second has missed more than this by each look
 MOST_NOTICES = 1000
 
 
@@ -67,12 +69,14 @@ class Notices:
         self._is_below_loss = evidence.known.beside[:, UPPER] > LOUD
         hosts = evidence.baselines.hosts
         slow = self._site.fabric.first_tor + np.flatnonzero(2 * hosts[:, TO_SLOW] > hosts[:, SENT])
+        is_unpoliced = np.isinf(evidence.policers.limits[COPIES])
         for rival, nodes in (
             (Rival.only_slow_hosts, slow[~evidence.can_loop[slow]]),
             (Rival.heavy_loss, evidence.known.faults["rate"] > 0.5),
             (Rival.proved_loss, evidence.known.faults["rate"] > 0),
             (Rival.no_copies, ~evidence.mirrors.is_heard(now)),
             (Rival.lossy_mirror, evidence.mirrors.shares[:, 0, LONE_COPY] > 0.5),
+            (Rival.lossy_mirror, (evidence.mirrors.shares[:, 0, ANY_COPY] > LAGGING_SHARE) & is_unpoliced),
             (Rival.out_of_reach, evidence.unreachable),
             (Rival.no_decap, evidence.refusing),
             (Rival.routed_round, evidence.avoided_at > now - RECENT_S),
