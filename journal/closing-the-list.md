@@ -54,3 +54,33 @@ Not run again: F1's aged ledger, the two scenario files on real processes, and t
 
 The outside judge has no notion of `either`. It rejects such a page in the world where nothing is broken, and a group's page that is filed under its sound member.
 Twins beside a third switch look the same in both worlds only but for the hash.
+
+## The sweep from 8200000
+
+It ran once [CELL2](bugs/CELL2.md), [CELL4](bugs/CELL4.md), [N981](bugs/N981.md), [N990](bugs/N990.md), [WIRE3](bugs/WIRE3.md), [WIRE4](bugs/WIRE4.md) and N973 to N978 were mended.
+
+| campaign | runs | faults due | in time | late | never | p50, s | in time at `5743450`, on other seeds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `production` | 40 | 631 | 88.3% | 17 | 57 | 1.56 | 87.0% |
+| `real-gear` | 16 | 189 | 85.7% | 2 | 25 | 1.12 | 89.5% |
+| `beside-loud` | 16 | 16 | 93.8% | 0 | 1 | 0.56 | 93.8% |
+| `innocent`, `flickering-mirrors` | 24, 16 | 0 | | | | | |
+
+No sound switch was named, no due fault read healthy once overdue, and every alert resolved in time. Six runs said something false:
+
+| seed | what | mended as | that seed again |
+| --- | --- | --- | --- |
+| `flickering-mirrors:8200015` | hosts' drops were called `network_timeout` | [N992](bugs/N992.md) | right |
+| `real-gear:8200006` | a dead ToR was `out_of_service` | [N993](bugs/N993.md) | right, as far as its page |
+| `real-gear:8200006` | a ToR that could not be alerted read healthy | [N995](bugs/N995.md) | not run |
+| `real-gear:8200010` | `across` for loss on the way up | [N994](bugs/N994.md) | right, for its first 41 s |
+| `beside-loud:8200003` | a false `ambiguous_loss` | [N996](bugs/N996.md) | not run |
+| `innocent:8200014` | a false `hosts_off` | [N997](bugs/N997.md) | right, for its first 19 s |
+| `production:8200029` | a mended ToR paged again, for 100% | [N998](bugs/N998.md) | right |
+
+`production:8200035` left three quarters of its lost probes undecided, where half may be. A border ate all that the probers sent it, so most likely those left no trace; it was not traced.
+Sixteen runs had a late notice, and 31 too few switches that read healthy.
+
+**What the causes had in common.** Three came from judging old evidence by what is known now: a fault that had lapsed (CELL2), links that still read as dead (N998), a count from before the fault (N990).
+Three came from a wider fault winning only because it is cheaper to suppose (N4, N981, [N991](bugs/N991.md)); an alert now widens only by losses that lie off what it names.
+Two came from loopbacks that shrink on their way (N993, N994). None of the tests that had become expected failures was traced to a changed rule; no commit was bisected.

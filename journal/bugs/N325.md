@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day; expected to fail: `tests/lab/sim/test_lone_prober.py::test_a_top_switchs_loss_on_its_way_down_is_not_put_on_its_link_to_the_only_prober`
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated runs has a few wrong answers with new causes, so expect more. In the last 112, one paged a sound switch, three had a false notice, and four a wrong rate or direction. Those were mended, but no new set has been run since.
+- **Known issue:** Each new set of simulated runs has a few wrong answers with new causes, so expect more. In the last 112 no sound switch was named, but three had a false notice; and one each a second page for nothing, a wrong direction, a faulty switch that read healthy, and too many wrong outcomes. Those were mended, but no new set has been run since.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -76,3 +76,5 @@ What those runs had left:
 The wrong answers of 72 runs from 9300000 are listed in [the scoreboard](../scoreboard.md). The false page is [N559](N559.md), and the link that is left out [N4](N4.md). The others are not traced. Seven runs have one that e6c266b did not have there, and about as many have lost one.
 
 The 112 runs from 7800000, and what was mended for them, are in [closing the list](../closing-the-list.md).
+
+The 112 runs from 8200000 are there too.

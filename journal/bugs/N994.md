@@ -7,6 +7,6 @@
 
 **How it showed.** In `real-gear:8200010` a leaf lost 0.1% of the packets of 1,400 bytes or more that came up to it. Its page said `across`.
 
-**Cause.** A loopback sheds 20 bytes at each switch. It is still that large when it first crosses the leaf, and no longer when it goes up through it. This was read from the routes; the seed was not run again.
+**Cause.** A loopback sheds 20 bytes at each switch. It is still that large when it first crosses the leaf, and no longer when it goes up through it.
 
-**Fix.** `across` is said only of a fault that has taken a small probe too.
+**Fix.** `across` is said only of a fault that has taken a small probe too. That page now gives no direction.

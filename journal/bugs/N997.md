@@ -9,4 +9,4 @@
 
 **Cause.** Nearly all copies came after the look at their probes, so for some ports no egress copy was seen in 5 s. A lossy mirror voids that notice, but was known only by copies that go missing singly.
 
-**Fix.** A mirror that misses over 90% of all its copies, and is not policed, voids it too.
+**Fix.** A mirror that misses over 90% of all its copies, and is not policed, voids it too. That seed no longer has the notice.

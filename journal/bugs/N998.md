@@ -10,4 +10,4 @@
 **Cause.** The ToR had never let a loopback through. With the fault's lost replies too, its uplinks read as dead, and they stayed so afterwards. While replies were being lost, the alert went by those.
 Once none was, it fell back on the loopbacks.
 
-**Fix.** Such a proof changes no alert, if no loopback has passed for 5 s, replies get home, and hardly any is lost there (`Events.shows_only_refusal`).
+**Fix.** Such a proof changes no alert, if no loopback has passed for 5 s, replies get home, and too few are lost there for a warning (`Events.shows_only_refusal`). That seed now has one page.

@@ -258,14 +258,15 @@ class Events:
 
     def shows_only_refusal(self, proof: Proof, now: float) -> bool:
         """Whether it shows no more than that a ToR ends no IP-in-IP. A fault that has ended may have left its uplinks
-        reading as dead, but replies now get home by them and none is lost there."""
+        reading as dead, but replies now get home by them, and too few are lost there for a warning."""
         evidence, node = self._evidence, int(proof.fault["node"])
         if node < self._site.fabric.first_tor or self._side_that_seems_dead(proof) != UPPER:
             return False
         looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node, UPPER)].max()
         replied_at = max(evidence.baselines.answered_at[node], evidence.baselines.late_reply_at[node])
         is_refusing = looped_at < now - ACTIVE_S and replied_at > now - SILENT_S / 2
-        return bool(is_refusing and len(self._routed_losses(node, UPPER, now)[1]) < FEW - 1)
+        routed = self._by_routed_probes(proof, now)
+        return bool(is_refusing and (not routed or routed[0]["rate"] < self._site.alerting.warning))
 
     def _listed(self, proof: Proof, now: float) -> tuple[np.ndarray, np.ndarray]:
         """Its rows, and the hop at which each was lost. Loopbacks bound for a dead ToR never left a leaf that ends no
