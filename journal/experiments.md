@@ -1,8 +1,8 @@
 # Deciding by experiments
 
 A second decider, `localizer/experiments/`, names a switch only when a controlled experiment on that switch shows its loss.
-It is built beside the first, behind `probing.experiments`, and **is off: it has not yet earned the switch.**
-On held seeds it paged 89% of `production` faults in time against 85%, and 74% of `real-gear` against 83%, with no false page but more false notices.
+It is built beside the first, behind `probing.experiments`, and **stays off: it has lost two comparisons on held seeds.**
+In the second it paged 94% of `production` faults in time against 88%, with half the copies, but it paged for a sound switch in 2 runs of 126 against none.
 
 ## The problem
 
@@ -36,6 +36,87 @@ and are marked only once they have lost three probes. The suspect's own rate sti
 
 ## Where it stands
 
+It was to replace the first decider if it paged more faults in time, with no more runs that have a false page or any false statement. **It meets the first condition and fails the second.**
+
+Both ran the same 126 held seeds, from 8200000, and no run is left out. This decider was frozen at 63601c87, before any of its runs on them.
+The first decider's rows for the first five campaigns are [its own sweep](closing-the-list.md#the-sweep-from-8200000), made shortly before; the rest are from 63601c87 too.
+Each cell is first / experiments. Host ports are not among the due faults. CPU is the whole simulation's, on a shared machine at different times.
+
+| campaign (runs, due) | in time % | late | never | sound named | p50 s | thousand copies a second | CPU s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `production` (40, 631) | 88.3 / **94.0** | 17 / 9 | 57 / 29 | 0 / **1** | 1.56 / 1.85 | 1202 / 582 | 132 / 81 |
+| `real-gear` (16, 189) | 85.7 / 88.4 | 2 / 1 | 25 / 21 | 0 / 0 | 1.12 / 1.54 | 1428 / 1221 | 134 / 104 |
+| `beside-loud` (16, 16) | 93.8 / 93.8 | 0 / 0 | 1 / 1 | 0 / **1** | 0.62 / 0.75 | 1509 / 838 | 65 / 47 |
+| `innocent` (24, 0) | | | | 0 / 0 | | 855 / 378 | 63 / 38 |
+| `flickering-mirrors` (16, 0) | | | | 0 / 0 | | 825 / 355 | 39 / 23 |
+| `loud` (6, 35) | 100 / 97.1 | 0 / 0 | 0 / 1 | 0 / 0 | 0.61 / 0.60 | 1162 / 510 | 81 / 52 |
+| `whisper` (4, 59) | 54.2 / 49.2 | 1 / 0 | 26 / 30 | 0 / 0 | 52 / never | 1527 / 660 | 117 / 86 |
+| `failures` (4, 13 / 14) | 100 / 100 | 0 / 0 | 0 / 0 | 0 / 0 | 0.74 / 0.91 | 566 / 95 | 188 / 101 |
+
+- The gain on `production` is 5.7 points; resampling the runs gives 2.7 to 9.0 (90%). That on `real-gear` may be chance: -3.0 to 7.4.
+- The aims were 99% of `production`, 97% of `real-gear`, 95% of `whisper`, a p50 of 1.5 s, and every fault from 1% up. **None was met.**
+  From 1% up it paged 146 of 150 in `production` against 143, and 40 of 45 in `real-gear` against 37.
+- Of its 38 misses in `production`, 29 are in runs where a pod's ToRs end at most 3,000 or 6,000 packets of IP-in-IP a second.
+  Of its 22 in `real-gear`, 21 are in runs where a whole tier ends none. **Where it can pin probes freely it misses little.**
+- On real processes `tenth-production` fails: 57 of 60 in time, p50 3.0 s, worst 17.6 s, no false page, 19% of undisturbed switches not healthy, 3.9 cores. That is one run on a shared machine.
+- At full size it was run only before these mends, at e90436e4: 37 of the first 89 faults, against 89.
+- `three-a-second` passes in the simulator, in 6.3 to 7.8 s.
+
+| runs with | first | experiments | its seeds, less 8200000 |
+| --- | --- | --- | --- |
+| a false page | 0 | **2** | `production` 14, `beside-loud` 8 |
+| a false `healthy` | 1 | 1 | `production` 30: one link of a leaf. `health.py` bounds a switch's sides, not its links |
+| a false notice | 3 | 6 | `real-gear` 11, 15; `whisper` 0; `failures` 1, 2, 3 |
+| a wrong link or other detail | 2 | 4 | `production` 20, 35, 38; `real-gear` 13 |
+| an alert that never resolved | 0 | 3 | `production` 22, `real-gear` 0, `failures` 1 |
+| a false all-clear | 0 | 1 | `whisper` 0 |
+| any failed check that is not about lateness | 8 | **17** | |
+
+Neither false page is mended. Each was replayed to see which gap paged, and no further:
+
+- `production:8200014`: a link between a leaf and a ToR was paged as total loss, 1.2 s after it was shut.
+- `beside-loud:8200008`: a rack had just been stalled under a dead leaf, and its ToR was paged for 6.7% of its replies. The guard for a dead uplink begins at 8.3%.
+
+**These are the same two look-alikes that the sketch paged for,** in spite of the controls above. A third false page is in a fixed scenario, with `pytest --experiments`:
+in `test_claims.py`, one leaf's link and the other leaf each lose 0.1%, and their sound ToR is named.
+
+## The second round of mends
+
+The 79 misses of the first comparison were each cut to the 14 s around the fault, and traced. In that form 73 were missed again. Most were plain mistakes, not limits of the method.
+
+Each row takes one idea out of the mended code, and runs a few of the cases that it was made for. These were tuned on, so a row shows that an idea is needed, not what it gains on new seeds.
+
+| idea | what was wrong | in time with / without |
+| --- | --- | --- |
+| each gap has its own running test | a run of replies that is lost whole shows no uplink, and such losses did not keep a trial's table from being cleared | 4 / 0 of 4 |
+| scarce probes are shared by rank, and the rank follows the odds | the first trials in the queue took everything; one whose mirror was overrun sank, and so stayed overrun | 6 / 4 of 6, with equal ranks; the four were 2 to 4 s slower |
+| the only way down is filled in (`ways.py`) | a leaf that ate its copies was in no reading | 4 / 2 of 4 |
+| all routed probes serve every trial that cannot pin | hashing gave a spine a twelfth of its own trial's probes | 4 / 2 of 4 |
+| a few long runs beside a full policer | the limit's estimate crept a third too high, and single probes showed no sign | 3 / 2 of 4; the two were 2 to 3 s slower |
+| ports are compared as if there were 40 losses | loud faults waited for ever, since their ports differed | 4 / 4 of 4: **no gain by itself.** Taking misplaced losses off first, which came after it, is enough for these |
+| the rate from unmarked probes, where mirrors are scarce | | 6 / 6 of 6, five at the very same moment: **no gain, so taken out.** It is in a20e8dac |
+
+Unmarked probes could shorten only the test of severity. The controls and the pattern need nearly as many marked losses.
+
+These were not measured alone:
+
+- **`healthy`.** A loss brings more probes, and a busy half second was scaled down, so the loss counted for less. Passes also counted where a loss would have been excused.
+  And a chip whose only neighbour has a quiet fault was not probed. `production:7800021`, `27` and `38` no longer read healthy.
+- **Total loss on the way down** is shown by routed probes, on a link that loopbacks pass. `production:7800027` is paged in 1.8 s.
+- **Copies that are too long.** A loopback sheds 20 bytes at each hop, so one mirror copied it on the way up and not on the way down, and small probes were never chosen.
+- **The census stands in for arms** under a budget of 3, and **a slow score** looks for 0.01%.
+- **Two holes in the verdict.** Whole runs were compared with their twins by probes, not by runs. And an outage's four moments could be those of earlier, unrelated losses.
+
+What failed:
+
+- **A trial's own passes as the control for a dark mirror.** It paged a sound ToR in `flickering-mirrors:7900005`, since they are not of the same moment. Taken out.
+- **Two missing copies as proof of loss before stalled hosts, with ERSPAN I.** It gained none of the cases of [N121](bugs/N121.md). Taken out.
+- **Not scaling a lossy half second at all.** One shut link then kept the top switches from reading healthy. It is now scaled by the baseline's pace.
+- **A margin for naming one link** was at first applied against the link itself, so no such fault was paged. A unit test caught it.
+- **Development seeds flattered it again:** 202 of 208 in 12 whole `production` runs that had not been tuned on, against 94% when held.
+
+## The first comparison
+
 **It named no sound switch and gains on `production`, but it loses on `real-gear` and makes more false statements of other kinds.**
 
 Both deciders ran the same held seeds, from 7800000: the first at 3093722b, and this one at a563796c, frozen before any was seen. The first has been mended since.
@@ -55,7 +136,7 @@ Each cell is first / experiments. Host ports are not among the due faults. CPU i
 - It is worse at loud faults: of those from 1% up, 95 of 106 were paged in 10 s against 100, and on `real-gear` 23 of 32 against 29.
 - Host ports in time: 14 / 13 of 19.
 
-None of these is traced or mended:
+None of these had been traced then:
 
 | wrong statement | runs, first / experiments | seeds of `production` |
 | --- | --- | --- |
@@ -64,7 +145,7 @@ None of these is traced or mended:
 | a sound link is listed | 0 / 4 | 7800005 and 16: a flapping switch is put on one link |
 | a false direction or other detail | 1 / 3 | 7800015 and 19: loss across a spine |
 
-## What each change gained
+## What each change gained before that
 
 Development used seeds from 7900000, cut to their first 13 s, which hold the first wave of faults. These figures were tuned on, and are kinder than whole runs.
 
@@ -108,24 +189,17 @@ The last came from a rule that had just been added to gain a fault. **The causes
 - **A fixed prior in the screen.** At 12,000 switches no ToR's trial ever opened.
 - **The first drill paged 0 of 60.** It had run the other decider on this one's messages.
 
-## What is missing
+## Which decider should stay
 
-- **A clean drill.** On real processes `tenth-production` paged 53 of 60 in time with no false page, but failed: 2 were never paged, 33 alerts never resolved,
-  5 outcomes were wrong, and the probers were saturated at 2.3 million copies a second. [Mends followed](marks-by-segment.md), but it has not been run again.
-- **Hand-over.** A new leader follows the open alerts, but `keeper.py` is not wired in, so it forgets that a dead switch's mirror used to work.
-- **Pages for groups,** and most pages with two causes. Only that for a ToR which drops everything is written. A dead ToR that ends no IP-in-IP is not paged.
-- **Loss of 0.01%.** Nothing looks for it.
-- **Scarce gear.** With IP-in-IP at 3,000 a second and mirrors at 10,000, 0.1% across a leaf, and black holes and outages of 0.1% towards hosts, are late or missed.
-  So are line chips where nothing can be pinned. A tunnel cannot skip a tier that refuses it.
-- Lost replies at a stalled rack are late. A loud fault at a switch with no mirror is not avoided by stems. Quiet corruption on one link was missed (`production:7900017`).
-- **Never run:** `failures`, `whisper`, `loud`, the drills with node failures, and the fixed scenarios as a whole. `pytest --experiments` runs the last; [some are known to fail](marks-by-segment.md#what-is-left).
-- **It is not small.** It has 4,500 lines against the sketch's 2,800, and most constants outside `verdict.py` are chosen, not derived.
+**The first.** It pages falsely less often, works at full size, and is what the fixed scenarios hold. This one has 6,100 lines against 11,800, and has needed new rules at much the same
+places: total loss, replies, and fabrics that cannot be pinned. Most of its constants outside `verdict.py` are chosen, not derived.
 
-## What to do next
+What is worth moving into the first, each to be measured alone: marks by segment, a twin as a last gate on a page, and sharing scarce probes by rank.
 
-1. Mend the held seeds' wrong statements, above all the total loss that was taken for a policer, and the faults that read healthy. Then take new seeds: these are spent.
-2. Run `tenth-production` again, then `failures` and the drills with node failures. Wire in the keeper first.
-3. Where mirrors are scarce, take the suspect's own rate from unmarked probes, and mark only enough to place the loss. Keep unmarked twins only if a larger sweep shows a gain.
-4. Write the pages for groups, by the first decider's `groups.py`, and a search for 0.01%.
-5. Switch only after some 300 fresh `production` runs with no false page and none read healthy, which bounds each at 1 run in 100. Then delete the first decider.
-   If step 1 keeps finding new causes, delete this one instead, and give the first its marks by segment and a twin as a last gate.
+To win instead, this one would need:
+
+1. A control that really tells a shut link from a dead one, and one for replies beside a dead uplink. Failing those, a page that names both causes.
+2. A bound on each link before `healthy`, and the false notices and unresolved alerts above mended.
+3. A way to place runs that are lost whole on their way up, without loopbacks ([EXP1](bugs/EXP1.md)).
+4. Fewer trials of racks at size. At 1,200 switches about 30 are open at any time, and they take most of the marked probes. Then the drills at every size.
+5. Some 300 fresh `production` runs with no false page, which bounds those at 1 run in 100. The seeds from 8200000 are spent.
