@@ -58,7 +58,8 @@ Each cell is first / experiments. Host ports are not among the due faults. CPU i
   From 1% up it paged 146 of 150 in `production` against 143, and 40 of 45 in `real-gear` against 37.
 - Of its 38 misses in `production`, 29 are in runs where a pod's ToRs end at most 3,000 or 6,000 packets of IP-in-IP a second.
   Of its 22 in `real-gear`, 21 are in runs where a whole tier ends none. **Where it can pin probes freely it misses little.**
-- On real processes `tenth-production` fails: 57 of 60 in time, p50 3.0 s, worst 17.6 s, no false page, 19% of undisturbed switches not healthy, 3.9 cores. That is one run on a shared machine.
+- On real processes `tenth-production` failed at that commit: 57 of 60 in time, p50 3.0 s, worst 17.6 s, no false page, 19% of undisturbed switches not healthy, 3.9 cores.
+  It passed at 3ce73c72, after needless trials of racks were ended: 60 of 60, p50 2.6 s, p99 8.7 s. Each is one run on a shared machine.
 - At full size it was run only before these mends, at e90436e4: 37 of the first 89 faults, against 89.
 - `three-a-second` passes in the simulator, in 6.3 to 7.8 s.
 
@@ -111,7 +112,7 @@ What failed:
 
 - **A trial's own passes as the control for a dark mirror.** It paged a sound ToR in `flickering-mirrors:7900005`, since they are not of the same moment. Taken out.
 - **Two missing copies as proof of loss before stalled hosts, with ERSPAN I.** It gained none of the cases of [N121](bugs/N121.md). Taken out.
-- **Not scaling a lossy half second at all.** One shut link then kept the top switches from reading healthy. It is now scaled by the baseline's pace.
+- **Not scaling a lossy half second at all.** The top switches then often failed to read healthy. It is now scaled by the baseline's pace.
 - **A margin for naming one link** was at first applied against the link itself, so no such fault was paged. A unit test caught it.
 - **Development seeds flattered it again:** 202 of 208 in 12 whole `production` runs that had not been tuned on, against 94% when held.
 
@@ -201,5 +202,5 @@ To win instead, this one would need:
 1. A control that really tells a shut link from a dead one, and one for replies beside a dead uplink. Failing those, a page that names both causes.
 2. A bound on each link before `healthy`, and the false notices and unresolved alerts above mended.
 3. A way to place runs that are lost whole on their way up, without loopbacks ([EXP1](bugs/EXP1.md)).
-4. Fewer trials of racks at size. At 1,200 switches about 30 are open at any time, and they take most of the marked probes. Then the drills at every size.
+4. Fewer trials of racks at size. At 1,200 switches about 30 were open at any time, and took most of the marked probes; 3ce73c72 has fewer. Then the drills at every size.
 5. Some 300 fresh `production` runs with no false page, which bounds those at 1 run in 100. The seeds from 8200000 are spent.
