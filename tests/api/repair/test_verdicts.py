@@ -55,3 +55,12 @@ def test_total_loss_fails_a_link_only_if_it_is_not_for_want_of_ip_in_ip(scene):
     assert verify(scene, 64_000).verdict == "failed"
     scene.notice("decap_limited", "tor-0-1")
     assert "does not end IP-in-IP" in verify(scene, 64_000).answer
+
+
+def test_one_cable_of_a_bond_is_not_failed_for_what_the_other_may_have_lost(scene_of):
+    scene, request = scene_of("mlag-one-ip.yaml"), VerifyRequest(part="leaf3:srv3-1", by="ada")
+    asked, picture = plan(request, scene.wiring, scene.alerts, Promise(), Probing(), 0), scene.picture
+    seen = Seen.at_present(picture, scene.wiring, scene.alerts, [], matters, 14)
+    counts = np.array([[[10_000, 100 if leg.name else 0, 0]] for leg in asked.legs])
+    doubts = doubts_about(asked, scene.wiring, seen, picture, scene.alerts, 14)
+    assert judge(asked, [counts], ["default"], doubts).verdict == "unknown"

@@ -26,6 +26,7 @@ REPEAT_S = 30.0  # chosen: the longest that a restarted peer is without them, or
 LEAST_GAP_S, GAP_FOR_EACH_S = 1.0, 0.004  # chosen: a large fleet's notices change all the time, and are many to read
 LIFE_S = 3600.0  # chosen: they outlast our being down for so long
 MOST_RACKS_APART = 200  # chosen: Alertmanager goes through all that it holds for each read, and a page waits for one
+UNPROBED = Reason.blind, Reason.not_probed, Reason.excluded, Reason.resuming
 
 
 class Subject(NamedTuple):
@@ -143,4 +144,4 @@ class NoticeNotifier(Notifier):
 
 def _is_out_of_sight(switch: str, picture: Picture) -> bool:
     number = picture.fabric.number.get(switch)
-    return bool(picture.unwatched_cells if number is None else picture.reasons[number] == Reason.blind)
+    return bool(picture.unwatched_cells if number is None else picture.reasons[number] in UNPROBED)

@@ -124,7 +124,7 @@ def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int]
             peer=dotted(fabric.nic_address[nic]),
             name=str(place),
             controls=controls,
-            excused=excused,
+            excused=excused if fabric.bond_mate[nic] == nic else 1.0,  # its other cable may have lost them all
         )
     if is_switch and not nics:
         switch = places[0].switch
