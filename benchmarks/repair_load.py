@@ -109,7 +109,7 @@ def show(name: str, seconds: list[float]) -> float:
     print(
         f"{name:44} n={len(seconds):<3} median {median:4.0f} ms   p90 {p90:4.0f} ms   worst {worst:4.0f} ms", flush=True
     )
-    return worst / 1000
+    return float(worst) / 1000
 
 
 def take_pictures(url: str, alerted: str, folder: Path) -> None:

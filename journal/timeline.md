@@ -28,3 +28,15 @@ must not change under an open page: it would page again, after a false all-clear
 and a day takes 0.15 s of CPU. Working out each set of racks once for a pod and a plane, not for each link, took the paths from 140 to 16 ms under the profiler.
 Each open console also fetched all 3,000 notices a few times a second; it now gets 200 of a kind. Alertmanager held 3,000 warnings, and goes through them at each read that a page waits for, so servers that
 are off give one for each pod. On a starved machine, four callers who asked without a pause doubled a page's time from commit to pager, so these questions now have a share of the node's time (`readers/turns.py`).
+
+**Measured**, by `python benchmarks/repair_load.py` at 5b782c1e, on 8 cores of a shared machine: 12,000 switches, 50 alerts, 3,000 notices and 19 consoles, with no prober running.
+
+| | median | worst |
+| --- | --- | --- |
+| `between`, 1,024 scattered hosts, now (10 times) | 74 ms | 133 ms |
+| the same over a day (10) | 344 ms | 846 ms |
+| `drain-check` of a link, a spine, or a plane (10 each) | 100 to 136 ms | 409 ms |
+| commit to pager (50) | 28 ms | 118 ms |
+| the same while four callers ask without a pause (50) | 38 ms | 100 ms |
+
+That is one run. In the one before, on a busier machine and before a day's records were added up together, a day took 740 ms, and 1.6 s at worst.
