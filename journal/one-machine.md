@@ -52,7 +52,7 @@ The check aims at 0.25%. And at 70%, a fault in one class drops no probe in time
 
 | cause | what was done | gain |
 | --- | --- | --- |
-| Probers dropped most orders that held a marked boost ([SCALE1](bugs/SCALE1.md)) | The boosts are sorted first | Marked boosts sent: 9,000 to 42,000 probes a second. Onset of loss to suspect, p99: 7.1 to 3.0 s |
+| Probers dropped most orders that held a marked boost ([SCALE1](bugs/SCALE1.md)) | The boosts are sorted first | Marked boosts sent: 9,000 to 42,000 probes a second. First drop to suspect, p99: 7.1 to 3.0 s |
 | A run's last probe may have lost all later copies to a policer, so one bad link made strong suspects of its whole route, which filled the pod's six places | Only the two hops at the last copy count towards a strong suspect | With the noise cap below: false strong trials at a time, 7.9 to 2.7-3.9 |
 | A lost run of four loopbacks counted four times. A leaf's proved fault kept making suspects of its pod | Counted once; a proved fault is allowed for on all ways; a proof withdraws the suspects beside it | Together: 21 to 7.9 |
 | A fault that began slowly became its ToR's noise, and was never suspected | That noise is capped | The same fault still took 11.3 s once, for want of boosts |
@@ -100,3 +100,10 @@ By the judge. Only seed 8307 had a false alert.
 | `larkfield`, as for seed 8303: **passes** | 8304 | 300 | 1.8, 3.5 | 0.04% | 28.3 | 13.6 |
 | the first 60 s of `larkfield-production` at e90436e4 | 8300 | 89 of 89 | 2.7, 9.8 | 96% | 21.3 | 15.1 |
 | the same with `probing.experiments` | 8300 | 37 of 89 | 15.0, never | 98% | 18.6 | 16.5 |
+| ... and again at 4bb89d09; its analyzers were up to 1 s behind | 8300 | 69 of 89 | 6.0, never | 91% | 20.8 | 19.0 |
+
+The settings were chosen on these runs. All the seeds of a drill have the same faults, so none of them is a test on new ones.
+
+**`benchmarks/cell_owners.py` at full size gave no result.** After five minutes it had written no record, where the drill takes three and a quarter. A scenario with a cut sends every
+message through the drill's own relay, and that process was at 1.5 cores while a third of the machine idled. That is the likely cause; it was not traced.
+`half-production`, the two `tenth` drills and `million` were not run, nor was any drill without root.

@@ -14,3 +14,4 @@ Together they overrun those mirrors. Giving each cell the whole allowance of mar
 **Fix.** Cells tell each other which switches they are trying, and each takes only 15% of the policed mirror of another's suspect.
 In that seed's first faults, cells then had 4 of 5 in time, as one cell had. Just before the fix, three whole days had 27 of 46 in time with cells, and 35 with one.
 With it, `production/cells-1:7800018` still had only 7 of 15 in time.
+At c68e358b that seed had 7 of 16 in time with cells, and 7 of 16 with one cell, though not the same ones. One seed does not show that the two are now alike.
