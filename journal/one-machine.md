@@ -86,7 +86,7 @@ From busy probers, outages now name a link only if its losses fall in four diffe
 
 ## The runs
 
-By the judge. Only seed 8307 had a false alert.
+By the acceptance checks. Only seed 8307 had a false alert.
 
 | drill, and what it had | seed | in time | p50, p99 s | `partial` | million probes a second | system cores |
 | --- | --- | --- | --- | --- | --- | --- |

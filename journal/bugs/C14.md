@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** security
-- **Test:** `tests/security/test_unfinished.py::test_a_mailbox_does_not_take_in_megabytes_from_a_stranger`
+- **Test:** `tests/security/test_unfinished.py::test_a_transport_does_not_take_in_megabytes_from_a_stranger`
 
 **How it showed.** Ten connections took 662 MB. A limit of 2 s on the handshake freed it sooner, and left the peak as it was.
 

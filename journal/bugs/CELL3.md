@@ -8,3 +8,5 @@
 **How it showed.** A spine loses 0.2%, and gets its one alert. Of the undisturbed switches' readings 7% are not `healthy`, where 5% are allowed: one leaf's for 5 s, and two borders' once.
 
 **Cause, in part.** One weighing of the leaf's trial doubts it, and a doubt holds for `ACTIVE_S`. Why the spine's known fault did not explain those losses was not traced.
+
+**Since 6530a233** the test passes, so none shows this. That commit mended other bugs, and it is not known whether it took this cause away.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day; expected to fail: `tests/lab/sim/test_lone_prober.py::test_a_top_switchs_loss_on_its_way_down_is_not_put_on_its_link_to_the_only_prober`
+- **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day
 - **Found by:** a sweep of new seeds
 - **Known issue:** Each new set of simulated runs has a few wrong answers with new causes, so expect more. In the last 112 no sound switch was named, but three had a false notice; and one each a second page for nothing, a wrong direction, a faulty switch that read healthy, and too many wrong outcomes. Those were mended, but no new set has been run since.
 
@@ -67,7 +67,7 @@ What those runs had left:
 | what was wrong | seeds | now |
 | --- | --- | --- |
 | loss of 84% was called a black hole | `beside-loud:8100016` | mended: [N871](N871.md) |
-| with one prober, a top switch's loss on the way down is put on its link to that prober | `beside-loud:8100119` | open: [N872](N872.md) |
+| with one prober, a top switch's loss on the way down is put on its link to that prober | `beside-loud:8100119` | mended: [N872](N872.md) |
 | total loss of east-west traffic alone got no alert | `beside-loud:8100005`, `8100028`, `8100041`, `8100227`, `8100250`, `8100266` | mended: [N873](N873.md) |
 | a dead link's alert did not name the link | `loud:8100016` | mended: [N874](N874.md) |
 | a black hole was called `loss` | `loud:8100005`, `8100006` | not traced; the first no longer shows it, and the second was not run again to its end |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_dark_pod.py::test_no_leaf_is_named_and_each_tor_gets_a_notice`, `tests/lab/sim/test_dark_pod.py::test_nobody_is_paged_if_they_are_in_maintenance_nor_when_they_come_back`, `tests/localizer/test_proof.py::test_what_was_bound_for_dead_tors_counts_against_no_part_of_a_leaf_but_its_link_to_one`
+- **Test:** `tests/lab/sim/test_dark_pod.py::test_no_leaf_is_blamed_and_each_tor_gets_a_notice`, `tests/lab/sim/test_dark_pod.py::test_nobody_is_paged_if_they_are_in_maintenance_nor_when_they_come_back`, `tests/localizer/test_proof.py::test_what_was_bound_for_dead_tors_counts_against_no_part_of_a_leaf_but_its_link_to_one`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** Four ToRs went down at once. Within 2 s both of their leaves were paged for a black hole, and no ToR was. In the simulator a pod's only leaf was paged too.

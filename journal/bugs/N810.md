@@ -4,7 +4,7 @@
 - **Kind:** late or missed
 - **Test:** `tests/api/notify/test_awkward_receivers.py::test_nor_does_it_come_late`
 - **Found by:** the fix of [N519](N519.md), before which that event was lost
-- **Known issue:** A webhook that is down with 500s can get an acknowledgement after its switch's next event; and any event, if it answers repeats with 2xx while it is down, or comes and goes. None is lost, and one whose alert is over comes as `history.*`. Go by `data.seq`, or answer 503 while down.
+- **Known issue:** A webhook that is down with 500s, 502s or hang-ups can get an acknowledgement after its switch's next event; and any event, if it answers repeats with 2xx while it is down, or comes and goes. None is lost, and one whose alert is over comes as `history.*`. Go by `data.seq`, or answer 503 while down.
 
 **Cause.** An event that crashes its receiver must hold back no other (P34). So its switch's next event is tried at some moment, just after one more
 try of the first. A receiver that was only down, and comes back between those two requests, has given exactly the same answers until then.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (49)
+## Open, or partly fixed (52)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -49,6 +49,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [EXP1](EXP1.md) | By experiments, a black hole or outage on the way up is never paged without IP-in-IP | late or missed | `lab/sim/test_faults_by_experiments.py` |
+| [EXP2](EXP2.md) | By experiments, sound parts are paged | wrong answer | none yet |
+| [EXP3](EXP3.md) | By experiments, a switch with a faulty link reads healthy | wrong answer | none yet |
+| [OUT8](OUT8.md) | When every localizer restarts, notices are resolved at Alertmanager | wrong answer | `api/repair/test_warnings.py` |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert (partly fixed) | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
@@ -145,7 +148,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [I5](I5.md) | An analyzer that returns with another topology file is worse than a dead one | late or missed | `topology/test_missed_change.py` |
 | [I6](I6.md) | One shut bundle of parallel links leaves nearly every switch `partial` | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I7](I7.md) | One bad link pages twice, once for each end | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
-| [I8](I8.md) | A name in the topology can add commands to what `mirror-config` prints | security | `topology/test_switch_commands.py` |
+| [I8](I8.md) | A name in the topology can add commands to what `mirror-config` prints | security | `cli/test_switches.py` |
 | [I9](I9.md) | The commands print notices without their switch | wrong answer | `api/test_notice_lines.py` |
 | [I10](I10.md) | A key that is given twice silently undoes the first | other | `base/test_careless_files.py` |
 | [I11](I11.md) | `import-netbox` writes a partial file if a row leaves NetBox between two pages | wrong answer | `topology/test_netbox_answers.py` |

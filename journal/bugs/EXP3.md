@@ -1,0 +1,13 @@
+# EXP3: By experiments, a switch with a faulty link reads healthy
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** none yet
+- **Found by:** a sweep of held seeds
+- **Known issue:** With `probing.experiments`, a switch with one faulty link can read healthy. Leave it off.
+
+**How it showed.** In `production:8200030`, at 63601c87, for one link of a leaf. That was one run of 126.
+
+**Cause.** `localizer/experiments/health.py` bounds a switch's sides, not its links.
+
+**What is left to try.** A bound on each link before `healthy`. See [experiments.md](../experiments.md#where-it-stands).
