@@ -59,6 +59,7 @@ Each cell is first / experiments. Host ports are not among the due faults. CPU i
 - Of its 38 misses in `production`, 29 are in runs where a pod's ToRs end at most 3,000 or 6,000 packets of IP-in-IP a second.
   Of its 22 in `real-gear`, 21 are in runs where a whole tier ends none. **Where it can pin probes freely it misses little.**
 - On real processes `tenth-production` failed at that commit: 57 of 60 in time, p50 3.0 s, worst 17.6 s, no false page, 19% of undisturbed switches not healthy, 3.9 cores.
+  It [passed once](experiments-parity.md#drills) after a later mend.
   It passed at 3ce73c72, after needless trials of racks were ended: 60 of 60, p50 2.6 s, p99 8.7 s. Each is one run on a shared machine.
 - At full size it was run only before these mends, at e90436e4: 37 of the first 89 faults, against 89.
 - `three-a-second` passes in the simulator, in 6.3 to 7.8 s.

@@ -112,6 +112,8 @@ The probers were at full load and kept 59% of their pace. Mends followed in 5886
 
 ## What is left
 
+As it stood then. [experiments-parity.md](experiments-parity.md) has what was done since.
+
 - On switches that overwrite the inner DSCP, arms are marked over most of their route, and the cell's doses do not allow for those copies. A change of mode hides marks for about 1.2 s.
 - These notices are not given: `ambiguous_loss` for a whole pod or beside a dead twin, a lone prober's `prober_loss`, and `link_shut` beside a switch without IP-in-IP.
 - The bench in `tests/localizer` feeds only the other decider. Only scenario tests can hold both, with `pytest --experiments`, and no routine run passes that option.
