@@ -3,6 +3,30 @@
 At `4c9f7383`, in one audit run with several cells and 19 failures of nodes, 38 of 38 faults paged within 4.9 s, no alert was false, and all 38 promises that the run checks held. A run with a restore and lost disks broke only the probe budget (P41); on two starved cores it broke much more.
 It is a smaller check than the one before it: two kinds of run instead of six. Scripted cases beside it found six bugs, of which [N981](bugs/N981.md) and [N985](bugs/N985.md) are open.
 
+## At scale
+
+**The question.** Do the promises hold for outside clients while nodes fail at 1,200 switches, and at 12,000, where no audit has been run? The larger run needs 32 cores with nothing else on them.
+
+## Repairs and live changes, by hand
+
+Three scripts on real processes, at `ed741240`, with 6 to 21 switches and a real Alertmanager; once each, side by side on 8 cores. Clients asked both api nodes in turn, and kept every answer:
+3,368 of `drain-check`, 1,723 of `between`, 1,179 of `/alerts` and 1,230 readings of Alertmanager. Five more bugs came from reading the code first ([OUT1](bugs/OUT1.md) to [OUT5](bugs/OUT5.md)).
+
+| case | promises | result |
+| --- | --- | --- |
+| Three ToRs each have one uplink shut. All analyzers are killed; then an analyzer, a prober and an api node; three topologies are applied, one beside paused nodes and one in a pause of probing; racks are excluded | P74 | held: their other uplinks never read `safe` |
+| A lossy link, a label, a link's maintenance and a rule, through the same | P69, P73 | held: one page, which kept its labels. A needless `ambiguous_loss` warning came twice beside it, for under 2 s |
+| `between`, notices and `mitigated`, through the same | P72, P77, P79 | never `clear` beside the lossy link. **Broken** by [OUT7](bugs/OUT7.md) (mended), [OUT8](bugs/OUT8.md), [OUT9](bugs/OUT9.md) and [OUT10](bugs/OUT10.md) |
+| An uplink is shut at a ToR that is in maintenance, alerted, without its mirror or IP-in-IP, or whose hosts are off | P74 | held: `safe` for at most 1.8 s, which the manual allows |
+| A link loses in maintenance, which is extended and then ended | P76 | held: it paged 3.6 s after the end, and not before |
+| Twelve verifications: loss, corruption, a black hole, shut links, a bond and a sound link, beside a killed prober and api node, or a new topology | P78 | only the sound link passed. **Broken** for the bond ([OUT6](bugs/OUT6.md), mended) |
+| Bonded servers: 0.1% loss as an analyzer is killed, a bad cable, a dead ToR, two new topologies, a paused store | P71 | held: pages in 4.6, 3.0 and 0.6 s, and none for a partner |
+| Queries that read or write the tester's own files, change settings, or take much memory or many rows | P80 | no file was reached. **Broken** for memory (OUT5, mended). `duckdb_settings()` shows the home folder's path, and a view whose name is computed reads as empty |
+| 15 topologies and tables of labels: BOM, CRLF, CR, UTF-16, Latin-1, semicolons, cut short | P42 | 5 were read, and 10 refused with exit 2. A `.JSON` file with tabs, and a line of spaces in a table, are refused needlessly |
+
+A wrong guess: that an alert or maintenance, by hiding a silent mirror's reason, would let `drain-check` or `verify` pass. The switch above still showed the shut link, so a fix that was ready was dropped.
+Racing drains ran only in their own test, and tokens were not used here. No run lasted an hour.
+
 ## The audit's runs
 
 By someone who wrote none of the system until the fixes below. Every node was a process of its own, on shared-memory rings. The machine was crowded (load 30 to 70 on 32 cores), and the cores include the clients'.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (52)
+## Open, or partly fixed (54)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -51,7 +51,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [EXP1](EXP1.md) | By experiments, a black hole or outage on the way up is never paged without IP-in-IP | late or missed | `lab/sim/test_faults_by_experiments.py` |
 | [EXP2](EXP2.md) | By experiments, sound parts are paged | wrong answer | none yet |
 | [EXP3](EXP3.md) | By experiments, a switch with a faulty link reads healthy | wrong answer | none yet |
-| [OUT8](OUT8.md) | When every localizer restarts, notices are resolved at Alertmanager | wrong answer | `api/repair/test_warnings.py` |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert (partly fixed) | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
@@ -59,8 +58,11 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
+| [OUT8](OUT8.md) | When every localizer restarts, notices are resolved for a few seconds | wrong answer | `api/repair/test_warnings.py` |
+| [OUT9](OUT9.md) | Just after probing resumes, `between` is clear for a host that is off | wrong answer | none yet |
+| [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | none yet |
 
-## Fixed (599)
+## Fixed (606)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -663,6 +665,13 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X10](X10.md) | Alerts stay open over 60 s after their fault has ended | wrong answer | `localizer/test_all_clear.py` |
 | [X11](X11.md) | A line chip that drops everything one way, with its copies, is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
+| [OUT1](OUT1.md) | An alert for a link or its switch is put aside by the link alone | wrong answer | `api/repair/test_drains.py` |
+| [OUT2](OUT2.md) | A warning that turns critical in its link's maintenance is held back | wrong answer | `api/repair/test_drains.py` |
+| [OUT3](OUT3.md) | An import gives a ToR's owner to all of its servers | wrong answer | `api/notify/test_repair_desk.py` |
+| [OUT4](OUT4.md) | `between` is clear for a label that has hosts which are not probed | wrong answer | `api/repair/test_between.py` |
+| [OUT5](OUT5.md) | A viewer's query can take any amount of an api machine's memory | other | `api/test_query_memory.py` |
+| [OUT6](OUT6.md) | `verify` fails the sound cable of a bond | wrong answer | `api/repair/test_verdicts.py` |
+| [OUT7](OUT7.md) | A notice is resolved at Alertmanager when its rack is excluded | wrong answer | `api/repair/test_warnings.py` |
 
 ## Shown to be no bug (3)
 

@@ -1,0 +1,45 @@
+# A second reading of changed tests and checkers
+
+Each test and checker that changed between `e90436e4` and `47bb90b4` was read by someone who wrote none of the changes, as were some earlier ones.
+Five had become weaker, and all five were mended. The rest are as strict, or follow a change of design that is named below.
+This was reading only: no test was run against code with its fix taken out.
+
+## Weaker
+
+| what | how | now |
+| --- | --- | --- |
+| `checks/precision.wrong_part` | "that link, or its switch" was precise on any fabric, and skipped the check of the chip. A decider that always hedged would have passed | only for a switch's only uplink, where `test_same_packets` shows the same bytes |
+| `localizer/test_cell` | the fleet ignored orders, so their work was not counted | orders are taken again, and both fleets have the same one suspect |
+| `prober/test_pacing` | it lost the case of a prober that is far behind on a full machine | it is back |
+| the audit's check that Alertmanager has an alert | any alert with that `switch` label counted, so one of the new notices could stand in for a page | only a `SwitchFault` counts. Its author made this change, and nobody else has read it |
+| `experiments/test_health` | a new file of that name replaced two tests of a false `healthy` (`b70ca2dc`) | both are back, and pass |
+
+## They follow a change of design
+
+- `test_top_ups`: loopbacks on one route now count for 82% at a busy prober, where they counted for nothing. That rests on a fault being the whole switch's.
+- `test_rates` and `test_pacing`: the sparing pace is gone, and what replaces it has cases of its own. X13's test passes unchanged.
+- `drills/dead-switches`: total loss after a ToR's egress copy is due only `not_healthy`. The manual has long listed that as undecidable, and a decidable event was added. No test shows the same bytes, and the drill was not run again.
+- `test_cut_off_pod`, `test_side_by_side` and N123's test accept a page that lists causes. `test_monitoring` allows series for an alerted switch.
+- `test_check`, `test_containerlab`, `test_reach` and `netbox/test_import`: bonded servers and further racks are probed. The last was not run.
+- `test_total_loss` was split, and the half about notices became an expected failure ([N970](bugs/N970.md)). That is a regression which is recorded, not one that is hidden.
+- `plan/test_arms` checks that an old plan is read, and no longer that a new one is written alike.
+
+## As strict
+
+`test_alert_life` and `test_claims` now force the state that their seeds no longer reach, and assert the same of what follows. `test_several_links` allows a corrected rate, with no page.
+`test_old_alerts`, `test_notices`, `test_remembered`, `test_switches` and `test_express` assert more. `test_own_drops`, `test_rechecks`, `test_new_topology`, `test_overflowing_capture`,
+`test_same_packets`, `test_direction`, `test_slow_ledger` and `test_supervisor` changed only how they reach the code. One case of `experiments/test_verdict` went with its feature.
+
+The new test of a repair in `test_night_shift` asks `verify` up to five times while it says `unknown`. It shows that a verdict is right, and not that one comes.
+
+## The checkers' allowances
+
+| allowance | verdict |
+| --- | --- |
+| `host_moved` while a changing topology lists a host elsewhere | true, and bounded in time |
+| `prober_link`, or `switched_off`, at a prober's only switch | true: the same bytes are shown |
+| `blind` with all mirrors off | true |
+| `ambiguous_loss` at a twin that went off as the other died | true, within 2 s. The same bytes are shown only for two spines |
+| `prober_loss` at a prober's only switch | true if its words name that switch too, which the checker does not read |
+| a bundle's rate, between one member's and the mean | true to the manual, but wider than P18's factor of 4; the list of promises says so |
+| a bond's two NICs share their count of probes | true: the wire shows only the address. It cannot show that one cable is neglected |
