@@ -1,11 +1,39 @@
 # The promises, checked from outside
 
-At `4c9f7383`, in one audit run with several cells and 19 failures of nodes, 38 of 38 faults paged within 4.9 s, no alert was false, and all 38 promises that the run checks held. A run with a restore and lost disks broke only the probe budget (P41); on two starved cores it broke much more.
-It is a smaller check than the one before it: two kinds of run instead of six. Scripted cases beside it found six bugs, of which [N981](bugs/N981.md) and [N985](bugs/N985.md) are open.
+At `47bb90b4` and 1,200 switches the audit **fails**: a sound ToR was paged ([OUT11](bugs/OUT11.md)), only 37 of 51 faults were alerted in time, and the median reading was 61% healthy.
+Nothing that was confirmed was lost, repeated or changed, through 37 failures of nodes. At 12,000 switches the lab hung, so there is no verdict ([OUT12](bugs/OUT12.md)).
+Cases by hand found ten more bugs in the newest features, of which OUT8 to OUT10 are open.
 
 ## At scale
 
 **The question.** Do the promises hold for outside clients while nodes fail at 1,200 switches, and at 12,000, where no audit has been run? The larger run needs 32 cores with nothing else on them.
+
+Each ran once, on an idle machine of 32 EPYC cores, clients included. `crowded` had seed 470001; over half of the machine stayed idle, and no probe waited for the lab. It was not run on an earlier commit, so it does not show what is a regression.
+
+| promises | | counts |
+| --- | --- | --- |
+| P1, P14, P18 no false page | **broken** | 1 of 49 alerts (OUT11). The same check stands for P17, P20 and P45, though no host, old fault or junk was seen to cause it |
+| P15, P16 true evidence | **broken** | 228 of 231 probes; the others are that page's |
+| P5, P19 alerted in 10 s | **broken** | 37 of 51, p50 4.3 s. By the drill's count 4 ToRs with 0.1% loss were never alerted, and 9 after 10.6 to 18.4 s. Not traced; every ToR's mirror is policed, as in [N5](bugs/N5.md) and [L15](bugs/L15.md) |
+| P21 resolved in 60 s | **broken** | one alert took 83 s, as in [N966](bugs/N966.md) |
+| P25 never wrongly healthy | **broken** | one ToR read healthy while its copies were 2 to 7 s late, with four nodes failed. Not traced |
+| P28 sound switches healthy | **broken** | median 61%, and under half in 41% of readings ([L16](bugs/L16.md)) |
+| P29 notices | **broken** | 3 `hosts_silent` with no event behind them, where background stalls were not ruled out; 2 of 7 faults that look like the hosts' got none. Not traced |
+| P2, P3, P8, P10 nothing lost or changed | held | 5.0 million outcomes and 160 alert events read again, after everything was killed |
+| P4 recovers | held | no crash; ready 6.4 s after that |
+| P6, P7 one outcome, in 10 s | held | 1,138 million without overlap; the slowest took 6.1 s |
+| P9 true outcomes | held | 0 of 15.8 million dropped probes `answered`; 0 of 4.7 million answered blamed, 5.7% undecided |
+| P11 lookups | held | 435, and 256 of alerts' probes |
+| P22, P23, P24 order, acknowledgements, lists | held | 160 events; 128 racing requests; 97 lists |
+| P26, P27, P30, P47 coverage and status | held | 432 readings; 15 failures shown |
+| P31, P34, P35 deliveries | held | 320 events at webhooks; 38 pages within 0.1 s; no outage was long enough to page |
+| P32, P42, P48, P49 | held | 1 fault in maintenance; 136 wrong requests; 30 of 36 intervals; 49 faults |
+| P12, P13, P33, P36 to P41, P43, P44, P46, and from P50 on | not checked | but for the cases below |
+
+The drill's own check also found that one maintenance ended 1.7 s late.
+
+**`larkfield`**, seed 470002, became ready, but the lab never ended the cuts of second 38, so no record was made and no promise was checked. The clients' own notes have 43 alerts, each at a switch with a planned fault.
+Eleven faults that began before the planned end of all nodes had none. When it was looked at, six minutes later, a prober and three of the six analyzers were still away.
 
 ## Repairs and live changes, by hand
 
@@ -27,7 +55,10 @@ Three scripts on real processes, at `ed741240`, with 6 to 21 switches and a real
 A wrong guess: that an alert or maintenance, by hiding a silent mirror's reason, would let `drain-check` or `verify` pass. The switch above still showed the shut link, so a fix that was ready was dropped.
 Racing drains ran only in their own test, and tokens were not used here. No run lasted an hour.
 
-## The audit's runs
+## The check at `4c9f7383`
+
+At `4c9f7383`, in one audit run with several cells and 19 failures of nodes, 38 of 38 faults paged within 4.9 s, no alert was false, and all 38 promises that the run checks held. A run with a restore and lost disks broke only the probe budget (P41); on two starved cores it broke much more.
+It is a smaller check than the one before it: two kinds of run instead of six. Scripted cases beside it found six bugs, of which [N981](bugs/N981.md) and [N985](bugs/N985.md) are open.
 
 By someone who wrote none of the system until the fixes below. Every node was a process of its own, on shared-memory rings. The machine was crowded (load 30 to 70 on 32 cores), and the cores include the clients'.
 
@@ -52,7 +83,7 @@ a prober paused, the stores' leader back with an old disk, a prober cut off, an 
 
 Not checked at all: `together`, `changes`, `crowded`, AF_XDP, `preflight`, `import-netbox`, the console in a browser, and P36, P43, P44 and P46. P39 held only in the starved run.
 
-## Cases by hand
+### Cases by hand
 
 On real processes, with 16 to 30 switches, a real Alertmanager and a signed webhook; once each, at commits from `908017c1` to `4c9f7383`.
 

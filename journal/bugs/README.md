@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (54)
+## Open, or partly fixed (56)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -61,6 +61,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT8](OUT8.md) | When every localizer restarts, notices are resolved for a few seconds | wrong answer | `api/repair/test_warnings.py` |
 | [OUT9](OUT9.md) | Just after probing resumes, `between` is clear for a host that is off | wrong answer | none yet |
 | [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | none yet |
+| [OUT11](OUT11.md) | After a restart, a sound ToR is paged for what its policer of IP-in-IP drops | wrong answer | none yet |
+| [OUT12](OUT12.md) | At 12,000 switches, a drill that cuts nodes off hangs | other | none yet |
 
 ## Fixed (606)
 
