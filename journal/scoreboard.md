@@ -28,6 +28,24 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 47bb90b4, against e90436e4, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails.** None had a false alert.
+**Its host withheld 2 to 5 cores in five runs of the six,** among them all three of `47bb90b4`. So only the first pair is like for like.
+
+| commit | seed | in time, of 300 | p50 s | p99 s | million probes a second | system cores | alerts open too long | CPU-seconds withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e90436e4 | 8401 | 188 | 7.6 | never | 12.9 | 16.2 | 41 | 810 |
+| e90436e4 | 8402 | 142 | 10.4 | never | 10.2 | 14.7 | 51 | 1,315 |
+| e90436e4 | 8403 | 274 | 3.9 | 19.1 | 19.6 | 18.2 | 2 | 3 |
+| 47bb90b4 | 8401 | 253 | 5.8 | never | 16.6 | 17.8 | 1 | 647 |
+| 47bb90b4 | 8402 | 267 | 5.7 | never | 16.7 | 17.2 | 2 | 805 |
+| 47bb90b4 | 8403 | 250 | 5.3 | never | 16.3 | 17.3 | 3 | 780 |
+
+`e90436e4` read 98 to 99% `partial`. `47bb90b4` read 81% at seed 8402; its other two figures were cut from the output. It gave one wrong rate at seed 8401,
+and in two runs coverage went unread for 3 to 4 s at a time, which no run of `e90436e4` showed. Neither was traced.
+The README's other rows at full size are from [one-machine.md](one-machine.md), on quieter hosts, between these two commits.
+
 ### 62fe8a07, against 5743450, at full size
 
 `larkfield-production` on virtual machines of 32 EPYC cores, by the acceptance judge. **Every run fails.** None had a false alert.
@@ -48,7 +66,7 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 The host withheld 204 CPU-seconds in the second run of `711c087c`, and 116 in the first of `62fe8a07`, where the lab also began six events late.
 In each run of `62fe8a07`, two to five alerts stayed open too long. The judge counted 3 to 9 wrong outcomes, within its allowance; the release had 2 to 9.
-The README's other rows are from [cells.md](cells.md), at commits between `a4898697` and `711c087c` or shortly before.
+The README's smaller rows are from [cells.md](cells.md), at commits between `a4898697` and `711c087c` or shortly before.
 
 ### 3093722b, against 5743450, in the simulator
 

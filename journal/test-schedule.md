@@ -40,5 +40,8 @@ One run failed three tests whose names were lost: sixty expected failures were p
 | `test_late_writes`, stores that are paused | SIGSTOP reaches one thread, and etcd's others ran on until that one got a core | `Supervisor.pause` waits for every thread |
 | `test_given_up_requests`, thousands of connections | a real bug. On a quick core the pause lasted 0.17 s, under the 0.2 s that counts as one, and the request then queued for 1.6 s. 6 of 8 tries undid a later change | a standing queue at the listener counts as a pause |
 | `test_slow_ledger`, no more connections than stores | the test closed each connection as it counted it, and gRPC opened another: 31 of 240 tries | it keeps them open: 0 of 240 |
+| `test_ledger`, a watch that missed an event | by reading, not reproduced: a follower applied the event after the watch had begun, so it was not missed | a read at every store comes first |
 
-Wrong guesses for the last: a full collection in the worker, and another test's client calling a reused port.
+Wrong guesses for `test_slow_ledger`: a full collection in the worker, and another test's client calling a reused port.
+
+With the [quicker lab](lab-speed.md), two runs in fresh clones took 12 min 12 s and 10 min 17 s for the tests alone. Set-up and lint take about three more.

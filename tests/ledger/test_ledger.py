@@ -107,6 +107,8 @@ def test_a_waiting_reader_is_woken_by_an_alert(stores):
 def test_a_watch_gives_the_events_in_order_whatever_it_missed(stores):
     first, second = stores.alert("a", 1), stores.alert("b", 1)
     stores.ledger.append_alert(first)
+    for member in stores.ledger.etcd.members:  # or one that had yet to apply it would still tell a new watch
+        member.call("KV/Range", rpc.RangeRequest(key=b"any"), 10)
     history = stores.history()
     assert history.await_alerts(0, 0.3) == []
     stores.ledger.append_alert(second)
