@@ -23,6 +23,16 @@ cores, so the table alone does not isolate the cause; but in the first, nothing 
 The relay is not free: the runner used 0.17 to 0.28 cores in `crashes.yaml`, which is counted neither as system nor as
 lab. Take cost figures from drills without a cut.
 
+At 12,000 switches that relay [hung](bugs/OUT12.md): it had two threads for each connection, in the runner's own process. It is now an event loop in a process of its own.
+
+| option | CPU for a message of 20 kB, over 600 connections, on one core | |
+| --- | --- | --- |
+| threads in the runner | 48 µs | on one core they do not fight for the interpreter's lock; in a full-size drill they took 1.5 cores |
+| asyncio | 39 µs | |
+| **uvloop** | 31 µs | a cut means exactly what it did |
+| firewall rules in a network namespace | not built | free, but needs root, so a second mechanism would remain for everyone else |
+| filters on the nodes' own sockets, through `pidfd_getfd` | not built | a listener cannot tell a cut node's new call from any other |
+
 ## No process left behind
 
 The kernel's parent-death signal reaches neither etcd, which is a grandchild, nor anything else that a node starts. Each

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (56)
+## Open, or partly fixed (55)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -62,9 +62,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT9](OUT9.md) | Just after probing resumes, `between` is clear for a host that is off | wrong answer | none yet |
 | [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | none yet |
 | [OUT11](OUT11.md) | After a restart, a sound ToR is paged for what its policer of IP-in-IP drops | wrong answer | none yet |
-| [OUT12](OUT12.md) | At 12,000 switches, a drill that cuts nodes off hangs | other | none yet |
 
-## Fixed (606)
+## Fixed (607)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -673,6 +672,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT4](OUT4.md) | `between` is clear for a label that has hosts which are not probed | wrong answer | `api/repair/test_between.py` |
 | [OUT5](OUT5.md) | A viewer's query can take any amount of an api machine's memory | other | `api/test_query_memory.py` |
 | [OUT6](OUT6.md) | `verify` fails the sound cable of a bond | wrong answer | `api/repair/test_verdicts.py` |
+| [OUT12](OUT12.md) | At 12,000 switches, a drill that cuts nodes off hangs | other | `lab/test_relay.py` |
 | [OUT7](OUT7.md) | A notice is resolved at Alertmanager when its rack is excluded | wrong answer | `api/repair/test_warnings.py` |
 
 ## Shown to be no bug (3)

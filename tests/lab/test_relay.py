@@ -8,11 +8,13 @@ import time
 from collections.abc import Iterator
 from contextlib import closing
 
+import psutil
 import pytest
 
 from hopsight.cluster.supervisor import ProcessGroup
 from hopsight_lab.cluster.ports import Ports
-from hopsight_lab.cluster.relay import LOOPBACK, Relay
+from hopsight_lab.cluster.relay import Relay
+from hopsight_lab.cluster.relay_process import LOOPBACK
 
 pytestmark = pytest.mark.cluster
 
@@ -107,6 +109,39 @@ def test_a_caller_that_hangs_up_at_once_is_cut_too(tmp_path):
         caller.kill()
         callee.shutdown()
     assert not heard
+
+
+def test_callers_that_give_up_during_a_cut_leave_no_thread_or_socket_behind(network):
+    def held() -> int:
+        family = [psutil.Process(), *psutil.Process().children()]
+        return sum(each.num_fds() + each.num_threads() for each in family if each.status() != psutil.STATUS_ZOMBIE)
+
+    relay, callee, advertised = network
+    relay.cut("callee")
+    before = held()
+    for _ in range(300):
+        with socket.create_connection((LOOPBACK, advertised), timeout=30) as line:
+            line.sendall(b"given up\n")
+            line.shutdown(socket.SHUT_WR)
+            assert line.recv(1) == b""
+    assert held() < before + 100
+    relay.heal("callee")
+    assert callee.hears(b"%d" % (len(callee.heard) + 20), within_s=30)
+    assert b"given up" not in callee.heard
+
+
+def test_more_than_the_buffers_hold_arrives_whole_and_then_the_hang_up():
+    sent = bytes(range(256)) * (1 << 17)
+    with closing(Ports()) as ports, closing(Relay(dict)) as relay, socket.create_server((LOOPBACK, 0)) as listener:
+        relay.forward("callee", advertised := ports.take(), listener.getsockname()[1])
+
+        def call() -> None:
+            with socket.create_connection((LOOPBACK, advertised)) as line:
+                line.sendall(sent)
+
+        threading.Thread(target=call, daemon=True).start()
+        with listener.accept()[0] as line, line.makefile("rb") as stream:
+            assert stream.read() == sent
 
 
 def test_clusters_never_share_a_port():

@@ -8,6 +8,7 @@ import re
 import socket
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
@@ -16,6 +17,7 @@ import pytest
 
 from hopsight.ledger.etcd.calls import LedgerUnavailable, Member, get, put, rpc
 from hopsight_lab.cluster.relay import Relay
+from hopsight_lab.cluster.relay_process import LOOPBACK
 
 pytestmark = pytest.mark.cluster
 KEY = b"a test's key"
@@ -28,15 +30,38 @@ class PeerLinks:
         self._callers: dict[object, int] = {}
         self._held: dict[tuple[str, int], list[tuple[socket.socket, bytes]]] = {}
         self._lock = threading.Lock()
+        self._listeners: list[socket.socket] = []
 
-    def carry(self, call, source: socket.socket, sink: socket.socket) -> None:
+    def forward(self, store: str, advertised_port: int, port: int) -> None:
+        def connect(caller: socket.socket) -> None:
+            with caller, suppress(OSError), socket.create_connection((LOOPBACK, port)) as callee:
+                for each in (caller, callee):
+                    each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                back = threading.Thread(target=self.carry, args=(store, caller, callee, caller), daemon=True)
+                back.start()
+                self.carry(store, caller, caller, callee)
+                back.join()
+
+        def accept() -> None:
+            with listener, suppress(OSError):
+                while True:
+                    threading.Thread(target=connect, args=listener.accept()[:1], daemon=True).start()
+
+        self._listeners.append(listener := socket.create_server((LOOPBACK, advertised_port)))
+        threading.Thread(target=accept, daemon=True).start()
+
+    def close(self) -> None:
+        for listener in self._listeners:
+            listener.shutdown(socket.SHUT_RDWR)
+
+    def carry(self, called: str, call: object, source: socket.socket, sink: socket.socket) -> None:
         """A store calls each peer and is then sent that peer's messages, so the called store is their sender."""
         with suppress(OSError):
             while chunk := source.recv(1 << 16):
                 if caller := re.search(rb"X-Server-From: (\w+)", chunk):
                     self._callers[call] = int(caller[1], 16)
                 with self._lock:
-                    if (held := self._held.get((min(call.ends), self._callers.get(call)))) is not None:
+                    if (held := self._held.get((called, self._callers.get(call)))) is not None:
                         held.append((sink, chunk))
                         continue
                 sink.sendall(chunk)
@@ -55,9 +80,14 @@ def deliver(held: list[tuple[socket.socket, bytes]]) -> None:
         sink.sendall(chunk)
 
 
-def test_a_deposed_leader_gives_no_stale_read_when_old_heartbeats_are_answered(start_stores, monkeypatch) -> None:
-    links = PeerLinks()
-    monkeypatch.setattr(Relay, "_carry", staticmethod(links.carry))
+@pytest.fixture
+def links(monkeypatch) -> Iterator[PeerLinks]:
+    with closing(PeerLinks()) as links:
+        monkeypatch.setattr(Relay, "forward", staticmethod(links.forward))
+        yield links
+
+
+def test_a_deposed_leader_gives_no_stale_read_when_old_heartbeats_are_answered(links, start_stores) -> None:
     stores = start_stores(cuttable=True)
     for name in stores.names:  # the guards' own reads would come between those below
         stores.supervisor.kill(name)
