@@ -107,3 +107,8 @@ The settings were chosen on these runs. All the seeds of a drill have the same f
 **`benchmarks/cell_owners.py` at full size gave no result.** After five minutes it had written no record, where the drill takes three and a quarter. A scenario with a cut sends every
 message through the drill's own relay, and that process was at 1.5 cores while a third of the machine idled. That is the likely cause; it was not traced.
 `half-production`, the two `tenth` drills and `million` were not run, nor was any drill without root.
+
+## The second question for a machine of 32 cores
+
+Why does a fifth of the machine idle, which test does each `partial` switch fail, and does the drill pass on 26 cores with faults that nothing was tuned on?
+Only the whole drill shows these, and it needs one machine of 32 cores with nothing else on it.

@@ -28,7 +28,8 @@ from hopsight_lab.network.veths import VethPorts
 from hopsight_lab.network.worker import Turns, fork_worker
 from hopsight_lab.scenario.schema import Event, ProcessFailure, Scenario, parse_event
 
-NICS_PER_WORKER = 20_000  # each counts once, and again for each class; these keep one core about half busy
+NICS_PER_WORKER = 13_000  # each counts once, and again for each class; these keep one core about a third busy
+BUSY_NICS = 10_000  # counted likewise; a prober with more is busy
 SPARE_WORKERS = (
     4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
 )
@@ -45,7 +46,7 @@ class Director:
         probers = [name for name in fabric.prober_names if name in config.probers]
         nics_each = len(fabric.nic_host) * (1 + len(config.probing.classes)) / len(fabric.prober_names)
         spare = min(SPARE_WORKERS, len(os.sched_getaffinity(0)) // (2 * len(probers)))
-        if nics_each > NICS_PER_WORKER / 2:
+        if nics_each > BUSY_NICS:
             spare = min(BUSY_WORKERS, 2 * len(os.sched_getaffinity(0)) // (3 * len(probers)))
         each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
         on_veths = any(prober.uplinks for prober in config.probers.values())
@@ -56,7 +57,7 @@ class Director:
             self._network.set_cut(elsewhere, True)
         self._network.steer(config.analyzers)
         self._network.copy_gap_s = COPY_GAP_S * max(1, len(config.analyzers) / 3)  # each one's trains are shorter
-        is_busy = nics_each > NICS_PER_WORKER / 2
+        is_busy = nics_each > BUSY_NICS
         self._ports: Ports
         if on_veths:
             self._ports = VethPorts(config)
