@@ -127,6 +127,17 @@ def test_a_member_that_drops_every_reply_is_put_on_its_bundle() -> None:
     assert {frozenset((alert.switch, alert.peer)) for alert in record.alerts} == {frozenset(("spine2", "leaf2"))}
 
 
+def test_a_member_that_eats_every_reply_at_the_spine_does_not_get_the_tor_paged_as_a_whole() -> None:
+    fault = {"at": 2, "kind": "loss", "switch": "spine2", "peer": "leaf2", "member": 1, "rate": 1, "eats_mirror": True}
+    record = run_on("parallel-links", 7, fault, seed=7)
+    assert {frozenset((alert.switch, alert.peer)) for alert in record.alerts} == {frozenset(("spine2", "leaf2"))}
+
+
+def test_a_tor_that_takes_a_members_share_of_its_replies_itself_is_paged_as_a_whole() -> None:
+    fault = {"at": 2, "kind": "blackhole", "switch": "leaf2", "direction": "up", "rate": 0.25}
+    assert {(alert.switch, alert.peer) for alert in run_on("parallel-links", 5, fault).alerts} == {("leaf2", None)}
+
+
 def test_a_rack_straight_under_the_top_switches_is_not_called_dead_when_it_may_be_off() -> None:
     events = [{"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}]
     events.append({"at": 3, "kind": "switch_off", "switch": "rail1"})

@@ -13,6 +13,7 @@ from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.known import ANY, Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, weight_of
+from hopsight.localizer.evidence.members import Members
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY, add_crossings, build_places
 from hopsight.localizer.evidence.pods import Pods
@@ -57,6 +58,7 @@ class Evidence:
         self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
+        self.members = Members(site, self.places, self.mirrors.in_view, self.links.ancestors)
         self.unplaced = Unplaced(self.places, now)
         self.cuts = Cuts(site, self.mirrors, now)
         self.twins = Twins(site, self.links, self.places, now)
@@ -75,6 +77,7 @@ class Evidence:
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by = self.mirrors.shares, sent_at + look.seconds
         losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
+        losses = self.members.name(losses, now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by)
         if now - sent_by > SPAN_S and (losses["nic"] >= 0).any():
             nodes = rows["path"]["node"]

@@ -161,6 +161,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= ~went_past_unseen(evidence, weighing) & ~_would_die_on_any_link(evidence, weighing)
     is_sure &= ~may_be_its_probers(site, int(fault["node"]), rows["loss"], weighing.shares)
     is_sure &= ~may_be_of_ended_fault(evidence, weighing)
+    is_sure &= ~evidence.members.may_have_taken(rows["loss"], now)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival

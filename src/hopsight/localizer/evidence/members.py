@@ -1,0 +1,130 @@
+"""Which bundle took whole flows, where no copy shows their next hop.
+
+All of one prober's loopbacks take the same member of a bundle, so they clear none of the others. But routing spreads
+flows over a switch's links, evenly or by their members. If one link passes fewer than its share, by as many as are
+lost, then those were sent its way. If each passes its share, they were lost in the switch. See journal/wirings.md.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+
+from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, PINNED, SORTS, UNMARKED
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
+from hopsight.localizer.evidence.uplinks import count_at
+from hopsight.localizer.tuning import ACTIVE_S, ALERT_ODDS, FEW, RECENT_S, SILENT_S
+from hopsight.plan.site import Site
+from hopsight.topology.graph import LOWER, NONE, UPPER, is_above, ports_of, side_of
+
+MEMORY_S = 2.0  # chosen: holds the 5,000 runs that tell one of 16 cables from the whole switch
+JUDGED_EVERY_S = 0.1  # chosen: a fifth of the time over which the ports' rates are measured
+UNDECIDED = -2  # as a `Choice.port`
+Key = tuple[tuple[int, ...], int]  # the ports that routing chooses among, and a class of traffic
+
+
+@dataclass
+class Choice:
+    """The marked runs that a switch has lately lost where it chooses among some links, and those that crossed each."""
+
+    since: float
+    lost_at: float
+    judged_at: float
+    crossed: np.ndarray  # fading; by ENTERING or LEAVING, and link
+    lost: float = 0.0  # likewise
+    just_lost: float = 0.0  # fading as `Places.recent` does
+    port: int = UNDECIDED  # by which the lost runs left; NONE if by all alike
+    may_be_a_member: bool = True  # or they are too few to be all that one carries
+
+
+class Members:
+    def __init__(self, site: Site, places: Places, in_view: np.ndarray, ancestors: np.ndarray) -> None:
+        self._site, self._places, self._in_view, self._ancestors = site, places, in_view, ancestors
+        self._has_bundles, self._choices = bool(places.is_bundle.any()), dict[Key, Choice]()
+        self._ports_for = lru_cache(maxsize=4096)(self._find_ports)
+
+    def name(self, losses: np.ndarray, now: float) -> np.ndarray:
+        """The same losses, with the far end of such a bundle as their next hop."""
+        for (ports, traffic), those in list(self._by_choice(losses)):
+            choice = self._choices.get((ports, traffic))
+            if not choice or now - choice.lost_at > SILENT_S:
+                choice = self._choices[ports, traffic] = Choice(now, now, now, np.zeros((2, len(ports))))
+            marked = losses[those[losses["flags"][those] & UNMARKED == 0]]
+            choice.just_lost *= math.exp((choice.lost_at - now) / RECENT_S)
+            choice.just_lost, choice.lost_at = choice.just_lost + float(marked["runs"].sum()), now
+            if now - choice.judged_at > JUDGED_EVERY_S:
+                self._judge(choice, np.array(ports), traffic, now)
+            if choice.port >= 0:
+                graph, losses = self._site.graph, losses.copy()
+                peer, side = int(graph.peer[choice.port]), side_of(graph, graph.far_port[choice.port])
+                losses["path"][those, (losses["last"][those] >> 1) + 1] = peer
+                count_at(self._places, self._in_view, peer, side, marked, now)
+        return losses
+
+    def may_have_taken(self, losses: np.ndarray, now: float) -> np.ndarray:
+        """For each loss: whether it lacks a next hop, and a dead member has been shown there or is still to be ruled
+        out. That may take until half the promised time is up; an alert then lists the bundles as another cause."""
+        is_so = np.zeros(len(losses), bool)
+        for key, those in self._by_choice(losses):
+            if choice := self._choices.get(key):
+                is_open = choice.port == UNDECIDED and choice.may_be_a_member and now - choice.since < ACTIVE_S
+                is_so[those] = is_open or choice.port >= 0
+        return is_so
+
+    def _by_choice(self, losses: np.ndarray) -> Iterator[tuple[Key, np.ndarray]]:
+        """The routed runs that were lost whole, by the links that they may have taken next, if any is a bundle."""
+        if not self._has_bundles or not len(losses):
+            return
+        hop, flags, every = losses["last"].astype(int) >> 1, losses["flags"], np.arange(len(losses))
+        nodes, ahead = losses["path"][every, hop], losses["path"][every, np.minimum(hop + 1, losses["hops"] - 1)]
+        is_such = (losses["nic"] >= 0) & (hop >= 0) & (nodes != NONE) & (ahead == NONE)
+        is_such &= losses["together"] == losses["arrived"]
+        is_such &= (flags & (UNMARKED | CORRUPTED) == 0) | (flags == UNMARKED | DEAD_FLOW)
+        tors = np.where(hop < losses["outward_hops"], losses["path"][every, losses["outward_hops"] - 1], NONE)
+        found: dict[Key, list[int]] = {}
+        for at, node, tor, traffic in np.array([every, nodes, tors, losses["traffic"]]).T[is_such].tolist():
+            if ports := self._ports_for(node, tor):
+                found.setdefault((ports, traffic), []).append(at)
+        yield from ((key, np.array(those)) for key, those in found.items())
+
+    def _find_ports(self, node: int, tor: int) -> tuple[int, ...]:
+        """Those that lead to that ToR, or with NONE to the probers. None if there is no choice, or no bundle."""
+        graph = self._site.graph
+        ports = [
+            port
+            for port in ports_of(graph, node, UPPER if tor == NONE else LOWER)
+            if tor == NONE or is_above.py_func(graph, self._ancestors, graph.peer[port], tor)
+        ]
+        return tuple(ports) if len(ports) > 1 and self._places.is_bundle[ports].any() else ()
+
+    def _judge(self, choice: Choice, ports: np.ndarray, traffic: int, now: float) -> None:
+        """An answer stands until the counts speak for another."""
+        places, seconds, choice.judged_at = self._places, now - choice.judged_at, now
+        fade, routed = math.exp(-seconds / MEMORY_S), slice(SORTS * traffic, SORTS * traffic + PINNED)
+        rates = places.rates(places.of_port[ports, 0] + [[ENTERING], [LEAVING]], now)[..., routed, RUNS].sum(axis=-1)
+        choice.crossed = fade * choice.crossed + rates * min(seconds, RECENT_S)
+        choice.lost = fade * choice.lost + choice.just_lost / RECENT_S * min(seconds, RECENT_S)
+        # A link that is shut, or whose far end makes no copies, shows no probe coming the other way either.
+        is_used = choice.crossed[ENTERING] > choice.crossed[ENTERING].max() / (2 * FEW)
+        (returned, passed), cables = choice.crossed[:, is_used], self._site.cables[ports[is_used]]
+        choice.may_be_a_member = bool(2 * cables.sum() * (choice.lost + FEW) > passed.sum())
+        if len(passed) < 2:
+            return
+        odds = np.maximum(*(_odds_of_each(passed, choice.lost, shares) for shares in (np.ones(len(cables)), cables)))
+        *_, second, best = np.argsort(odds)
+        if odds[best] - odds[second] < ALERT_ODDS:
+            return
+        if best == len(passed):
+            choice.port = NONE
+        elif 2 * (1 - returned[best] / returned.max()) < choice.lost / (choice.lost + passed[best]):
+            choice.port = int(ports[is_used][best])  # or it lacks both ways, as with a lossy mirror at its far end
+
+
+def _odds_of_each(passed: np.ndarray, lost: float, weights: np.ndarray) -> np.ndarray:
+    """The log-likelihood of what the links passed: if all the lost runs were one link's, for each; and if they were
+    every link's alike. Routing deals them out by those weights."""
+    sent = passed + lost * np.vstack([np.eye(len(passed)), np.zeros(len(passed))])
+    expected = sent.sum(axis=1, keepdims=True) * weights / weights.sum()
+    return np.asarray(-(sent * np.log((sent + 1e-9) / (expected + 1e-9))).sum(axis=1))
