@@ -9,7 +9,7 @@ BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
 .PHONY: setup runtime demo lint test bench score chaos audit promises fuzz linux-lab netbox store-failures store-search
 
 setup: runtime .venv/dev-installed
-	$(BIN)/hopsight compile --experiments
+	$(BIN)/hopsight compile
 
 runtime: .venv/installed $(BIN)/etcd $(BIN)/etcdctl
 

@@ -15,19 +15,16 @@ from typing import Any
 
 import numpy as np
 import structlog
-from made_up_arms import ArmsFleet
 from made_up_fleet import Fleet, draw_world
 
 from hopsight.base.config import Promise
 from hopsight.base.records import Reason
-from hopsight.cli import warm_up_arms
 from hopsight.cli.warm_up import warm_up_localizer
 from hopsight.cluster.encoding import decode, encode
 from hopsight.cluster.messages import PROBER
 from hopsight.cluster.node import keep_freed_memory
 from hopsight.localizer.cell import site_of
 from hopsight.localizer.cell_peers import CellPeers
-from hopsight.localizer.experiments.experimenter import Experimenter
 from hopsight.localizer.localizer import Localizer
 from hopsight.plan.site import Site
 from hopsight.prober.caps import FOLLOW_UP_S
@@ -53,7 +50,7 @@ class Owner(CellPeers):
         self.ledger, self.reasons = MemoryLedger(agenda, lambda at, seal: None), np.zeros(0, np.uint8)
         self.shared: list[tuple[str, tuple]] = []
         self._orders: list[tuple[str, bytes]] = []
-        self.decider = (Experimenter if site.probing.experiments else Localizer)(site_of(site, cell), self, self, self)
+        self.decider = Localizer(site_of(site, cell), self, self, self)
 
     def tick(self, received: list[tuple[str, tuple]], now: float) -> float:
         """Returns the CPU seconds that it took."""
@@ -84,13 +81,13 @@ class Owner(CellPeers):
         then(getattr(self.ledger, method)(*args))
 
 
-def scenario_with(pods: int, cell_size: int | None, experiments: bool = False) -> Scenario:
+def scenario_with(pods: int, cell_size: int | None) -> Scenario:
     """As in the drills, a fleet of under 200 pods has fewer spines and borders."""
     scenario = load_scenario(SCENARIO)
     shape = {"pods": pods, "spines_per_plane": max(2, min(48, pods * 48 // 200)), "borders": 16 if pods >= 200 else 8}
     scenario.fabric = scenario.fabric.model_copy(update=shape)
     scenario.cluster.probers = max(2, pods // PODS_PER_PROBER)
-    scenario.probing = scenario.probing.model_copy(update={"cell_size": cell_size, "experiments": experiments})
+    scenario.probing = scenario.probing.model_copy(update={"cell_size": cell_size})
     return scenario
 
 
@@ -100,7 +97,7 @@ def measure(scenario: Scenario, seconds: float, seed: int) -> None:
     world, switches = world._replace(most_loss=world.most_loss + 4 * FAULT_RATE), len(site.fabric)
     faulty = random.choice(switches, round(FAULTS_PER_SWITCH_S * switches * seconds), replace=False)
     onsets, background = BOOT + WARM_UP_S + random.uniform(0, seconds, len(faulty)), world.loss[faulty]
-    fleet = ArmsFleet(site, world, random) if site.probing.experiments else Fleet(site, world, random, in_turns=False)
+    fleet = Fleet(site, world, random, in_turns=False)
     agenda, owners = Agenda(BOOT), list[Owner]()
     owners += [Owner(site, cell, fleet, agenda, owners) for cell in range(len(site.cells))]
     cores = np.zeros(len(owners))
@@ -128,13 +125,12 @@ def main() -> None:
     parser.add_argument("--cell-size", type=int, default=2000)
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--experiments", action="store_true", help="turn `probing.experiments` on")
     given = parser.parse_args()
     structlog.configure(logger_factory=structlog.ReturnLoggerFactory())
     keep_freed_memory()
-    warm_up_arms.warm_up_localizer() if given.experiments else warm_up_localizer()
+    warm_up_localizer()
     for pods in given.pods:
-        measure(scenario_with(pods, given.cell_size, given.experiments), given.seconds, given.seed)
+        measure(scenario_with(pods, given.cell_size), given.seconds, given.seed)
 
 
 if __name__ == "__main__":

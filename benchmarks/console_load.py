@@ -33,8 +33,8 @@ from playwright.sync_api import Browser, ViewportSize, sync_playwright
 
 from hopsight.api.counters import COUNTERS
 from hopsight.base.records import Coverage, Notice, Owner, Reason, Tally
-from hopsight.localizer.decider import PUBLISH_S
 from hopsight.localizer.publisher import CELLS_WITH_COUNTERS
+from hopsight.localizer.tuning import PUBLISH_S
 from hopsight.topology.cells import divide
 from hopsight.topology.graph import build_graph
 

@@ -20,11 +20,9 @@ from hopsight.analyzer.join import TRACE
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COUNT, LOST, OVERDUE, PROMPT, QUEUED
-from hopsight.plan.arms import NO_ARMS
 from hopsight.plan.racks import share_of
 from hopsight.plan.rounds import (
     NICS,
-    OF_ARM,
     RACKS,
     SEGMENT,
     STEP_S,
@@ -35,7 +33,6 @@ from hopsight.plan.rounds import (
     key_of,
     port_of,
     step_of,
-    unmarked_points,
 )
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
@@ -73,7 +70,6 @@ class World(NamedTuple):
     busy_share: float
     copies: np.ndarray  # random masks of the copies that come in time
     salt: int
-    arms: np.ndarray = NO_ARMS  # of the round in hand
 
 
 def draw_world(site: Site, scenario: Scenario, random: np.random.Generator) -> World:
@@ -193,7 +189,7 @@ class Fleet:
     def _carried(self, world: World, plan: Plan, now: float, share: float) -> tuple[np.ndarray, messages.Heard]:
         """The traces of its marked probes, and what their prober heard."""
         traces, states = self._traces[: plan.marked], np.zeros(plan.marked, np.uint8)
-        _carry(world._replace(arms=plan.arms), plan.segments, plan.steps, share, now, self._dice(), traces, states)
+        _carry(world, plan.segments, plan.steps, share, now, self._dice(), traces, states)
         self._next_id += len(states)
         return traces, messages.Heard(self._next_id - len(states), states, plan.seconds + LOOK_S, False)
 
@@ -214,7 +210,7 @@ def _uniform(bits):
 def _route(world, row, key, path):
     """Fills in the path, which for a routed probe and for its reply follows from its flow. Returns NIC and hops."""
     graph, levels = world.graph, world.levels
-    nic, hops = aim(graph, world.is_open, world.is_usable, world.arms, row, key, path)
+    nic, hops = aim(graph, world.is_open, world.is_usable, row, key, path)
     if nic < 0:
         return nic, hops
     for leg in range(2):
@@ -282,8 +278,6 @@ def _carry(world, segments, steps, share, now, dice, traces, states):
     """Fills in what the join and the prober would know of each marked probe. `share` is as for `_lost_flows`."""
     path, index, copies = np.zeros(MAX_HOPS, np.int32), 0, 0
     for row in segments:
-        marked = ~unmarked_points(row, world.arms)
-        pinned = signed(world.arms[row["via"]]["hops"]) if row["purpose"] == OF_ARM else 0
         for run in range(row["runs"] if row["marked"] else 0):
             nic, hops = _route(world, row, key_of(row, run), path)
             outward, mirrored, dice = world.levels if nic >= 0 else hops, 0, dice + 1
@@ -300,14 +294,14 @@ def _carry(world, segments, steps, share, now, dice, traces, states):
                 if (is_full and (bits >> 16 & 0xFFFF) < DROP * 0x10000) or (nic >= 0 and world.is_off[nic]):
                     points = min(points, tor + 1)
                 points = min(points, tor + 2) if is_silent else points
-                made = mirrored & marked & (1 << points) - 1
+                made = mirrored & (1 << points) - 1
                 seen = made & world.copies[bits & MASKS - 1]
                 trace["seen"], trace["nic"], trace["outward_hops"], trace["hops"] = seen, nic, outward, hops
                 trace["told"], trace["sequences"][0], trace["sequences"][1] = 0, copies & 0xFF, copies + 1 & 0xFF
                 copies += (made >> tor & 1) + (made >> tor + 1 & 1)
                 trace["clocks"][2 * world.levels - 1] = HELD_TICKS * is_full
                 for hop in range(hops):
-                    is_known = nic < 0 or hop < pinned or outward - 1 <= hop <= outward or seen >> 2 * hop & 3 != 0
+                    is_known = nic < 0 or outward - 1 <= hop <= outward or seen >> 2 * hop & 3 != 0
                     trace["path"][hop] = path[hop] if is_known else NONE
                 states[index] = OVERDUE if is_silent else LOST if points < 2 * hops else QUEUED if is_full else PROMPT
                 index += 1

@@ -1,5 +1,6 @@
 # What the decider that experiments needs to replace the first
 
+**Deleted since, with [the decider by experiments](experiments.md). Commit 2a57ba4d holds the code.**
 It now hands over, pages for groups and for two causes, and gives the missing notices, by code that both deciders share.
 It passes most small drills on real processes, and passed `tenth-production` once. **It still cannot replace the first decider:**
 116 of 685 fixed scenarios fail with it, 27 of them by a wrong statement. [experiments.md](experiments.md) compares the two on held seeds.

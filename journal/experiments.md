@@ -1,7 +1,7 @@
 # Deciding by experiments
 
 A second decider, `localizer/experiments/`, names a switch only when a controlled experiment on that switch shows its loss.
-It is built beside the first, behind `probing.experiments`, and **stays off: it has lost two comparisons on held seeds.**
+It was built beside the first, and **is deleted: it lost two comparisons on held seeds.** Commit 2a57ba4d holds it, and every file named below.
 In the second it paged 94% of `production` faults in time against 88%, with half the copies, but it paged for a sound switch in 2 runs of 126 against none.
 
 ## The problem
@@ -20,7 +20,7 @@ It paged 94.4% in time against 87.7%, but named a sound switch in 3 of 120 runs,
 
 ## The design
 
-[ARCHITECTURE.md](../ARCHITECTURE.md#the-decider-that-experiments) has the parts, and [marks-by-segment.md](marks-by-segment.md) the feed, notices and details.
+That commit's ARCHITECTURE.md has the parts, and [marks-by-segment.md](marks-by-segment.md) the feed, notices and details.
 None of the sketch's false pages was partial loss on a pinned way. Each lay where a twin decides nothing, so each has a control of its own:
 
 | where | the look-alike | its control |

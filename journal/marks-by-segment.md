@@ -1,5 +1,6 @@
 # Marks by segment, and the feed for deciding by experiments
 
+**Deleted since, with [the decider by experiments](experiments.md). Commit 2a57ba4d holds the code.**
 A probe's mark can now begin and end at any layer of IP-in-IP, so only the switches in question copy it.
 Many real switches overwrite the inner DSCP with the outer one. A prober assumes that of every switch until a test shows otherwise.
 All of this is used only with `probing.experiments`; without it, plans, packets and messages are byte for byte as before.

@@ -1,5 +1,5 @@
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
@@ -22,21 +22,6 @@ from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario, Shape
 
 
-def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--experiments", action="store_true", help="turn `probing.experiments` on in every scenario")
-
-
-@pytest.fixture(scope="session", autouse=True)
-def _deciding_core(pytestconfig: pytest.Config) -> Iterator[None]:
-    """So that a test which runs a scenario holds either core to its case."""
-    as_given = vars(Scenario)["system_probing"].fget
-    with pytest.MonkeyPatch.context() as patch:
-        if pytestconfig.getoption("experiments"):
-            changed = property(lambda scenario: as_given(scenario).model_copy(update={"experiments": True}))
-            patch.setattr(Scenario, "system_probing", changed)
-        yield
-
-
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     """Those in known_failures.txt still run, and fail the suite once they pass, so the list stays true."""
     reasons, reason = {}, ""
@@ -47,8 +32,7 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
             reasons[line] = reason
     for item in items:
         if item.nodeid in reasons:
-            is_strict = not config.getoption("experiments")  # the list is of the other core's bugs
-            item.add_marker(pytest.mark.xfail(reason=f"known bug: {reasons[item.nodeid]}", strict=is_strict))
+            item.add_marker(pytest.mark.xfail(reason=f"known bug: {reasons[item.nodeid]}", strict=True))
 
 
 @pytest.fixture(scope="session")

@@ -1,10 +1,8 @@
 # EXP2: By experiments, sound parts are paged
 
-- **State:** open
+- **State:** gone; that decider was deleted. 2a57ba4d holds it and its tests
 - **Kind:** wrong answer
-- **Test:** none yet
 - **Found by:** a sweep of held seeds, and the fixed scenarios
-- **Known issue:** With `probing.experiments`, a link that was just shut can be paged, and so can a sound ToR below dead or lossy leaves. Leave it off.
 
 **How it showed.**
 

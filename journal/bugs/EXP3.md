@@ -1,10 +1,8 @@
 # EXP3: By experiments, a switch with a faulty link reads healthy
 
-- **State:** open
+- **State:** gone; that decider was deleted. 2a57ba4d holds it and its tests
 - **Kind:** wrong answer
-- **Test:** none yet
 - **Found by:** a sweep of held seeds
-- **Known issue:** With `probing.experiments`, a switch with one faulty link can read healthy. Leave it off.
 
 **How it showed.** In `production:8200030`, at 63601c87, for one link of a leaf. That was one run of 126.
 

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (55)
+## Open, or partly fixed (51)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -48,9 +48,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
-| [EXP1](EXP1.md) | By experiments, a black hole or outage on the way up is never paged without IP-in-IP | late or missed | `lab/sim/test_faults_by_experiments.py` |
-| [EXP2](EXP2.md) | By experiments, sound parts are paged | wrong answer | none yet |
-| [EXP3](EXP3.md) | By experiments, a switch with a faulty link reads healthy | wrong answer | none yet |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
@@ -62,7 +59,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | none yet |
 | [OUT11](OUT11.md) | After a restart, a sound ToR is paged for what its policer of IP-in-IP drops | wrong answer | none yet |
 
-## Fixed (607)
+## Fixed (608)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -682,3 +679,11 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | see its file |
 | [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | see its file |
 | [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |
+
+## Gone with the decider by experiments (3)
+
+| ID | bug | kind | test |
+| --- | --- | --- | --- |
+| [EXP1](EXP1.md) | By experiments, a black hole or outage on the way up is never paged without IP-in-IP | late or missed | see its file |
+| [EXP2](EXP2.md) | By experiments, sound parts are paged | wrong answer | see its file |
+| [EXP3](EXP3.md) | By experiments, a switch with a faulty link reads healthy | wrong answer | see its file |

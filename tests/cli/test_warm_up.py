@@ -30,8 +30,8 @@ def compiled() -> set[str]:
     return {f"{loop.__module__}.{loop.__name__}{types}" for loop in cached for types in loop.signatures}
 
 
-def warm_up_and_run(experiments: bool) -> None:
-    from hopsight.cli import warm_up, warm_up_arms
+def warm_up_and_run() -> None:
+    from hopsight.cli import warm_up
     from hopsight.localizer.inference import controls, neighbours
     from hopsight_lab.network import model
     from hopsight_lab.scenario.schema import Scenario
@@ -39,24 +39,21 @@ def warm_up_and_run(experiments: bool) -> None:
 
     warm_up.compile_kernels()
     model.compile_kernels()
-    for role in ("prober", "analyzer", "localizer") if experiments else ():
-        getattr(warm_up_arms, f"warm_up_{role}")()
     warmed_up = compiled()
     for module in (controls, neighbours):  # some of their loops are needed only by rare faults
         loops = (loop for loop in vars(module).values() if isinstance(loop, Dispatcher) and loop.stats.cache_path)
         assert not [loop for loop in loops if not loop.signatures and not loop.__name__.startswith("_")]
-    record = Simulation(Scenario.model_validate(SCENARIO | {"probing": {"experiments": experiments}})).run()
+    record = Simulation(Scenario.model_validate(SCENARIO)).run()
     assert record.alerts, "the run must get as far as deciding"
     assert not (missed := compiled() - warmed_up), "\n".join(sorted(missed))
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("decider", ["rules", "experiments"])
-def test_a_run_with_faults_a_shut_link_and_congestion_compiles_nothing_more(decider):
-    command = [sys.executable, __file__, decider]  # in this process, other tests have compiled
+def test_a_run_with_faults_a_shut_link_and_congestion_compiles_nothing_more():
+    command = [sys.executable, __file__]  # in this process, other tests have compiled
     ran = subprocess.run(command, capture_output=True, text=True)
     assert ran.returncode == 0, ran.stderr
 
 
 if __name__ == "__main__":
-    warm_up_and_run(sys.argv[1] == "experiments")
+    warm_up_and_run()

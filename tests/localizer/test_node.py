@@ -7,9 +7,8 @@ from random import Random
 from hopsight.base.config import Probing, Promise
 from hopsight.cluster.holders import Holders
 from hopsight.cluster.messages import LOCALIZER, PROBER, Resting
-from hopsight.localizer.decider import PASS_S
 from hopsight.localizer.node import LocalizerNode
-from hopsight.localizer.tuning import WINDOW_S
+from hopsight.localizer.tuning import PASS_S, WINDOW_S
 from hopsight.plan.site import Site
 from hopsight.topology.load import build_fabric
 from hopsight_lab.network.clos import topology_of

@@ -11,7 +11,6 @@ import pytest
 from hopsight.api.coverage import Picture, Reading
 from hopsight.base.records import Coverage
 from hopsight.localizer import node, process
-from hopsight.localizer.decider import Decider
 from hopsight.topology.reload import TopologyWatch
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.fleet.growth import grown_scenario
@@ -27,11 +26,10 @@ def interpreter_as_it_was():
     sys.setswitchinterval(interval)
 
 
-@pytest.mark.parametrize("decider", ["Localizer", "Experimenter"])
-def test_an_error_in_the_chosen_decider_starts_it_afresh(tmp_path: Path, monkeypatch, decider: str) -> None:
-    started: list[Decider] = []
+def test_an_error_in_a_decider_starts_it_afresh(tmp_path: Path, monkeypatch) -> None:
+    started: list[node.Localizer] = []
 
-    class Unlucky(getattr(node, decider)):
+    class Unlucky(node.Localizer):
         def tick(self, received, now):
             due = super().tick(received, now)
             started.append(self)
@@ -40,14 +38,13 @@ def test_an_error_in_the_chosen_decider_starts_it_afresh(tmp_path: Path, monkeyp
             signal.raise_signal(signal.SIGTERM)
             return due
 
-    monkeypatch.setattr(node, decider, Unlucky)
+    monkeypatch.setattr(node, "Localizer", Unlucky)
     with closing(Ports()) as ports:
         machines = {"edges": ["127.9.0.1", "127.9.0.2"], "stores": ["127.9.1.1"] * 3, "api": "127.9.2.1"}
         fields = {"scenario": grown_scenario(2, 1, 20, 30, 2, 15, 1), "zero": 0, "secret": "s" * 16, "token": "t"}
         plan = FleetPlan.model_validate(fields | machines | {"first_port": ports.take()})
         config = plan.write_config(tmp_path, "127.9.0.1")
         config.topology.write_text(topology_of(plan.scenario).model_dump_json())
-        config.probing = config.probing.model_copy(update={"experiments": decider == "Experimenter"})
         process.run(config, "analyzer-0")
     assert len(set(started)) == 3
 

@@ -70,7 +70,7 @@ class Join:
         traces = self._ring.claim(first, plan.prober, slot_of(first, plan.round), plan.marked, site.tokens.mask(first))
         if traces is not None:
             _start_traces(
-                site.graph, *site.routing.left(plan.avoided), plan.arms, plan.segments, first,
+                site.graph, *site.routing.left(plan.avoided), plan.segments, first,
                 int(fabric.prober_address[plan.prober]), fabric.nic_address, self._tor_of, traces,
             )  # fmt: skip
         return traces
@@ -91,14 +91,14 @@ class Join:
 
 
 @hot
-def _start_traces(graph, is_open, is_usable, arms, segments, first, home, nic_address, tor_of, traces):
+def _start_traces(graph, is_open, is_usable, segments, first, home, nic_address, tor_of, traces):
     index = 0
     for row in segments:
         for run in range(row["runs"] if row["marked"] else 0):
             trace, key = traces[index], key_of(row, run)
             for hop in range(MAX_HOPS):
                 trace["path"][hop] = NONE
-            nic, layers = aim(graph, is_open, is_usable, arms, row, key, trace["path"])
+            nic, layers = aim(graph, is_open, is_usable, row, key, trace["path"])
             levels = signed(graph.level[tor_of[nic]]) + 1 if nic >= 0 else 0
             if nic >= 0:
                 trace["path"][levels - 1] = trace["path"][levels] = tor_of[nic]

@@ -13,7 +13,7 @@ import numpy as np
 
 from hopsight.analyzer.join import BEATS, is_planned, last_point
 from hopsight.base.jit import hot, signed, step
-from hopsight.plan.rounds import Plan, unmarked_points
+from hopsight.plan.rounds import Plan
 from hopsight.topology.fabric import Fabric, mirrors_egress
 from hopsight.topology.renumbering import Renumbering, carry
 
@@ -58,7 +58,7 @@ class Mirrors:
     def count(self, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, is_baseline: bool, beat: int = -1) -> None:
         """Adds a round to the batch. `beat` is the time now, if copies may still be on their way."""
         fabric, usual = self._fabric, self._baseline if is_baseline else np.zeros(2, np.int64)
-        tables = plan.segments, plan.arms, traces, unanswered
+        tables = plan.segments, traces, unanswered
         _count(self.counts, *tables, fabric.egress, fabric.first_tor, usual, int(beat))
 
     @property
@@ -114,20 +114,19 @@ def _count_run(counts, row, traces, unanswered, start, hop, switch, points, usua
 
 
 @hot
-def _count(counts, segments, arms, traces, unanswered, egress, first_tor, usual, beat):
+def _count(counts, segments, traces, unanswered, egress, first_tor, usual, beat):
     """`usual` gets the small copies that no policer can have taken, which show what the way here loses."""
     start = 0
     for row in segments:
-        marked = ~unmarked_points(row, arms)
         for _ in range(row["runs"] if row["marked"] else 0):
             trace = traces[start]
             hops, outward = signed(trace["hops"]), signed(trace["outward_hops"])
-            if trace["nic"] >= 0 and outward > 1 and marked >> 2 * (outward - 2) & 1:
+            if trace["nic"] >= 0 and outward > 1:
                 _count_run(counts, row, traces, unanswered, start, outward - 2, LEAVES, 1, usual, beat)
             for hop in range(hops):
                 switch = signed(trace["path"][hop])
                 if is_planned(trace, hop) and switch >= first_tor:
-                    points = 1 + 2 * mirrors_egress(egress[switch], hop, outward, hops) & marked >> 2 * hop
+                    points = 1 + 2 * mirrors_egress(egress[switch], hop, outward, hops)
                     _count_run(counts, row, traces, unanswered, start, hop, switch, points, usual, beat)
             start += signed(row["run"])
 

@@ -49,11 +49,11 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
         "payload_bytes": int(probe["payload"]) or None,
         "marked": bool(probe["marked"]),
         "route": [fabric.names[switch] for switch in probe["route"][: probe["hops"]].tolist()],
-        "hops": [hop for path in kept[kept["index"] == index] for hop in _hops(fabric, path, int(probe["unmarked"]))],
+        "hops": [hop for path in kept[kept["index"] == index] for hop in _hops(fabric, path)],
     }
 
 
-def _hops(fabric: Fabric, path: np.void, unmarked: int) -> list[dict]:
+def _hops(fabric: Fabric, path: np.void) -> list[dict]:
     return [
         {
             "switch": fabric.names[switch] if switch >= 0 else None,
@@ -61,7 +61,6 @@ def _hops(fabric: Fabric, path: np.void, unmarked: int) -> list[dict]:
             "ingress": bool(path["seen"] >> 2 * hop & 1),
             "egress": bool(path["seen"] >> 2 * hop & 2),
             "changed": bool(path["changed"] >> 2 * hop & 3),
-            "marked": not unmarked >> hop & 1,
         }
         for hop, switch in enumerate(path["switches"][: path["hops"]].tolist())
     ]

@@ -8,7 +8,6 @@ from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.mirrors import Mirrors
-from hopsight.analyzer.readings import Reader
 from hopsight.cluster.versions import Version
 from hopsight.topology.renumbering import Renumbering
 
@@ -20,7 +19,6 @@ class Tracing:
         self.join: Join = Join(site, counters, beside.join if beside else None)
         self.summarizer, self.mirrors = Summarizer(site), Mirrors(site.fabric)
         self.by_cell = EvidenceByCell(site, self.summarizer)
-        self.reader = Reader(site) if site.probing.experiments else None
         self.bonds = Bonds(site) if site.fabric.has_bonds else None
 
     def take_over(self, old: "Tracing", change: Renumbering) -> None:

@@ -13,8 +13,7 @@ from hopsight.analyzer.mirrors import LEAVES, Counts, copies_large, is_lossy, is
 from hopsight.analyzer.runs import never_got_to_tor, stopped_at_tor
 from hopsight.base.jit import hot, kernel, signed, step
 from hopsight.base.records import Outcome
-from hopsight.plan.arms import NO_ARMS
-from hopsight.plan.rounds import RUN, unmarked_points
+from hopsight.plan.rounds import RUN
 from hopsight.topology.fabric import EGRESS_NONE
 
 # Where the trace of an unanswered, marked probe ends.
@@ -49,7 +48,6 @@ class Round(NamedTuple):
     captured: bool  # every copy that reached an analyzer in time has been joined
     reported_beat: int
     beat: int  # now
-    arms: np.ndarray = NO_ARMS
 
 
 @step
@@ -146,7 +144,6 @@ def _ending_near_host(sent, counts, egress, index, start, stop, later, row):
         return SHORT_OF_HOST
     # If too few probes got as far as the ToR to test its mirror, then those of the switches above it must do.
     is_above = 0 <= to_host - 3 > last and not is_lossy(counts, tor, False)
-    is_above = is_above and not unmarked_points(row, sent.arms) >> to_host - 3 & 1
     is_sure = is_above and _would_have_copied(counts, traces, LEAVES, to_host - 3, start, stop, later, is_large)
     return SHORT_OF_HOST if is_sure else MAYBE_AT_HOST
 

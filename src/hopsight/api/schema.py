@@ -143,7 +143,6 @@ class Hop(BaseModel):
     ingress: bool = Field(description="whether a copy showed it entering")
     egress: bool
     changed: bool = Field(description="a copy showed its payload changed")
-    marked: bool = Field(True, description="false where the probe had no mark, so that no copy was due")
 
 
 class ProbeReport(BaseModel):

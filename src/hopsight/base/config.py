@@ -117,9 +117,6 @@ class Probing(Strict):
     max_rate: int = Field(5_000_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
     delay_samples: int = Field(20_000, ge=0, le=200_000, description="replies a second that each prober times")
     cell_size: int | None = Field(2000, ge=1, description="divide the fabric into cells of so many switches at most")
-    # Halves the mirror copies, and pages more faults in time on plain gear. Off as it makes more false statements than
-    # the other core, and lacks features. Turn it on only to compare the two. journal/experiments.md
-    experiments: bool = Field(False, description="decide by a controlled experiment on each suspect")
 
     @field_validator("classes")
     @classmethod

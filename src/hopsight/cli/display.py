@@ -273,8 +273,7 @@ def _sighting(hop: Hop, only_last: bool) -> str:
     copies = " and ".join(side for side, seen in (("entering", hop.ingress), ("leaving", hop.egress)) if seen)
     if only_last:
         return copies and f"last seen well {copies}"
-    unseen = "no copy" if hop.marked else "not marked here"
-    return (f"seen {copies}" if copies else unseen) + (", payload changed" if hop.changed else "")
+    return (f"seen {copies}" if copies else "no copy") + (", payload changed" if hop.changed else "")
 
 
 def _state(word: str, width: int = 0) -> Text:

@@ -27,7 +27,6 @@ Judge = Annotated[str | None, typer.Option(help="A command that must also exit 0
 Keep = Annotated[bool, typer.Option("--keep", help="Keep the records that passed, too.")]
 # Gains a drill of what production runs. Off because it needs an S3 server and more CPU: 0.84 and 0.87 cores for
 # first.yaml, against 0.74 and 0.77. Turn it on after a change to tokens, TLS or the archive. journal/security.md
-Experiments = Annotated[bool, typer.Option("--experiments", help="With `probing.experiments` on.")]
 Secure = Annotated[bool, typer.Option("--secure", help="With tokens, TLS and an S3 archive.")]
 
 
@@ -36,7 +35,6 @@ def drill(
     scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario, such as drills/first.yaml.")],
     out: Annotated[Path, typer.Option(help="The folder for the record.")],
     seed: Annotated[int | None, typer.Option(min=0, help="In place of the scenario's.")] = None,
-    experiments: Experiments = False,
     secure: Secure = False,
     upgrade_from: Annotated[
         Path | None, typer.Option(help="A compiled checkout. Each node runs that until the scenario restarts it.")
@@ -60,8 +58,6 @@ def drill(
     if upgrade_from and not (upgrade_from / "src" / "hopsight").is_dir():
         raise BadInput(f"{upgrade_from}: is not a checkout of hopsight")
     scenario.seed = scenario.seed if seed is None else seed
-    if experiments:
-        scenario.decide_by_experiments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     columns: list[str | progress.ProgressColumn] = [
         progress.BarColumn(),

@@ -73,13 +73,11 @@ def up(
 
 
 @app.command("compile", rich_help_panel=PANEL)
-def compile_(
-    experiments: Annotated[bool, typer.Option(help="Also those that `probing.experiments` needs.")] = False,
-) -> None:
+def compile_() -> None:
     """Compile the hot loops now, so that no node has to when it starts."""
     from hopsight.cli.kernels import compile_all
 
-    compile_all(experiments)
+    compile_all()
 
 
 def _end_on_signals() -> None:

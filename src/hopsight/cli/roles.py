@@ -35,8 +35,7 @@ def _configuration(config_file: Path, section: str, name: str) -> Config:
 def _run(role: str, module: str, config: Config, name: str) -> None:
     gc.disable()  # loading leaves little garbage, and looking for it would slow every restart
     if role in ("prober", "analyzer", "localizer"):
-        for rehearsals in ["warm_up", *["warm_up_arms"] * config.probing.experiments]:
-            getattr(importlib.import_module(f"hopsight.cli.{rehearsals}"), f"warm_up_{role}")()
+        getattr(importlib.import_module("hopsight.cli.warm_up"), f"warm_up_{role}")()
     run = importlib.import_module(module).run
     gc.freeze()
     gc.enable()

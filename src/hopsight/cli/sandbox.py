@@ -51,7 +51,7 @@ def running(scenario: Scenario) -> Iterator[Cluster]:
     find_program("etcd")  # before the minutes that compiling may take
     try:
         with display.waiting("compiling the hot loops; only the first time is slow"):
-            compile_all(scenario.probing.experiments)
+            compile_all()
         with _claim_folder() as folder, Cluster(scenario, folder, controls=True) as cluster:
             with display.waiting("starting the lab and the cluster") as progress:
                 cluster.wait_until_ready(lambda missing: progress.update(f"waiting: {missing}"))

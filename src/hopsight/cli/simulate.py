@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 
 from hopsight.base.inputs import BadInput
-from hopsight.cli.drill import PANEL, Experiments
+from hopsight.cli.drill import PANEL
 from hopsight.cli.sweep import CPU_LIMIT_S, CpuLimit
 
 if TYPE_CHECKING:
@@ -23,7 +23,6 @@ SHOWN_PER_CHECK = 10
 def simulate(
     scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario file, as for `drill`.")],
     seed: Annotated[int | None, typer.Option(min=0, help="In place of the scenario's.")] = None,
-    experiments: Experiments = False,
 ) -> None:
     """Run a scenario in virtual time, in one process. The same seed always gives the same run."""
     from hopsight_lab.scenario.schema import load_scenario
@@ -32,8 +31,6 @@ def simulate(
 
     scenario = load_scenario(scenario_file)
     scenario.seed = scenario.seed if seed is None else seed
-    if experiments:
-        scenario.decide_by_experiments()
     record = Simulation(scenario).run()
     findings = findings_of(record, CAMPAIGN_CHECKS)
     for line in (*findings.timings, *_problems(findings, SHOWN_PER_CHECK)):

@@ -6,14 +6,13 @@ from typing import Any, NoReturn
 import msgpack
 import numpy as np
 
-from hopsight.cluster import experiments, holders, messages, shared
+from hopsight.cluster import holders, messages, shared
 from hopsight.cluster.dialect import Dialect, Readers
-from hopsight.plan import arms
 
 MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
 # Any NamedTuple or dtype in these modules can travel. Give a new field a default, so that an older node is understood.
-DIALECT = Dialect([messages, holders, shared, experiments, arms])
+DIALECT = Dialect([messages, holders, shared])
 _TUPLE, _ARRAY = "(", "["  # no counter has such a name
 
 

@@ -10,7 +10,6 @@ from typing import Any
 import numpy as np
 
 from hopsight.base.records import Coverage, Reason
-from hopsight.cluster.experiments import ArmOrders, Census, Readings, Unmarked, Unwrapping
 from hopsight.cluster.messages import (
     SORTS,
     TALLIES,
@@ -23,7 +22,7 @@ from hopsight.cluster.messages import (
     Orders,
 )
 from hopsight.cluster.shared import Shared
-from hopsight.plan.rounds import NICS, OF_ARM, RACKS, SWITCHES, Avoided, join, pick
+from hopsight.plan.rounds import NICS, RACKS, SWITCHES, Avoided, join, pick
 from hopsight.topology.graph import NONE, WAYS
 from hopsight.topology.renumbering import Renumbering, carry, remaining, renumbered
 
@@ -57,24 +56,9 @@ def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int
             return _with_rules(message._replace(streams=streams, boosts=boosts), fleet)
         case Shared():
             return _shared(message, fleet)
-        case ArmOrders() if not cell.keeps_all:
-            return _with_rules(message._replace(arms=_arms(message.arms, cell)), cell)
-        case Readings():
-            passages = _passages(message.passages, cell)
-            return message._replace(passages=passages, losses=_lost_probes(message.losses, fleet, cell))
-        case Census():
-            mirrors, reached = _rows(message.mirrors, node=cell.nodes), remaining(cell.nics, message.reached)
-            damaged, passages = _lost_probes(message.damaged, fleet, cell), _passages(message.passages, cell)
-            return message._replace(mirrors=mirrors, damaged=damaged, reached=reached, passages=passages)
-        case Unmarked():
-            tallies = with_paths(_rows(message.tallies, rack=cell.racks, nic=cell.nics), path=cell)
-            return message._replace(tallies=tallies, losses=_lost_probes(message.losses, fleet, cell))
         case BondShares():
             tors = fleet.nodes[message.tors]
             return message._replace(tors=tors[tors != NONE], runs=message.runs[tors != NONE])
-        case Unwrapping():
-            keep, overwrite = (remaining(fleet.nodes, switches) for switches in (message.keep, message.overwrite))
-            return message._replace(keep=keep, overwrite=overwrite)
     return message
 
 
@@ -110,7 +94,7 @@ def renumber_segments(change: Renumbering, segments: np.ndarray) -> np.ndarray:
             items = remaining(table, np.arange(first[row], first[row] + span[row]))
             first[row], span[row] = (items.min(), np.ptp(items) + 1) if len(items) else (NONE, 1)
         first[is_single] = renumbered(table, first[is_single])
-    has_port = (via != NONE) & (segments["purpose"] != OF_ARM)
+    has_port = via != NONE
     via[has_port] = renumbered(change.ports, via[has_port])
     return np.asarray((first != NONE) & ~(has_port & (via == NONE)))
 
@@ -171,31 +155,13 @@ def _baseline(baseline: Baseline, cell: Renumbering, classes: int) -> Baseline:
     )
 
 
-def _with_rules(orders: Orders | ArmOrders, change: Renumbering) -> tuple:
+def _with_rules(orders: Orders, change: Renumbering) -> Orders:
     tables = zip((change.ports, change.nodes, change.nodes), orders.avoided, strict=True)
     limits = ((change.racks.item(rack), rate) for rack, rate in orders.limited_racks)
     return orders._replace(
         avoided=Avoided(*(tuple(remaining(table, numbers).tolist()) for table, numbers in tables)),
         limited_racks=tuple(limit for limit in limits if limit[0] != NONE),
     )
-
-
-def _arms(arms: np.ndarray, cell: Renumbering) -> np.ndarray:
-    arms = join([with_paths(arms, route=cell)])
-    for kind, table in ((NICS, cell.nics), (RACKS, cell.racks)):
-        is_of_kind = arms["kind"] == kind
-        arms["first"][is_of_kind] = renumbered(table, arms["first"][is_of_kind])
-    return pick(arms, (arms["kind"] == SWITCHES) | (arms["first"] != NONE))
-
-
-def _passages(passages: np.ndarray, cell: Renumbering) -> np.ndarray:
-    tables = dict.fromkeys(("behind", "node", "ahead"), cell.nodes)
-    ways = np.column_stack([passages[name] for name in tables])
-    return _rows(pick(passages, ~cell.lacks_a_link_of(ways)), rack=cell.racks, nic=cell.nics, **tables)
-
-
-def _lost_probes(losses: np.ndarray, fleet: Renumbering, cell: Renumbering) -> np.ndarray:
-    return with_paths(_rows(losses, fleet_nic=fleet.nics, nic=cell.nics), fleet_path=fleet, path=cell)
 
 
 def _shared(shared: Shared, fleet: Renumbering) -> Shared:

@@ -18,12 +18,11 @@ from hopsight.cluster.messages import LedgerClient, Peers, Watching, aged
 from hopsight.cluster.versions import Version, Versions
 from hopsight.localizer.cell import site_of
 from hopsight.localizer.cell_peers import CellPeers
-from hopsight.localizer.decider import PASS_S, PUBLISH_S, Decider
-from hopsight.localizer.experiments.experimenter import Experimenter
 from hopsight.localizer.fence import CellLedgerClient, Tenure
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
 from hopsight.localizer.seat import LEARNING_S, Seat, SeatLedgerClient
+from hopsight.localizer.tuning import PASS_S, PUBLISH_S
 from hopsight.plan.site import Site
 
 FIRST_REST_S, LONGEST_REST_S = 0.05, 5.0  # from the sixth error in a row, long enough for a standby to take over
@@ -39,13 +38,13 @@ class HeldCell:
 
     def __init__(self, tenure: Tenure) -> None:
         self.number, self.tenure = tenure.owner.cell, tenure
-        self.seated: list[tuple[Seat, Decider]] = []  # its decider, and then any successor
+        self.seated: list[tuple[Seat, Localizer]] = []  # its decider, and then any successor
         self.received: list[tuple[str, tuple, float, Version]] = []  # each with the time at which it came
         self.due_at = self.started_at = self.rests_until = self._charged_at = -math.inf
         self._rest_s, self._spent_s = FIRST_REST_S, 0.0
 
     @property
-    def decider(self) -> Decider | None:
+    def decider(self) -> Localizer | None:
         return self.seated[0][1] if self.seated else None
 
     def spent_s(self, now: float) -> float:
@@ -68,7 +67,7 @@ class LocalizerNode:
         peers: Peers,
         ledger_client: LedgerClient,
         alerts_client: LedgerClient,
-        decider: Callable[..., Decider] | None = None,
+        decider: Callable[..., Localizer] | None = None,
         stopwatch: Callable[[], float] = float,
         survives_errors: bool = False,
         versions: Versions | None = None,
@@ -76,7 +75,7 @@ class LocalizerNode:
         """`alerts_client` keeps alerts from queueing behind coverage. The defaults are a simulation's:
         computing takes no time, and an exception ends the run."""
         self._site, self._peers, self._ledger_clients = site, peers, (ledger_client, alerts_client)
-        self._new_decider: Callable[..., Decider] = decider or (Experimenter if site.probing.experiments else Localizer)
+        self._new_decider: Callable[..., Localizer] = decider or Localizer
         self._stopwatch, self._survives_errors = stopwatch, survives_errors
         self._holders = Holders(peers, len(site.cells))
         self._share = Share(peers, self._holders, len(site.cells))
@@ -173,7 +172,7 @@ class LocalizerNode:
             for ledger_client in self._ledger_clients
         ]
         own = site_of(site, cell.number)
-        decider: Decider = self._new_decider(own, peers, *ledger_clients, self.counters, seat.owns, cell.tenure.renew)
+        decider: Localizer = self._new_decider(own, peers, *ledger_clients, self.counters, seat.owns, cell.tenure.renew)
         seat.is_learning, decider.may_lead = bool(cell.seated), not cell.seated
         cell.seated.append((seat, decider))
 

@@ -14,7 +14,6 @@ CENSUS_SLACK = 1.01  # measured: for the slices that a busy prober skips
 FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
 MARKED_PER_SWITCH, LEAST_MARKED = 32, 250_000  # measured: the fleet's follow-up, a second (journal/suspects-at-size.md)
-ARM_SAVING = 2.5  # derived: a probe that is marked all along makes so many times the copies that an arm's does
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 
 # A marked probe that is large, or a loopback, costs the analyzers several times as much as another.
@@ -124,7 +123,7 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     )
     promised = classes * (needed * racks + large_zigzags.sum() + small_zigzags.sum() + short_zigzags.sum())
     faster = classes * ((probing.headroom - 1) * needed * racks + (most_zigzags - small_zigzags).sum())
-    marked = max(LEAST_MARKED, MARKED_PER_SWITCH * len(fabric) * (ARM_SAVING if probing.experiments else 1))
+    marked = max(LEAST_MARKED, MARKED_PER_SWITCH * len(fabric))
 
     least_follow_up = min(FOLLOW_UP_SHARE * spare, 4 * marked)
     share = min(1.0, (spare - least_follow_up) / promised)

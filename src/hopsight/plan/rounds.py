@@ -1,6 +1,6 @@
 """A round's plan: a few rows from which any machine can work out every probe in it."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from itertools import accumulate
 from typing import NamedTuple
@@ -10,7 +10,6 @@ import numpy as np
 
 from hopsight.base.jit import hot, signed, step
 from hopsight.base.versions import VERSION, fields_of, read_rows
-from hopsight.plan.arms import ARM, LONGEST_RUN, NO_ARMS
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
 from hopsight.topology.reach import open_below_tops, reach_of
@@ -21,8 +20,8 @@ from hopsight.wire.probe import ID_BYTES, IP_BYTES, MAX_PAYLOAD
 # What a segment's items are. Probes to NICs and racks are routed as any packet is; the others are loopbacks.
 NICS, RACKS, SWITCHES = range(3)
 # Why it is sent. A boost tests again where a probe was lost. A repeat is a lost probe's flow again, marked, to learn
-# its path. Follow-up is what the localizer asks for. So is an arm, whose `via` is its row in `Plan.arms`.
-BASELINE, BOOST, REPEAT, FOLLOW_UP, OF_ARM = range(5)
+# its path. Follow-up is what the localizer asks for.
+BASELINE, BOOST, REPEAT, FOLLOW_UP = range(4)
 OPEN_TO_ORDERS, OPEN_TO_ALL = 1, 2  # a port or a switch, for loopbacks
 LOWEST_PORT = 16384
 # Probes are spread over steps, so that short outages meet them. Each step costs a system call for each size of packet,
@@ -56,7 +55,7 @@ SEGMENT = np.dtype(
     ],
     align=True,
 )
-# `nic` is NONE for a loopback. `hops` is 0 for the others, unless they are an arm's.
+# `nic` is NONE for a loopback. `hops` is 0 for the others.
 PROBE = np.dtype(
     [
         ("nic", "i4"),
@@ -65,14 +64,13 @@ PROBE = np.dtype(
         ("marked", "u1"),
         ("dscp", "u1"),
         ("hops", "u1"),
-        ("unmarked", "u4"),  # as in ARM
         ("route", "i4", MAX_HOPS),
     ],
     align=True,
 )
-_ROW_BYTES = SEGMENT.itemsize, ARM.itemsize
-# A stored plan from before there were versions is a list of these, and has no arms.
-_LISTED, _LISTED_ROW_BYTES = ("prober", "segments", "steps", "avoided", "round", "topology", "rounds"), (40, 0)
+_ROW_BYTES = (SEGMENT.itemsize,)
+# A stored plan from before there were versions is a list of these.
+_LISTED, _LISTED_ROW_BYTES = ("prober", "segments", "steps", "avoided", "round", "topology", "rounds"), (40,)
 
 
 def segment(
@@ -82,16 +80,6 @@ def segment(
 ) -> tuple:  # fmt: skip
     """A row of SEGMENT. The prober fills in its `dscp`."""
     return kind, purpose, marked, traffic, 0, large, run, 1, visits, every, port, runs, first, span, via, NONE, key
-
-
-def segments_of(arms: np.ndarray) -> np.ndarray:
-    """One for each, with its `runs` still to be filled in."""
-    rows = np.zeros(len(arms), SEGMENT)
-    for name in ("kind", "marked", "traffic", "large", "run", "every", "port"):
-        rows[name] = arms[name]
-    rows["first"] = np.where(arms["kind"] == SWITCHES, arms["route"][:, 0], arms["first"])
-    rows["purpose"], rows["via"], rows["stride"], rows["span"] = OF_ARM, np.arange(len(arms)), 1, 1
-    return rows
 
 
 def join(tables: list[np.ndarray]) -> np.ndarray:
@@ -156,7 +144,6 @@ class Plan:
     topology: int = 0  # the fingerprint of the fabric that its numbers refer to; 0 for any
     rounds: tuple["Plan", ...] = ()
     is_old: bool = False  # made by the version before, which drew hosts, ports and routes otherwise. It is only read
-    arms: np.ndarray = field(default_factory=lambda: NO_ARMS)  # ARM
 
     @classmethod
     def of(cls, prober: int, rows: list[tuple]) -> "Plan":
@@ -202,14 +189,14 @@ class Plan:
             if plan.is_old:
                 _expand_old(routing.graph, plan.segments, ends, within, found)
             else:
-                _expand(routing.graph, *routing.left(plan.avoided), plan.segments, plan.arms, ends, within, found)
+                _expand(routing.graph, *routing.left(plan.avoided), plan.segments, ends, within, found)
             out[mine] = found
         return out
 
     def encode(self) -> bytes:
-        """SEGMENT and ARM can gain columns only at their ends, since stored rows are read by their length."""
+        """SEGMENT can gain columns only at its end, since stored rows are read by their length."""
         fields = {"version": VERSION, "prober": self.prober, "steps": self.steps, "round": self.round}
-        tables = {"segments": self.segments.tobytes(), "arms": self.arms.tobytes(), "row_bytes": _ROW_BYTES}
+        tables = {"segments": self.segments.tobytes(), "row_bytes": _ROW_BYTES}
         rest = {"topology": self.topology, "avoided": self.avoided, "rounds": [plan.encode() for plan in self.rounds]}
         return msgpack.packb({**fields, **tables, **rest})
 
@@ -217,13 +204,12 @@ class Plan:
     def decode(cls, encoded: bytes) -> "Plan":
         """Raises NewerRecord."""
         fields = fields_of(msgpack.unpackb(encoded, use_list=False), _LISTED)
-        segment_bytes, arm_bytes, *_ = fields.get("row_bytes", _LISTED_ROW_BYTES)
+        segment_bytes, *_ = fields.get("row_bytes", _LISTED_ROW_BYTES)
         rows, avoided = read_rows(fields["segments"], segment_bytes, SEGMENT), fields["avoided"][: len(Avoided._fields)]
         if is_old := "version" not in fields and len(avoided) == 2:  # as the first release listed them
             avoided, rows["via"] = (), NONE  # its ports had other numbers
-        arms = read_rows(fields["arms"], arm_bytes, ARM) if fields.get("arms") else NO_ARMS
         rounds, numbers = tuple(map(cls.decode, fields["rounds"])), (fields["round"], fields["topology"])
-        return cls(fields["prober"], rows, fields["steps"], Avoided(*avoided), *numbers, rounds, is_old, arms)
+        return cls(fields["prober"], rows, fields["steps"], Avoided(*avoided), *numbers, rounds, is_old)
 
     def fits(self, fabric: Fabric, graph: Graph) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""
@@ -233,39 +219,16 @@ class Plan:
         return (
             self.steps > 0
             and all(0 <= min(numbers) and max(numbers) < limit for numbers, limit in lists if numbers)  # noqa: SIM300
-            and _fits(graph, len(fabric), self.segments, self.arms)
+            and _fits(graph, len(fabric), self.segments)
             and all(plan.fits(fabric, graph) for plan in self.rounds)
         )
-
-
-def side_by_side(plans: list[Plan]) -> tuple[np.ndarray, np.ndarray]:
-    """Their segments as one table, and their arms as another."""
-    segments, start, arms = join([plan.segments for plan in plans]), 0, NO_ARMS
-    for plan in plans:
-        own, start = segments[start : start + len(plan.segments)], start + len(plan.segments)
-        if len(plan.arms):
-            own["via"] += len(arms) * (own["purpose"] == OF_ARM)
-            arms = join([arms, plan.arms])
-    return segments, arms
 
 
 _most_visits = step(most_visits)
 
 
-@step
-def route_fits(graph, switches, arm, kind):
-    """A loopback's begins and ends at a top switch. Any other goes straight down."""
-    hops, route = signed(arm["hops"]), arm["route"]
-    if hops > MAX_HOPS or (kind == SWITCHES and not hops):
-        return False
-    for hop in range(hops):
-        if not 0 <= route[hop] < switches or (kind != SWITCHES and graph.level[route[hop]] != hop):
-            return False
-    return kind != SWITCHES or graph.level[route[0]] == graph.level[route[hops - 1]] == 0
-
-
 @hot
-def _fits(graph, switches, segments, arms):
+def _fits(graph, switches, segments):
     may_be_marked = True
     for row in segments:
         kind, first, last = row["kind"], signed(row["first"]), signed(row["first"]) + signed(row["span"]) - 1
@@ -274,11 +237,7 @@ def _fits(graph, switches, segments, arms):
             return False
         if row["every"] not in (1, 2, EVERY_MS, THRIFTY, SELDOM):
             return False
-        if row["purpose"] == OF_ARM:
-            is_listed = 0 <= row["via"] < len(arms) and row["run"] <= LONGEST_RUN
-            if not (is_listed and route_fits(graph, switches, arms[row["via"]], kind)):
-                return False
-        elif not NONE <= row["via"] < len(graph.peer):
+        if not NONE <= row["via"] < len(graph.peer):
             return False
         elif kind == SWITCHES:
             level, visits = graph.level[first], signed(row["visits"])
@@ -386,35 +345,9 @@ def is_counted(row):
 
 
 @step
-def unmarked_layers(row, arms):
-    """Those that lack the segment's `dscp`, a bit for each."""
-    return signed(arms[row["via"]]["unmarked"]) if row["purpose"] == OF_ARM else 0
-
-
-@step
-def unmarked_points(row, arms):
-    """The mirror points that are not to copy the segment's probes: bit 2h is hop h's ingress, and 2h + 1 its egress."""
-    layers, points = unmarked_layers(row, arms), 0
-    for layer in range(MAX_HOPS + 1 if layers else 0):
-        points |= (layers >> layer & 1) * (3 << 2 * layer >> 1)
-    return points
-
-
-@step
-def dscp_of(row, arms, layer):
-    return signed(arms[row["via"]]["plain_dscp"] if unmarked_layers(row, arms) >> layer & 1 else row["dscp"])
-
-
-@step
-def aim(graph, is_open, is_usable, arms, row, key, route):
-    """A run's NIC, or NONE for a loopback; and the length of its route, which is filled in. Of the probes to a NIC,
-    only an arm may have one."""
+def aim(graph, is_open, is_usable, row, key, route):
+    """A run's NIC, or NONE for a loopback; and the length of its route, which is filled in."""
     item = item_of(graph, is_usable, row, key)
-    if row["purpose"] == OF_ARM:
-        arm = arms[row["via"]]
-        for hop in range(arm["hops"]):
-            route[hop] = arm["route"][hop]
-        return signed(NONE) if row["kind"] == SWITCHES else item, signed(arm["hops"])
     if row["kind"] != SWITCHES:
         return item, 0
     return NONE, walk(graph, is_open, _openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
@@ -432,18 +365,18 @@ def _aim_at_racks(rack_start, first, span, key, nics):
 
 
 @step
-def aim_runs(graph, is_open, is_usable, arms, row, key, nics, routes, bits):
+def aim_runs(graph, is_open, is_usable, row, key, nics, routes, bits):
     """As `aim`, for one run after another: their `nics` and `routes`. Returns the length of each route."""
-    if row["kind"] == RACKS and row["stride"] == 1 and row["purpose"] != OF_ARM:
+    if row["kind"] == RACKS and row["stride"] == 1:
         _aim_at_racks(graph.rack_start, signed(row["first"]), signed(row["span"]), key, nics[: len(routes)])
         return 0
-    are_zigzags = row["kind"] == SWITCHES and row["visits"] > 0 and row["via"] == NONE and row["purpose"] != OF_ARM
+    are_zigzags = row["kind"] == SWITCHES and row["visits"] > 0 and row["via"] == NONE
     level, hops = signed(graph.level[row["first"] * are_zigzags]), 0
     for run in range(len(routes)):
         if are_zigzags:
             nics[run], routes[run, level], bits[run] = NONE, item_of(graph, is_usable, row, key), bits_of(key)
         else:
-            nics[run], hops = aim(graph, is_open, is_usable, arms, row, key, routes[run])
+            nics[run], hops = aim(graph, is_open, is_usable, row, key, routes[run])
         key += signed(row["stride"])
     if are_zigzags:
         return walk_zigzags(graph, is_open, _openness(row), level, signed(row["visits"]), routes, bits)
@@ -451,15 +384,15 @@ def aim_runs(graph, is_open, is_usable, arms, row, key, nics, routes, bits):
 
 
 @hot
-def _expand(graph, is_open, is_usable, segments, arms, ends, indexes, out):
+def _expand(graph, is_open, is_usable, segments, ends, indexes, out):
     for at in range(len(indexes)):
         number = np.searchsorted(ends, indexes[at], side="right")
         row, probe = segments[number], out[at]
         back, place = divmod(indexes[at] - ends[number], signed(row["run"]))
         key = key_of(row, signed(row["runs"]) + back)
-        probe["nic"], hops = aim(graph, is_open, is_usable, arms, row, key, probe["route"])
+        probe["nic"], hops = aim(graph, is_open, is_usable, row, key, probe["route"])
         probe["port"], probe["payload"], probe["hops"] = port_of(row, key, place), payload_of(row, hops), hops
-        probe["marked"], probe["dscp"], probe["unmarked"] = row["marked"], row["dscp"], unmarked_layers(row, arms)
+        probe["marked"], probe["dscp"] = row["marked"], row["dscp"]
 
 
 def _expand_old(graph: Graph, segments: np.ndarray, ends: np.ndarray, indexes: np.ndarray, out: np.ndarray) -> None:

@@ -55,8 +55,7 @@ class Site:
         """What goes into that besides the topology. It is the same for all versions that nodes can change between."""
         cells = [len(self.cells), self.probing.cell_size] * (len(self.cells) > 1)
         probes = self.probing.port, [(traffic.dscp, traffic.mark) for traffic in self.probing.classes.values()]
-        core = ["experiments"] * self.probing.experiments
-        return zlib.crc32(repr((*probes, *cells, *core)).encode())
+        return zlib.crc32(repr((*probes, *cells)).encode())
 
     @cached_property
     def cells(self) -> Cells:

@@ -7,7 +7,6 @@ import numpy as np
 from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import COUNT, SORTS, cell_of
 from hopsight.cluster.translation import segments_in
-from hopsight.plan.arms import NO_ARMS
 from hopsight.plan.rounds import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, aim, join, pick
 from hopsight.plan.site import Site
 from hopsight.prober.tuning import (
@@ -114,14 +113,14 @@ def crossings_of(
     site: Site, segments: np.ndarray, looped_share: float = 1.0, avoided: Avoided = NOTHING_AVOIDED
 ) -> np.ndarray:
     """The `crossings` of messages.Boosted. `looped_share` is the share of lost loopbacks that would be followed up."""
-    routing, shares = (site.graph, *site.routing.left(avoided), NO_ARMS), (1.0, ROUTE_CREDIT * site.rates.is_busy)
+    routing, shares = (site.graph, *site.routing.left(avoided)), (1.0, ROUTE_CREDIT * site.rates.is_busy)
     return _crossings(
         *routing, site.fabric.first_tor, site.rack_of, segments, site.classes, *(looped_share * it for it in shares)
     )
 
 
 @kernel
-def _crossings(graph, is_open, is_usable, arms, first_tor, rack_of, segments, classes, looped_share, route_share):
+def _crossings(graph, is_open, is_usable, first_tor, rack_of, segments, classes, looped_share, route_share):
     """A ToR's top-up takes a new route each time. Of a route's boost, only `route_share` is counted."""
     found, filled, route = np.zeros(MAX_HOPS // 2 * len(segments), COUNT), 0, np.zeros(MAX_HOPS, np.int32)
     for row in segments:
@@ -137,7 +136,7 @@ def _crossings(graph, is_open, is_usable, arms, first_tor, rack_of, segments, cl
             found[filled]["probes"], filled = row["runs"] * looped_share, filled + 1
         elif row["purpose"] == BOOST and not (row["stride"] or row["marked"]) and route_share:
             cell = cell_of(row["traffic"], True, row["large"] != 0)
-            for node in route[: aim(graph, is_open, is_usable, arms, row, signed(row["key"]), route)[1]]:
+            for node in route[: aim(graph, is_open, is_usable, row, signed(row["key"]), route)[1]]:
                 if node >= first_tor:
                     found[filled]["key"] = (node * WAYS + BOUNCE) * classes * SORTS + cell
                     found[filled]["probes"], filled = row["runs"] * route_share, filled + 1

@@ -97,7 +97,7 @@ class Delays:
     def time(self, sent: Round, indexes: np.ndarray, arrivals: np.ndarray) -> None:
         site, plan = self._site, sent.plan
         _time(
-            site.graph, *site.routing.left(plan.avoided), plan.arms, plan.segments, np.cumsum(plan.counts), sent.rows,
+            site.graph, *site.routing.left(plan.avoided), plan.segments, np.cumsum(plan.counts), sent.rows,
             indexes.astype(np.int64), arrivals, self._slices, self._ended_at, self._first_reply, site.rack_of,
             self._counts, self._ports, self._witnesses, self._totals, self._route, self._node, self._quick_s,
         )  # fmt: skip
@@ -151,7 +151,7 @@ def _quantile_s(below: np.ndarray, share: float) -> np.ndarray:
 
 @hot
 def _time(
-    graph, is_open, is_usable, arms, segments, ends, rows, indexes, arrivals, slices, ended_at, first_reply, rack_of,
+    graph, is_open, is_usable, segments, ends, rows, indexes, arrivals, slices, ended_at, first_reply, rack_of,
     counts, ports, witnesses, totals, route, prober, quick_s,
 ):  # fmt: skip
     """A round trip counts from when its probe was due, so only the slices that left on time give one. A loopback is
@@ -171,7 +171,7 @@ def _time(
         is_quick, lag_s = trip_s < quick_s, at - first_reply[step]
         if nic < 0 and quick_s and (is_quick or lag_s > QUEUE_S):
             key = key_of(row, signed(row["runs"]) + (index - ends[number]) // signed(row["run"]))
-            hops = aim(graph, is_open, is_usable, arms, row, key, route)[1]
+            hops = aim(graph, is_open, is_usable, row, key, route)[1]
             _note_route(graph, route[:hops], prober, row["traffic"], at, is_quick, lag_s, ports, witnesses, totals[0])
 
 

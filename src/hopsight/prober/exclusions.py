@@ -5,12 +5,10 @@ from functools import lru_cache
 import numpy as np
 
 from hopsight.cluster.messages import Orders
-from hopsight.plan.arms import NO_ARMS
 from hopsight.plan.restriction import Restriction
-from hopsight.plan.rounds import OF_ARM, SWITCHES, Avoided, pick
+from hopsight.plan.rounds import SWITCHES, Avoided, pick
 from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE
-from hopsight.topology.routes import MAX_HOPS
 
 
 class Exclusions:
@@ -27,16 +25,14 @@ class Exclusions:
         streams, boosts = (self.allowed(segments, avoided) for segments in (orders.streams, orders.boosts))
         return orders._replace(avoided=avoided, streams=streams, boosts=boosts)
 
-    def allowed(self, segments: np.ndarray, avoided: Avoided, arms: np.ndarray = NO_ARMS) -> np.ndarray:
+    def allowed(self, segments: np.ndarray, avoided: Avoided) -> np.ndarray:
         """Without those that are for something excluded, or that have no way round it. `avoided` is from `orders`."""
         if not self._restriction.gates:
             return segments
         kind, first, via = segments["kind"], segments["first"], segments["via"]
-        is_routed, is_arm = kind != SWITCHES, segments["purpose"] == OF_ARM
+        is_routed = kind != SWITCHES
         is_barred = is_routed & (self._restriction.rack_limit[self._site.racks_of(segments) * is_routed] == 0)
-        is_hop = np.arange(MAX_HOPS) < arms["hops"][:, None]
-        is_barred[is_arm] |= (self._is_excluded[arms["route"] * is_hop] & is_hop).any(axis=1)[via[is_arm]]
-        looped = np.flatnonzero(~is_routed & ~is_arm)
+        looped = np.flatnonzero(~is_routed)
         start, stop, via = first[looped], first[looped] + segments["span"][looped], via[looped]
         excluded, dead_ends = (counts[stop] - counts[start] for counts in self._counts(avoided))
         leads_out = (via != NONE) & self._is_excluded[self._site.graph.peer[via].clip(max=self._site.nodes)]

@@ -65,7 +65,7 @@ class OrderBook:
         """With the boosts that have come since the last call. The prober is blind only if every cell is."""
         every = [each.orders for each in self._standing.values()]
         fresh = [each.orders for each in self._standing.values() if not each.has_lapsed]
-        most = fair_share([orders.total for orders in fresh], self._site.rates.marked)
+        most = _fair_share([orders.total for orders in fresh], self._site.rates.marked)
         boosts, self._boosts = join([NO_SEGMENTS, *self._boosts]), []
         lists = zip(*(orders.avoided for orders in every), strict=True)
         return Orders(
@@ -92,7 +92,7 @@ def _differ(old: Orders, new: Orders) -> bool:
     return bool(len(old.streams) or len(new.streams) or len(new.boosts)) or rules[0] != rules[1]
 
 
-def fair_share(totals: list[float], allowance: float) -> float:
+def _fair_share(totals: list[float], allowance: float) -> float:
     """The most that any one cell may have. What a cell does not use goes to the others in equal parts."""
     for served, total in enumerate(sorted(totals)):
         if total * (len(totals) - served) > allowance:

@@ -9,7 +9,6 @@ from hopsight.plan.site import Site
 from hopsight.prober.baseline import BaselinePlanner
 from hopsight.prober.bonds import BondCredit
 from hopsight.prober.by_cell import ReportsByCell
-from hopsight.prober.experiments import Experiments
 from hopsight.prober.losses import LossDetector
 from hopsight.topology.renumbering import Renumbering
 
@@ -17,17 +16,13 @@ from hopsight.topology.renumbering import Renumbering
 class Prepared(NamedTuple):
     baseline: BaselinePlanner
     by_cell: ReportsByCell
-    experiments: Experiments | None
     shares: RackShares
     bonds: BondCredit | None
 
     @classmethod
     def of(cls, site: Site, prober: int, seed: int) -> "Prepared":
-        experiments = Experiments(site, prober) if site.probing.experiments else None
         bonds = BondCredit(site) if site.fabric.has_bonds else None
-        return cls(
-            BaselinePlanner(site, Random(seed), prober), ReportsByCell(site), experiments, RackShares(site), bonds
-        )
+        return cls(BaselinePlanner(site, Random(seed), prober), ReportsByCell(site), RackShares(site), bonds)
 
 
 class Former(NamedTuple):

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight.plan.rounds import OF_ARM, OPEN_TO_ALL, SWITCHES, Avoided, pick
+from hopsight.plan.rounds import OPEN_TO_ALL, SWITCHES, Avoided, pick
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
 from hopsight.topology.reach import open_below_tops, reach_of
@@ -27,7 +27,7 @@ class Reach:
         if self._is_whole:
             return is_mine, senders
         can = np.asarray(self._reached[:, self._named_in(rows)].all(axis=1))
-        is_private = _is_drawn(rows) & (rows["span"] == 1) & ~can.all(axis=0)
+        is_private = (rows["kind"] == SWITCHES) & (rows["span"] == 1) & ~can.all(axis=0)
         return np.where(is_private, can[self._prober], is_mine), np.where(is_private, can.sum(axis=0).clip(1), senders)
 
     def sendable(self, rows: np.ndarray, avoided: Avoided) -> np.ndarray:
@@ -36,20 +36,16 @@ class Reach:
             return rows
         has_way_home = open_below_tops(self._graph, np.array(avoided.switches, np.int64))[1]
         is_own = self._reached[self._prober] & (has_way_home | (self._graph.level == 0))
-        is_sendable = ~_is_drawn(rows) | is_own[self._named_in(rows)].all(axis=0)
+        is_loopback = rows["kind"] == SWITCHES
+        is_sendable = ~is_loopback | is_own[self._named_in(rows)].all(axis=0)
         is_usable = self._routing.left(avoided)[1] == OPEN_TO_ALL
-        for at in np.flatnonzero(_is_drawn(rows) & (rows["span"] > 1)):  # it takes any of its span if none is usable
+        for at in np.flatnonzero(is_loopback & (rows["span"] > 1)):  # it takes any of its span if none is usable
             is_sendable[at] = is_usable[rows["first"][at] :][: rows["span"][at]].any() and rows["via"][at] == NONE
         return pick(rows, is_sendable)
 
     def _named_in(self, rows: np.ndarray) -> np.ndarray:
         """For each loopback: its first switch, and both ends of the link that it must take."""
-        graph, is_drawn = self._graph, _is_drawn(rows)
+        graph, is_drawn = self._graph, (rows["kind"] == SWITCHES)
         first, via = rows["first"] * is_drawn, np.where(is_drawn, rows["via"], NONE)
         ends = np.where(via == NONE, first, [graph.owner[via], graph.peer[via]])
         return np.array([first, *np.where(ends < len(graph.level), ends, first)])
-
-
-def _is_drawn(rows: np.ndarray) -> np.ndarray:
-    """Whether each is a loopback whose route `routes.walk` draws. An arm spells its own."""
-    return np.asarray((rows["kind"] == SWITCHES) & (rows["purpose"] != OF_ARM))

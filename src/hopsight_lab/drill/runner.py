@@ -62,8 +62,6 @@ def run_drill(
         _spare_others_files(out, given, isinstance(scenario.fabric, FabricFile))
     fields = yaml.safe_load(given)
     changes: dict[str, Any] = {"seed": scenario.seed} if fields.get("seed", 0) != scenario.seed else {}
-    if scenario.probing.experiments:
-        changes["probing"] = fields.get("probing", {}) | {"experiments": True}
     if isinstance(scenario.fabric, FabricFile):  # the record must stay readable when that file changes
         (out / files.TOPOLOGY).write_text(scenario.fabric.topology.model_dump_json())
         changes["fabric"] = {"file": files.TOPOLOGY}

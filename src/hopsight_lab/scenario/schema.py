@@ -343,9 +343,6 @@ class Scenario(Strict):
             update={"budget": self.probe_budget, "nic_cap": self.nic_cap, "classes": classes}
         )
 
-    def decide_by_experiments(self) -> None:
-        self.probing = self.probing.model_copy(update={"experiments": True})
-
     @property
     def localizers_each(self) -> int:
         """The localizer processes beside each analyzer."""

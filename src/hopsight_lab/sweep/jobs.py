@@ -11,7 +11,6 @@ A variant takes part of a campaign's scenario away, which shows what a miss or a
 These take nothing away:
 
     cells-SIZE   the fabric is divided into cells of that size
-    experiments  `probing.experiments` is on
     uniform      as they end IP-in-IP, switches copy the outer DSCP inward: all, all but the leaves, or one tier
 """
 
@@ -26,7 +25,7 @@ from hopsight_lab.scenario.schema import Event, Scenario, SwitchFault, load_scen
 from hopsight_lab.sim.campaigns import CAMPAIGNS, draw_scenario
 
 EVENT_KINDS = {*KINDS, "host_off", "link_down", "switch_off", "maintenance", "garbage", "kill", "pause", "cut", "flaky"}
-VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE, experiments and uniform"
+VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE and uniform"
 # SONiC on Broadcom chips is the first of these.
 UNIFORM = [("border-*", "spine-*", "tor-*"), ("border-*", "spine-*", "tor-*"), ("*",), ("spine-*",), ("leaf-*",)]
 APART_S = 1  # between two faults that are `alone`
@@ -81,9 +80,6 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     kept: list[Event]
     if how == "cells" and kind.isdigit() and int(kind):
         kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"cell_size": int(kind)})
-    elif variant == "experiments":
-        kept = scenario.events
-        scenario.decide_by_experiments()
     elif variant == "uniform":
         designs = [UniformDscp(at=0, kind="uniform_dscp", switch=switches) for switches in random.choice(UNIFORM)]
         kept = scenario.events = [*scenario.events, *designs]

@@ -11,7 +11,6 @@ from hopsight.analyzer.paths import describe_probe
 from hopsight.api.web.evidence import capture_of
 from hopsight.base.records import AlertEvent, Evidence, Intent, Outcome, Seal
 from hopsight.plan.rounds import BASELINE, NICS, RACKS, SWITCHES, segment
-from tests.made_arms import arm, rows_of
 
 ROWS = [
     segment(NICS, 0, 6, span=2, purpose=BASELINE, key=1 << 30),
@@ -39,14 +38,3 @@ def test_a_probe_is_shown_as_sent_and_as_last_seen(site, write, index, last_poin
         assert (last_seen[TCP].flags, last_seen[TCP].dport) == ("RA", as_sent[TCP].sport)
     else:
         assert bytes(last_seen)[14:] == packets[index][20 * (len(path) - layers_left) * bool(layers_left) :]
-
-
-def test_an_arm_to_a_host_is_seen_at_its_tor_as_a_probe_and_not_as_a_reply(site, write):
-    arms = arm([site.fabric.number[name] for name in ROUTED[:3]], [2, 3], first=0)
-    _, sent, packets, _ = write(rows_of(arms, 1), arms=arms)
-    none = np.zeros(0, np.uint32)
-    seal = Seal(Intent(sent.first, 1, sent.plan.encode()), Outcome.answered, none, none)
-    probe = Evidence(probe_id=str(sent.first), leg="probe", last_seen=None, next=None, path=ROUTED, last_point=6)
-    firing = AlertEvent(switch="tor-0-0", seq=1, state="firing", kind="loss", at=0, evidence=[probe])
-    _, last_seen = rdpcap(BytesIO(capture_of(firing, {sent.first: seal}, {sent.plan.topology: site})))
-    assert bytes(last_seen)[14:] == packets[0][60:]

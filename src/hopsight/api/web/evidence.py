@@ -49,8 +49,7 @@ def _frames(probe: Evidence, packet: bytes, hops: list[dict], fabric: Fabric) ->
     layers = 0
     while packet[IP_BYTES * layers + 9] == IP_IN_IP:
         layers += 1
-    addresses = packet[IP_BYTES * layers + 12 :][:8]
-    outward_hops = layers if addresses[:4] == addresses[4:] else len(probe.path) // 2  # a loopback is for its sender
+    outward_hops = layers or len(probe.path) // 2
     path = [hop["switch"] or known for hop, known in zip(hops, probe.path, strict=False)] or probe.path
     macs = [int(fabric.mac[fabric.number[name]]) if name in fabric.number else 0 for name in map(str, path)]
     seen = [

@@ -44,7 +44,7 @@ def of_lossy_ports(fabric: Fabric, tor: int, rates: dict[int, float]) -> Finding
 
 
 class PortTest(ABC):
-    """Each decider fills in `_new` and `_slow_at` from its own evidence."""
+    """ports.py fills in `_new` and `_slow_at` from the evidence."""
 
     def __init__(self, site: Site, baselines: Baselines, now: float) -> None:
         self._site, self._baselines, self._reviewed_at, fabric = site, baselines, now, site.fabric

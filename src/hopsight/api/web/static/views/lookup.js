@@ -89,11 +89,10 @@ export const hostView = (name) => plainView(name, withQuery("console/host", { na
   ];
 });
 
-function probeRung({ switch: name, ingress, egress, changed, marked }, at, hops) {
+function probeRung({ switch: name, ingress, egress, changed }) {
   const seen = [ingress && "entering", egress && "leaving"].filter(Boolean).join(" and ");
-  const remark = changed ? "its payload had changed" : seen ? `seen ${seen}` : marked ? "no copy" : "not marked here";
-  const hasPassed = seen || (!marked && hops.slice(at).some((hop) => hop.ingress || hop.egress));
-  return rung(changed ? "boundary" : hasPassed ? "passed" : "beyond", hopName(name), remark);
+  const remark = changed ? "its payload had changed" : seen ? `seen ${seen}` : "no copy";
+  return rung(changed ? "boundary" : seen ? "passed" : "beyond", hopName(name), remark);
 }
 
 /** An alert keeps a probe's path, but of its copies only the last good one. */

@@ -1,1 +1,0 @@
-"""Trouble that is no alert. Sources report findings, and `coverage/notices/check.py` decides which are told."""
