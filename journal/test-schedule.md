@@ -41,6 +41,7 @@ One run failed three tests whose names were lost: sixty expected failures were p
 | `test_given_up_requests`, thousands of connections | a real bug. On a quick core the pause lasted 0.17 s, under the 0.2 s that counts as one, and the request then queued for 1.6 s. 6 of 8 tries undid a later change | a standing queue at the listener counts as a pause |
 | `test_slow_ledger`, no more connections than stores | the test closed each connection as it counted it, and gRPC opened another: 31 of 240 tries | it keeps them open: 0 of 240 |
 | `test_ledger`, a watch that missed an event | by reading, not reproduced: a follower applied the event after the watch had begun, so it was not missed | a read at every store comes first |
+| `test_quota`, brief seals | its five values of 0.5 MB shared one page of etcd's database. If a commit fell among them, the page was rewritten, and 4.0 to 6.6 MB counted as in use against a limit of 4 | the same 2.5 MB in 80 values: 2.7 to 3.0 MB wherever the commit falls |
 
 Wrong guesses for `test_slow_ledger`: a full collection in the worker, and another test's client calling a reused port.
 

@@ -49,8 +49,8 @@ def test_before_probing_stops_seals_keep_only_the_networks_losses(start_stores, 
     intents = [replace(seal.intent, plan=b"with its rounds") for seal in stores.open_batches(2)]
     whole, later = (Seal(intent, Outcome.answered, lost, outcomes, b"paths") for intent in intents)
     assert stores.ledger.seal(whole)
-    for number in range(5):
-        stores.ledger.etcd.write(put(keys.numbered(keys.SEAL, number), secrets.token_bytes(1 << 19)))
+    for number in range(80):  # 2.5 MB in small values, since etcd counts a value twice while its page is rewritten
+        stores.ledger.etcd.write(put(keys.numbered(keys.SEAL, number), secrets.token_bytes(1 << 15)))
     assert "insufficient_evidence" in stores.eventually(lambda: stores.ledger.room().shortage)
     assert stores.connect().seal(later) and not stores.ledger.room().refusal
     read = [stores.history().find_seal(intent.batch) for intent in intents]
