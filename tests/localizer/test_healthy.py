@@ -11,7 +11,7 @@ from hopsight.localizer.coverage.healthy import SHARPNESS, is_bounded
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP
@@ -356,6 +356,14 @@ def test_a_mirror_that_was_sound_is_lossy_within_three_seconds_of_counts(bench):
     timeline.run(20)
     bench.missing[TOR] = 0.999
     assert timeline.run(3)[-1] == Reason.mirror_lossy
+
+
+def test_a_known_policer_does_not_excuse_a_mirror_whose_copies_all_come_too_late(bench):
+    timeline, policers, tor = Timeline(bench), bench.evidence.policers, bench.number[TOR]
+    policers.limits[COPIES, tor], policers.policed_at[COPIES, tor] = 20_000, bench.now
+    assert timeline.run(10)[-1] == Reason.watched
+    bench.missing[TOR] = 0.999
+    assert timeline.run(4)[-1] == Reason.mirror_lossy
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from hopsight.localizer.coverage.notices.notices import Notices
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY, LOSSY_SHARE
+from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE, LONE_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.trials import Trials
@@ -81,7 +81,7 @@ class Surveyor:
     ) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
         odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
-        may_be_lossy, is_lossy = self._lossy_mirrors()
+        may_be_lossy, is_lossy = self._lossy_mirrors(now)
         reasons = self._reasons(odds, clean, may_be_lossy, alerted, maintenance, now)
         self._choose_watched(odds, clean, reasons, now)
         # A mirror's loss may be that of a single look, whose copies were held up on their way. So it takes two views.
@@ -120,10 +120,14 @@ class Surveyor:
         peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
         return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
 
-    def _lossy_mirrors(self) -> tuple[np.ndarray, np.ndarray]:
+    def _lossy_mirrors(self, now: float) -> tuple[np.ndarray, np.ndarray]:
         """Those whose shares say so, which are watched; and those of them that have not mended since."""
         mirrors, is_policed = self._evidence.mirrors, np.isfinite(self._evidence.policers.limits[COPIES])
         is_high = (mirrors.shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1)
+        for node in np.flatnonzero(is_policed & is_high).tolist():  # a policer lets some through in time
+            due, missed = mirrors.copies_since(now - SILENT_S, node)
+            is_dark = missed > DARK_SHARE * due if due > FEW**2 else mirrors.shares[node, 0, ANY_COPY] > DARK_SHARE
+            is_policed[node] = not is_dark
         strays = mirrors.shares[:, 0, LONE_COPY] > LOSSY_SHARE
         return (is_high & ~is_policed) | strays, (mirrors.misses_most() & ~is_policed) | strays
 

@@ -168,10 +168,13 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if not is_dead and _lacks_witnesses(evidence, weighing, is_sure):
         return Wait.rival
     is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
-    is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)])
-    if not len(best := _surest(evidence, weighing, is_sure)) or (
-        is_like_gear and _may_be_policed(evidence, weighing, now) and not _is_an_outage(evidence, weighing)
-    ):
+    if not len(best := _surest(evidence, weighing, is_sure)):
+        return Wait.rival
+    own = rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)]
+    is_like_gear = not is_dead and _is_like_a_policer(own)
+    is_overrun = not is_dead and weighing.supposed_rate > LOUD and _is_like_an_overrun_policer(own)
+    is_policed = (is_like_gear or is_overrun) and _may_be_policed(evidence, weighing, now)
+    if is_policed and not _is_an_outage(evidence, weighing):
         return Wait.rival
     if (is_like_gear and _may_be_flapping(evidence, weighing)) or (is_dead and _is_switched_off(evidence, fault)):
         return Wait.link
@@ -576,13 +579,23 @@ def may_be_policed_further_on(evidence: Evidence, rows: np.ndarray) -> np.ndarra
     return _fits_a_policer(rows["loss"]) & is_there.any(axis=1)
 
 
+def _is_like_an_overrun_policer(losses: np.ndarray) -> bool:
+    """It takes most runs whole. But it spends each token as it comes, so it may spare only the second of a pair."""
+    is_stray = (losses["nic"] < 0) & (losses["arrived"] == 2) & (losses["flags"] & SCATTERED > 0)
+    is_mostly_whole = 2 * losses["probes"] @ (losses["together"] == losses["arrived"]) > losses["probes"].sum()
+    return bool(is_mostly_whole and _is_like_a_policer(losses[~is_stray]))
+
+
 def _is_like_a_policer(losses: np.ndarray) -> bool:
     is_like = _fits_a_policer(losses)
     return bool(losses["events"][~is_like].sum() < max(FEW - 1, losses["events"].sum() / FEW**2))
 
 
 def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
-    """At the switches that last copied those losses; or, if only loopbacks are lost, at its neighbours."""
+    """At the switches that last copied those losses, or at its own; or, if only loopbacks are lost, at its
+    neighbours."""
+    if weighing.fault["mode"] == EATEN and _drops_copied_ones_too(evidence, weighing):
+        return True
     rows = take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
     nodes, events = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]], rows["loss"]["events"]
     is_limited = np.isfinite(evidence.policers.limits[LOOPBACKS])
@@ -597,6 +610,19 @@ def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
     policed = [node for node in {*nodes.tolist()} if is_limited[node] or evidence.links.has_newly_blocked(node, now)]
     is_most = 2 * len(policed) > is_beside.sum() or 2 * events[np.isin(nodes, policed)].sum() > events.sum()
     return is_most or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
+
+
+def _drops_copied_ones_too(evidence: Evidence, weighing: Weighing) -> bool:
+    """For a switch that seems to eat loopbacks. A burst that empties its policer of IP-in-IP goes on to empty its
+    mirror's. Those that passed were all copied, so the mirror reads sound, and the rest of the burst seems eaten. Only
+    the ones between, which it copied and then dropped, tell of that."""
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], weighing.rows["at"][0]) :]
+    losses, last = logged["loss"], logged["path"][np.arange(len(logged)), logged["seen_at"]]
+    is_there = (last["node"] == weighing.fault["node"]) & (last["way"] >> 1 == UPPER)
+    copied = losses[is_there & (logged["explained"] < LOUD) & _fits_a_policer(losses)]
+    eaten = weighing.rows["loss"]["probes"] @ weighing.shares
+    return bool(len(copied) >= FEW and copied["probes"].sum() > eaten / ENOUGH)
 
 
 def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
