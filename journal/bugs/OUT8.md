@@ -1,6 +1,6 @@
 # OUT8: When every localizer restarts, notices are resolved for a few seconds
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/api/repair/test_warnings.py::test_nor_while_localizers_that_have_restarted_still_have_too_few_probes`
 
@@ -8,4 +8,8 @@
 
 **Cause.** The first views are not blind, but have no notices yet.
 
-**Not done.** To hold every notice of a switch with `too_few_probes` would keep ended ones for an hour in a fleet that is short of probes. The notifier should rather resolve none for some 10 s after a gap.
+**Fix.** A warning is resolved only after its notice has been missing for 12 s in a row, with its switch in sight. That needs no gap to be seen, and a quick handover shows none.
+An open alert no longer hides that a switch is unprobed. The cost is that every warning ends 12 s later.
+
+**Not done.** To hold every notice of a switch with `too_few_probes` would keep ended ones for an hour in a fleet that is short of probes.
+The first test asked for just that. It was replaced by one that runs the notifier through a restart, and fails on the old code.

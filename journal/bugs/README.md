@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (51)
+## Open, or partly fixed (48)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -54,12 +54,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
-| [OUT8](OUT8.md) | When every localizer restarts, notices are resolved for a few seconds | wrong answer | `api/repair/test_warnings.py` |
-| [OUT9](OUT9.md) | Just after probing resumes, `between` is clear for a host that is off | wrong answer | none yet |
-| [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | none yet |
 | [OUT11](OUT11.md) | After a restart, a sound ToR is paged for what its policer of IP-in-IP drops | wrong answer | none yet |
 
-## Fixed (608)
+## Fixed (611)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -671,6 +668,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT6](OUT6.md) | `verify` fails the sound cable of a bond | wrong answer | `api/repair/test_verdicts.py` |
 | [OUT12](OUT12.md) | At 12,000 switches, a drill that cuts nodes off hangs | other | `lab/test_relay.py` |
 | [OUT7](OUT7.md) | A notice is resolved at Alertmanager when its rack is excluded | wrong answer | `api/repair/test_warnings.py` |
+| [OUT8](OUT8.md) | When every localizer restarts, notices are resolved for a few seconds | wrong answer | `api/repair/test_warnings.py` |
+| [OUT9](OUT9.md) | Just after probing resumes, `between` is clear for a host that is off | wrong answer | `api/repair/test_gaps.py` |
+| [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | `api/repair/test_gaps.py` |
 
 ## Shown to be no bug (3)
 

@@ -28,6 +28,7 @@ DEAF_CELL = "their localizer hears of no probes, replies or copies"
 CELLS_NAMED, NOTICES_OF_A_KIND = 5, 200
 # A view's floor is what the probes could have shown. Under any other reason, they may have shown more loss than that.
 WITHOUT_LOSS = Reason.watched, Reason.hosts_not_probed, Reason.too_few_probes
+UNPROBED = Reason.blind, Reason.not_probed, Reason.excluded, Reason.resuming
 LEFT_OUT, WHY_LEFT_OUT = "left_out", "it leads to no rack that is probed; see `hopsight check`"  # no view has it
 STATES: tuple[State, ...] = get_args(State)
 _REASONS = tuple(Reason)
@@ -186,6 +187,7 @@ class Picture:
             self.reasons[np.isin(cells.of_switch, list(unwatched))] = Reason.blind
         if restricted:
             restricted.lay_over(self.reasons)
+        self._own_reasons = self.reasons.copy()
         if not self.stale:
             self.reasons[[fabric.number[name] for name in maintenance if name in fabric.number]] = Reason.maintenance
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
@@ -194,6 +196,12 @@ class Picture:
     @property
     def unobserved(self) -> list[str]:
         return self._named("unobserved") + self.fabric.left_out
+
+    @cached_property
+    def is_unprobed(self) -> np.ndarray:
+        """For each switch, now or until just now. Its notices may then be out of date, and new ones not back yet."""
+        by_request = self.restricted.is_unprobed if self.restricted else False
+        return np.asarray(np.isin(self._own_reasons, UNPROBED) | by_request | self.blind)
 
     @property
     def off(self) -> list[str]:
@@ -246,15 +254,18 @@ class Picture:
 
     def port_floor(self, tor: int) -> float:
         """The bound on loss at each of its hosts' ports that no notice names; 1 if there is none."""
-        is_measured = len(self._view.port_floors) and not self.blind and STATES[self._states[tor]] != "unobserved"
-        return float(f"{self._view.port_floors[tor]:.2g}") if is_measured else 1
+        return float(f"{self._port_floors[tor]:.2g}")
 
     def floors(self) -> tuple[np.ndarray, np.ndarray]:
         """For every switch: the least loss that its probes could have shown, and its `port_floor`."""
-        is_measured = (self._states != STATES.index("unobserved")) & (
-            len(self._view.port_floors) > 0 and not self.blind
-        )
-        return self._view.floors, np.where(is_measured, self._view.port_floors if is_measured.any() else 1, 1)
+        return self._view.floors, self._port_floors
+
+    @cached_property
+    def _port_floors(self) -> np.ndarray:
+        if self.blind or not len(self._view.port_floors):
+            return np.ones(len(self.fabric), np.float32)
+        has_untried_hosts = self.restricted.has_untried_hosts if self.restricted else False
+        return np.where((self._states == STATES.index("unobserved")) | has_untried_hosts, 1, self._view.port_floors)
 
     def left_out(self, switch: str) -> SwitchCoverage:
         said = {"coverage": "unobserved", "reason": LEFT_OUT, "why": WHY_LEFT_OUT, "floor": 1, "stale": self.stale}

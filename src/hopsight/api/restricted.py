@@ -24,6 +24,7 @@ class Restricted:
     fabric: Fabric
     restriction: Restriction
     unprobed_until: np.ndarray  # for each switch, by this process's monotonic clock; infinite while it is excluded
+    untried_until: np.ndarray  # likewise, after a rule for single hosts of its rack was lifted
     now: float
 
     @classmethod
@@ -33,14 +34,28 @@ class Restricted:
         """The same object while nothing changes, and None if nothing is or has just been restricted."""
         if last is None and not (controls.paused or controls.rules):
             return None
-        until = np.full(len(fabric), -math.inf)
-        if last and last.fabric is fabric:
-            if last.restriction.controls.stamp == controls.stamp:
-                later = replace(last, now=now) if np.isfinite(last.unprobed_until[last.is_unprobed]).any() else last
-                return later if controls.paused or controls.rules or later.is_unprobed.any() else None
-            until = np.minimum(last.unprobed_until, now + RESUMING_S)
+        until, untried_until = np.full((2, len(fabric)), -math.inf)
+        if last and last.fabric is not fabric:  # its switches have other numbers
+            untried_until[:], last = last._resumed_by, None
+        if last and last.restriction.controls.stamp == controls.stamp:
+            later = replace(last, now=now) if last.now < last._resumed_by else last
+            return later if controls.paused or controls.rules or now < last._resumed_by else None
         restriction = Restriction.of(fabric, controls)
-        return cls(fabric, restriction, np.where(restriction.is_excluded | restriction.is_idle, math.inf, until), now)
+        if last:
+            until, untried_until = np.minimum(last.unprobed_until, now + RESUMING_S), last.untried_until.copy()
+            untried_until[fabric.nic_switch[last.restriction.is_apart & ~restriction.is_apart]] = now + RESUMING_S
+        until = np.where(restriction.is_excluded | restriction.is_idle, math.inf, until)
+        return cls(fabric, restriction, until, untried_until, now)
+
+    @cached_property
+    def _resumed_by(self) -> float:
+        times = np.append(self.unprobed_until, self.untried_until)
+        return float(times[times < math.inf].max())
+
+    @cached_property
+    def has_untried_hosts(self) -> np.ndarray:
+        """For each switch. Just after a gap a prober calls no NIC silent, so one that is off seems to lose nothing."""
+        return self.is_unprobed | (self.untried_until > self.now)
 
     @cached_property
     def is_unprobed(self) -> np.ndarray:

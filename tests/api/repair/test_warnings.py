@@ -1,7 +1,14 @@
+import json
 from types import SimpleNamespace
 
+import pytest
+
+from hopsight.api.notify import notices
+from hopsight.api.notify.alertmanager import timestamp
 from hopsight.api.notify.notices import NoticeNotifier, Subject, _is_out_of_sight
 from hopsight.api.repair import happenings
+from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import Reason
 
@@ -25,6 +32,66 @@ def test_a_warning_is_not_resolved_for_want_of_probes(scene):
     assert [_is_out_of_sight(f"tor-0-{rack}", scene.picture) for rack in range(3)] == [True, True, False]
 
 
-def test_nor_while_localizers_that_have_restarted_still_have_too_few_probes(scene):
-    scene.reasons = {"tor-0-0": Reason.too_few_probes}
-    assert _is_out_of_sight("tor-0-0", scene.picture)
+class Desk:
+    """A notifier in virtual time, and an Alertmanager that holds what it is sent."""
+
+    def __init__(self, scene, monkeypatch) -> None:
+        self.now, self.held, self.resolved = 0.0, {}, []
+        monkeypatch.setattr(notices, "time", SimpleNamespace(monotonic=lambda: self.now))
+        monkeypatch.setattr(notices, "clock_of", lambda _: self.now)
+        self._tracker = SimpleNamespace(picture=lambda: scene.picture)
+        self.restart()
+
+    def restart(self) -> None:
+        repairs = SimpleNamespace(
+            besides_alerts=lambda picture, *span: happenings.of_picture(picture, [], *span),
+            last_labels=Labels(Wiring(self._tracker.picture().fabric), {}),
+        )
+        own = self._notifier = NoticeNotifier(
+            "a", Alertmanager(url="http://127.0.0.1:1"), Notify(), self._tracker, repairs
+        )
+        own._pause, own._post, own._get = self._pause, self._post, lambda *_: ({}, json.dumps([*self.held.values()]))
+
+    def run(self, seconds: float) -> None:
+        until = self.now + seconds
+        while self.now < until:
+            self._notifier._step()
+
+    def _pause(self, seconds: float) -> None:
+        self.now += seconds
+
+    def _post(self, _url, _headers, body: bytes) -> None:
+        for warning in json.loads(body):
+            self.held[kind := warning["labels"]["kind"]] = warning
+            if warning["endsAt"] < timestamp(self.now + 60):
+                self.resolved.append(self.held.pop(kind)["labels"]["kind"])
+
+
+@pytest.mark.parametrize("gap", ["blind", "unseen", "this node restarts too"])
+def test_nor_while_localizers_that_have_restarted_still_have_too_few_probes(scene, monkeypatch, gap):
+    desk = Desk(scene, monkeypatch)
+    scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+    scene.notice("hosts_off", "tor-0-0", host="host-0-0-0")
+    desk.run(3)
+    lasting, scene.notices = scene.notices, []
+    if gap != "unseen":
+        scene.age_s = 60
+        desk.run(60)
+    if gap == "this node restarts too":
+        desk.restart()
+    scene.age_s, scene.reasons = 0, dict.fromkeys(scene.fabric.names, Reason.too_few_probes)
+    desk.run(4)
+    scene.reasons = {}
+    desk.run(5)
+    scene.notices = lasting
+    desk.run(40)
+    assert desk.held.keys() == {"link_shut", "hosts_off"} and not desk.resolved
+
+
+def test_but_one_that_has_ended_is_resolved_in_a_fleet_that_stays_short_of_probes(scene, monkeypatch):
+    desk, scene.reasons = Desk(scene, monkeypatch), dict.fromkeys(scene.fabric.names, Reason.too_few_probes)
+    scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+    desk.run(3)
+    scene.notices = []
+    desk.run(14)
+    assert desk.resolved == ["link_shut"]

@@ -4,11 +4,11 @@ import json
 import math
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 from urllib.parse import quote, urlencode
 
-from hopsight.api.coverage import Picture
+from hopsight.api.coverage import STALE_AFTER_S, Picture
 from hopsight.api.notify.alertmanager import NOTICE, as_resolved, clock_of, endpoint_of, timestamp
 from hopsight.api.notify.notifier import Notifier
 from hopsight.api.notify.routing import ROUTING, Posted, routing_of
@@ -18,7 +18,6 @@ from hopsight.api.tracker import Tracker
 from hopsight.api.web.host import OF_HOSTS, PORT_TROUBLE
 from hopsight.api.wording import counted
 from hopsight.base.config import Alertmanager, Notify
-from hopsight.base.records import Reason
 from hopsight.ledger.repairs.happening import Happening
 
 LOOK_S = 1.0
@@ -26,7 +25,7 @@ REPEAT_S = 30.0  # chosen: the longest that a restarted peer is without them, or
 LEAST_GAP_S, GAP_FOR_EACH_S = 1.0, 0.004  # chosen: a large fleet's notices change all the time, and are many to read
 LIFE_S = 3600.0  # chosen: they outlast our being down for so long
 MOST_RACKS_APART = 200  # chosen: Alertmanager goes through all that it holds for each read, and a page waits for one
-UNPROBED = Reason.blind, Reason.not_probed, Reason.excluded, Reason.resuming
+ENDED_S = 12.0  # derived: after a restart or a gap in probing, a localizer finds lasting trouble again by then
 
 
 class Subject(NamedTuple):
@@ -50,16 +49,19 @@ class NoticeNotifier(Notifier):
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._tracker, self._repairs = tracker, repairs
         self._told: set[Subject] = set()
-        self._told_at = self._renewed_at = -math.inf
+        self._gone_s: dict[Subject, float] = {}  # for each warning: how long it has been in sight without its notice
+        self._told_at = self._renewed_at = self._looked_at = -math.inf
         self._has_held = True  # the peer, for all that this node knows
 
     def _step(self) -> None:
         """While hopsight is blind, nothing is known to have ended."""
         self._pause(max(LOOK_S, self._told_at + LEAST_GAP_S + GAP_FOR_EACH_S * len(self._told) - time.monotonic()))
-        if (picture := self._tracker.picture()).blind or self._stopped.is_set():
+        wanted = dict(self._wanted(picture := self._tracker.picture()))
+        ended = self._ended(picture, wanted)
+        if picture.blind or self._stopped.is_set():
             return
         is_due = self._has_held and time.monotonic() > self._renewed_at + REPEAT_S
-        if not is_due and dict(self._wanted(picture)).keys() == self._told:
+        if not (is_due or ended or wanted.keys() - self._told):
             return
         query = urlencode({"filter": ["source=hopsight", f"alertname={NOTICE}"]}, doseq=True)
         headers, body = self._get(f"{self._url}?{query}", self._headers)
@@ -68,8 +70,9 @@ class NoticeNotifier(Notifier):
         wanted, peer_now = dict(self._wanted(picture)), clock_of(headers)
         held = [(subject, alert) for alert in json.loads(body) if (subject := self._subject_of(alert["labels"]))]
         news = [self._warning(each, *wanted[each], {}, peer_now) for each in wanted.keys() - dict(held).keys()]
+        ended = self._ended(picture, wanted)
         for subject, alert in held:
-            if subject not in wanted and not _is_out_of_sight(subject.switch, picture):
+            if subject in ended:
                 news.append(as_resolved(alert, peer_now))
             elif subject in wanted and is_due:
                 news.append(self._warning(subject, *wanted[subject], alert, peer_now))
@@ -78,6 +81,18 @@ class NoticeNotifier(Notifier):
         self._clear_trouble()
         self._told, self._told_at, self._has_held = set(wanted), time.monotonic(), bool(wanted or held)
         self._renewed_at = self._told_at if is_due else self._renewed_at
+        self._gone_s = {each: self._gone_s.get(each, 0) for each in {*wanted, *dict(held)} - ended}
+
+    def _ended(self, picture: Picture, wanted: Collection[Subject]) -> set[Subject]:
+        """A localizer's first views lack notices that still hold, and nothing marks those views. So one that is missing
+        has ended only after ENDED_S in sight."""
+        now = time.monotonic()
+        seconds, self._looked_at = min(now - self._looked_at, STALE_AFTER_S), now
+        self._gone_s = {
+            subject: 0 if subject in wanted or _is_out_of_sight(subject.switch, picture) else gone_s + seconds
+            for subject, gone_s in self._gone_s.items()
+        }
+        return {subject for subject, gone_s in self._gone_s.items() if gone_s > ENDED_S}
 
     def _wanted(self, picture: Picture) -> Iterator[tuple[Subject, tuple[str, list[Place]]]]:
         """A bad cable is a ticket of its own, so such a notice gives a warning for each of its hosts. A large fleet
@@ -144,4 +159,4 @@ class NoticeNotifier(Notifier):
 
 def _is_out_of_sight(switch: str, picture: Picture) -> bool:
     number = picture.fabric.number.get(switch)
-    return bool(picture.unwatched_cells if number is None else picture.reasons[number] in UNPROBED)
+    return bool(picture.unwatched_cells if number is None else picture.is_unprobed[number])

@@ -16,8 +16,10 @@ SHUT = "link_shut", "out_of_service"  # kinds of notice
 
 
 def shut_places(picture: Picture, wiring: Wiring) -> set[Place]:
-    """Routing was seen to go round these."""
-    return {wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT} | {*map(Place, picture.off)}
+    """Routing is seen to go round these. A notice outlasts its probes, so it counts only while they go on."""
+    said = {wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT} | {*map(Place, picture.off)}
+    number = picture.fabric.number
+    return {place for place in said if not any(picture.is_unprobed[number[end]] for end in place if end in number)}
 
 
 def absences(picture: Picture, wiring: Wiring, alerts: AlertState, works: Iterable[Work]) -> dict[Place, str]:
@@ -53,7 +55,7 @@ def _broken(claim: AlertEvent, wiring: Wiring) -> Iterator[Place]:
 
 def mitigations(picture: Picture, wiring: Wiring, alerts: AlertState) -> dict[str, str]:
     """For each open alert all of whose parts are seen to be out of service, a sentence that says so."""
-    shut, found = set() if picture.blind else shut_places(picture, wiring), {}
+    shut, found = shut_places(picture, wiring), {}
     for switch in alerts.open if shut else ():
         causes = [_why_unused(place, shut, wiring) for place in _broken(alerts.last[switch].claim, wiring)]
         if causes and all(causes):

@@ -50,7 +50,7 @@ class RepairKeeper:
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: list[Work] = []
         self._has_followed = False
-        self._mitigated: tuple[object, AlertState, dict[str, str]] | None = None
+        self._mitigated: tuple[Picture, AlertState, dict[str, str]] | None = None
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
     def start(self) -> None:
@@ -90,8 +90,8 @@ class RepairKeeper:
 
     def mitigated(self, picture: Picture, alerts: AlertState) -> dict[str, str]:
         """See `absences.mitigations`. It never waits, and callers share the answer until either argument changes."""
-        if (last := self._mitigated) is None or last[0] is not picture.notices or last[1] is not alerts:
-            last = self._mitigated = picture.notices, alerts, absences.mitigations(picture, self._wiring, alerts)
+        if (last := self._mitigated) is None or last[0] is not picture or last[1] is not alerts:
+            last = self._mitigated = picture, alerts, absences.mitigations(picture, self._wiring, alerts)
         return last[2]
 
     def held_back(self, alerts: AlertState) -> set[str]:
