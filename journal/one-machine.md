@@ -64,7 +64,12 @@ The check aims at 0.25%. And at 70%, a fault in one class drops no probe in time
 
 At seed 8307 a leaf had outages of 2 ms. A ToR below it was paged for their link, and resolved 0.8 s later. All the probes that the page listed were lost in one millisecond.
 The analyzers tell outages apart by the steps at which probes were *planned*, and a late prober sends five steps at once; so one outage most likely counted as several.
-From busy probers, outages now name a link only if its losses fall in four different quarters of a second. That mends this case, and not the count: a whole switch's outages are still counted too often.
+From busy probers, outages now name a link only if its losses fall in four different quarters of a second. That mended this case, and not the count.
+
+The count was mended later. Each wire now writes into a train the time at which it really left, and `Heard.late_steps` tells the analyzer how late each step was.
+Two lost runs are one event if they were planned within 1 ms, as before, or if catching up brought them within 2 ms. A run that left after a pause no longer shows that "the next flow was spared".
+Timing each slice from outside was not enough: a prober that loses its core *inside* a send also sends several steps at once. Real times alone would not do either, since a step that is 0.25 ms late would split one event in two.
+**The rule of four quarters stays.** An event is counted in each round, and a switch's probes come from the rounds of several probers, so one outage can still count once for each.
 
 ## Cores
 

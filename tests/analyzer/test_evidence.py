@@ -16,6 +16,7 @@ from hopsight.cluster.messages import (
     FOR_LARGE,
     HELD,
     LOST,
+    NEXT_SPARED,
     OVERDUE,
     PROMPT,
     QUEUED,
@@ -34,7 +35,7 @@ from hopsight.cluster.messages import (
     cell_of,
     crossing_key,
 )  # fmt: skip
-from hopsight.plan.rounds import BASELINE, NICS, REPEAT, Plan, segment
+from hopsight.plan.rounds import BASELINE, NICS, REPEAT, THRIFTY, Plan, segment
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
 
 FIRST = 1 << 40
@@ -55,6 +56,7 @@ class Traced:
         self._graph, self.reached = site.graph, Counter()
         self.states, self.tallies = np.full(self.plan.count, PROMPT, np.uint8), Counter()
         self._made = np.ones((self.plan.count, 2), bool)  # the ToR's two copies
+        self.late_steps = np.zeros(steps, np.uint16)
 
     def lose(self, index: int, last: int, state: int = LOST) -> None:
         self.traces["seen"][index], self.states[index] = (1 << last + 1) - 1, state
@@ -68,7 +70,7 @@ class Traced:
     def look(self, now: float = 0.0, earlier: np.ndarray | None = None) -> list[tuple[int, int, int, int]]:
         """Each loss's index, flags, last point and limit."""
         self.traces["sequences"][:, :2] = (253 + np.cumsum(self._made).reshape(-1, 2)) % 256
-        heard, seen = Heard(FIRST, self.states, 0.1, True), self.traces["seen"].copy()
+        heard, seen = Heard(FIRST, self.states, 0.1, True, self.late_steps), self.traces["seen"].copy()
         self.evidence = self._summarizer.evidence(self.plan, self.traces, seen, heard, now, earlier)
         self.tallies.update({divmod(key, TALLIES): n for key, n, _ in self.evidence.tallies.tolist()})
         for key, probes, _ in self.evidence.crossings.tolist():
@@ -90,6 +92,26 @@ def test_the_rest_of_its_run_tells_random_loss_from_a_policer_and_an_outage(site
     assert traced.evidence.losses[["probes", "together", "arrived", "events"]].tolist() == [
         (len(lost), len(lost), 4, 1)
     ]
+
+
+@pytest.mark.parametrize(("late", "events"), [(0, 4), (16, 2), (400, 1)])
+def test_runs_that_a_late_prober_sent_at_once_meet_one_outage(site, late, events):
+    traced = Traced(site, runs=4, steps=4 * THRIFTY, every=THRIFTY)
+    traced.late_steps[:] = (late - np.arange(4 * THRIFTY)).clip(0)
+    for index in range(traced.plan.count):
+        traced.lose(index, INTO_LEAF)
+    traced.look()
+    assert traced.evidence.losses["events"].sum() == pytest.approx(events)
+
+
+@pytest.mark.parametrize(("held", "moment"), [(0, NEXT_SPARED), (40, 0)])
+def test_a_run_that_left_after_a_pause_does_not_show_that_other_flows_were_spared(site, held, moment):
+    traced = Traced(site, runs=2, steps=2 * THRIFTY, every=THRIFTY)
+    traced.late_steps[THRIFTY:] = held
+    for index in range(4):
+        traced.lose(index, INTO_LEAF)
+    traced.look()
+    assert traced.evidence.losses["moment"].tolist() == [moment]
 
 
 @pytest.mark.parametrize(("hop", "ticks", "flag"), [(1, 2, HELD), (1, 1, 0), (0, 9, 0), (1, 0, UNHELD), (0, 0, 0)])

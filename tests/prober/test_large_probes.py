@@ -95,17 +95,29 @@ def test_probes_that_find_no_lab_are_not_counted_as_sent_or_lost(site, tmp_path)
     assert set(sent.rows["state"].tolist()) == {UNSENT} and not outlet.writer.loopbacks.any()
 
 
+def ends_of(wire: str) -> tuple:
+    if wire == "rings":
+        bank, _ = Bank.create(Shape(1, 1 << 10, 4 << 20))
+        return InPlaceSender(bank, 0, -1), Receiver(bank, 1000)
+    with closing(Ports()) as ports:
+        receiver = TrainReceiver(address := f"127.0.0.1:{ports.take()}")
+    return TrainSender(address, paced=True), receiver
+
+
+@pytest.mark.parametrize("wire", ["rings", "udp"])
+def test_the_wire_says_how_late_a_step_left_though_the_outlet_saw_no_delay(site, wire):
+    (flights, sent), (sender, _receiver) = round_of(site, [segment(RACKS, 0, 80, span=6)], 1), ends_of(wire)
+    writer, due_at = Writer(site, 0, next_room=getattr(sender, "room", None)), time.monotonic() - 3 * SLICE_S
+    outlet = Outlet(writer, flights.ring.rows, sender.send, lambda: due_at)
+    outlet.send(Slice([sent], 0, due_at))
+    assert outlet.late_steps[sent.rows["step"]].min() >= 2 * SLICE_STEPS
+
+
 @pytest.mark.parametrize("wire", ["rings", "udp"])
 def test_a_send_that_is_under_way_at_its_batchs_deadline_goes_no_further(site, wire):
     """The outlet's clock stands still, as if its process had been frozen just after reading it."""
     flights, sent = round_of(site, [segment(RACKS, 0, 80, span=6)], 1)
-    if wire == "rings":
-        bank, _ = Bank.create(Shape(1, 1 << 10, 4 << 20))
-        sender, receiver = InPlaceSender(bank, 0, -1), Receiver(bank, 1000)
-    else:
-        with closing(Ports()) as ports:
-            receiver = TrainReceiver(address := f"127.0.0.1:{ports.take()}")
-        sender = TrainSender(address, paced=True)
+    sender, receiver = ends_of(wire)
     writer, due_at = Writer(site, 0, next_room=getattr(sender, "room", None)), time.monotonic() + 0.1
     sent.deadline = due_at + SLICE_S / 2
     assert not Outlet(writer, flights.ring.rows, sender.send, lambda: 0.0).send(Slice([sent], 0, due_at)).blind_failures

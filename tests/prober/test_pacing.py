@@ -3,9 +3,10 @@
 import math
 from collections import Counter
 
+import numpy as np
 import pytest
 
-from hopsight.plan.rounds import SWITCHES, Plan, segment
+from hopsight.plan.rounds import EVERY_MS, SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet
 from hopsight.prober.pacer import BusyPacer, Pacer
@@ -58,6 +59,16 @@ def test_slices_leave_on_time(site):
     assert [wire.run_for(0.195), wire.run_for(2)] == [20, SLICES]
     assert wire.sender.was_sound(wire.round) and wire.sender.was_smooth(wire.round)
     assert wire.round.ended_at == pytest.approx(100 + SLICES * SLICE_S)
+
+
+def test_a_round_knows_which_of_its_steps_left_together_after_a_pause(site):
+    wire = EchoWire(site)
+    before = wire.run_for(0.1)
+    wire.clock += 3 * SLICE_S
+    wire.run_for(2)
+    late = wire.round.late_steps
+    left_in = (np.arange(late.size).reshape(late.shape) + late)[before : before + 2, ::EVERY_MS]
+    assert np.ptp(left_in) <= 1 and not late[:before].any() and not late[before + 3 :].any()
 
 
 def test_it_waits_for_a_slow_wire_but_not_for_one_that_is_cut(site):

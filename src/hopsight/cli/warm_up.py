@@ -39,6 +39,7 @@ from hopsight.prober.delays import Delays
 from hopsight.prober.flight import Flights
 from hopsight.prober.followup import FollowUpPlanner
 from hopsight.prober.losses import LossDetector
+from hopsight.prober.outlet import Outlet, Slice
 from hopsight.prober.rows import unanswered
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
@@ -80,6 +81,7 @@ def warm_up_prober() -> None:
     assert sent is not None and PLAN.fits(site.fabric, site.graph)
     for packets, _ in (writer := Writer(site, 0)).slice([sent], 0, flights.ring.rows, 0.0):
         flights.hear(packets, 1)
+    Outlet(Writer(site, 0), flights.ring.rows, lambda _: True, float).send(Slice([sent], 0, 0.0))
     writer.take_back([sent], [], flights.ring.rows)
     losses.look_over(sent)
     losses.warm_up()

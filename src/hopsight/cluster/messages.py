@@ -144,6 +144,7 @@ class Heard(NamedTuple):
     states: np.ndarray  # of the marked probes
     age_s: float  # since the round began
     again: bool  # replies are still to come, so there will be another look
+    late_steps: np.ndarray = np.zeros(0, np.uint16)  # for each step of the round, by how many steps it left late
 
 
 class BondShares(NamedTuple):

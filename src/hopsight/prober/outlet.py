@@ -6,10 +6,15 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.jit import hot
+from hopsight.plan.rounds import STEP_S
 from hopsight.prober.rows import Round
+from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.wire.rings import Room
 from hopsight.wire.trains import Packets, Refused
+
+LATEST_STEPS = np.iinfo(np.uint16).max
 
 
 class Slice(NamedTuple):
@@ -39,13 +44,17 @@ class Outlet:
     ) -> None:
         self.writer, self._rows, self._send, self._now = writer, rows, send, now
         self._thread: ThreadPoolExecutor | None = None
+        self.late_steps = np.zeros(SLICE_STEPS, np.uint16)  # by how many steps each step of the last slice left late
 
     def send(self, work: Slice) -> Sent:
         deadline, sent, failures, blind = min(each.deadline for each in work.rounds), 0, 0, 0
+        self.late_steps[:] = 0
         for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at):
-            if self._now() > deadline:  # it was paused
+            if (now := self._now()) > deadline:  # it was paused
                 return Sent(sent, failures, False, self._now(), blind)
+            due = packets.trains["arrived_at"].copy()
             taken = self._send(Packets(packets.data, packets.trains, deadline))
+            _note_lateness(packets.trains, due, float(work.due_at), float(now), self.late_steps)
             sent, failures, blind = sent + probes, failures + (not taken), blind + (taken is False)
             if isinstance(taken, Refused):
                 self.writer.take_back(work.rounds, taken.offsets, self._rows)
@@ -54,3 +63,10 @@ class Outlet:
     def send_in_background(self, work: Slice) -> Future[Sent]:
         self._thread = self._thread or ThreadPoolExecutor(1, "sender")
         return self._thread.submit(self.send, work)
+
+
+@hot
+def _note_lateness(trains, due, slice_due_at, handed_at, late_steps):
+    for number, train in enumerate(trains):
+        step = min(max(round((due[number] - slice_due_at) / STEP_S), 0), SLICE_STEPS - 1)
+        late_steps[step] = min((max(train["arrived_at"], handed_at) - due[number]) / STEP_S, LATEST_STEPS)

@@ -66,6 +66,11 @@ class Round:
         return segments
 
     @cached_property
+    def late_steps(self) -> np.ndarray:
+        """For each slice and step: see messages.Heard."""
+        return np.zeros((self.slices, SLICE_STEPS), np.uint16)
+
+    @cached_property
     def most_in_slice(self) -> int:
         return int(-(-self.plan.segments["runs"] // self.slices) @ self.plan.segments["run"])
 

@@ -142,6 +142,7 @@ class Sender:
         for sent in work.rounds:
             if not all(part.is_whole for part in parts):
                 self._cut_short(sent, began_at)
+            sent.late_steps[sent.slices_sent] = self._outlets[0].late_steps  # that outlet has all the marked probes
             sent.started_at, sent.slices_sent = min(sent.started_at, began_at), sent.slices_sent + 1
             if sent.slices_sent == sent.slices:
                 sent.ended_at = ended_at

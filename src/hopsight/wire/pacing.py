@@ -44,17 +44,20 @@ def write_word(file, word):
 
 
 @hot
-def send_on_time(socket, messages, times, start, stop, send_by, timespec):
-    """Sends messages from `start`, none before its time. Returns `stop`, or the first that the kernel refused or that
-    had not left at `send_by`."""
+def send_on_time(socket, messages, trains, of_train, start, stop, send_by, timespec):
+    """Sends messages from `start`, none before its train's time. Returns `stop`, or the first that the kernel refused
+    or that had not left at `send_by`."""
     while start < stop:
-        now, due = wait_until(times[start], timespec), start + 1
-        while due < stop and times[due] <= now:
+        now, due = wait_until(trains[of_train[start]]["arrived_at"], timespec), start + 1
+        while due < stop and trains[of_train[due]]["arrived_at"] <= now:
             due += 1
-        if read_clock(timespec) > send_by:
+        now = read_clock(timespec)
+        if now > send_by:
             break
         taken = _send(socket, np.int64(messages.ctypes.data) + MESSAGE_BYTES * start, due - start, 0)
         if taken <= 0:
             break
+        for train in of_train[start : start + taken]:
+            trains[train]["arrived_at"] = now
         start += taken
     return start

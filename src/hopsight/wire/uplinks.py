@@ -43,7 +43,7 @@ def choose_uplink(data, at, neighbours, by_bucket):
 
 
 @hot
-def _address(data, trains, train, done, base, neighbours, by_bucket, link_addresses, messages, vectors, times):
+def _address(data, trains, train, done, base, neighbours, by_bucket, link_addresses, messages, vectors, of_train):
     """Fills a message for each packet from number `done` of `train` on. Returns how many, and where to go on."""
     filled = 0
     while train < len(trains) and filled < len(messages):
@@ -54,7 +54,7 @@ def _address(data, trains, train, done, base, neighbours, by_bucket, link_addres
         at = trains[train]["offset"] + done * size
         uplink = choose_uplink(data, at, neighbours, by_bucket)
         messages[filled, 0], vectors[filled, 0], vectors[filled, 1] = link_addresses[uplink], base + at, size
-        times[filled], filled, done = trains[train]["arrived_at"], filled + 1, done + 1
+        of_train[filled], filled, done = train, filled + 1, done + 1
     return filled, train, done
 
 
@@ -70,7 +70,7 @@ class UplinkSender:
             len(uplinks)
         )
         self._messages, self._vectors, _ = message_table(SEND_BATCH)
-        self._times, self._timespec = np.zeros(SEND_BATCH), np.zeros(2, np.int64)
+        self._of_train, self._timespec = np.zeros(SEND_BATCH, np.int64), np.zeros(2, np.int64)
         self._messages[:, 1], self._messages[:, 4] = SOCKADDR_LL.size, 0
 
     def send(self, packets: Packets) -> bool | Refused:
@@ -79,11 +79,13 @@ class UplinkSender:
         while train < len(packets.trains):
             filled, train, done = _address(
                 packets.data, packets.trains, train, done, packets.data.ctypes.data, *choices,
-                self._link_addresses, self._messages, self._vectors, self._times,
+                self._link_addresses, self._messages, self._vectors, self._of_train,
             )  # fmt: skip
             sent, file = 0, self.socket.fileno()
             while sent < filled:
-                sent = send_on_time(file, self._messages, self._times, sent, filled, packets.send_by, self._timespec)
+                sent = send_on_time(
+                    file, self._messages, packets.trains, self._of_train, sent, filled, packets.send_by, self._timespec
+                )
                 if sent < filled:
                     refused.append(self._vectors.item(sent, 0) - packets.data.ctypes.data)
                 sent += 1
@@ -126,4 +128,6 @@ def _link_address(uplink: Uplink) -> bytes:
 def warm_up() -> None:
     """Compiles this file's loop."""
     none, (messages, vectors, _) = np.zeros(0, np.int64), message_table(1)
-    _address(np.zeros(0, np.uint8), np.zeros(0, TRAIN), 0, 0, 0, none, none, none, messages, vectors, np.zeros(1))
+    _address(
+        np.zeros(0, np.uint8), np.zeros(0, TRAIN), 0, 0, 0, none, none, none, messages, vectors, np.zeros(1, np.int64)
+    )

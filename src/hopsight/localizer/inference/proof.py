@@ -214,8 +214,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
 
 
 def _may_be_few_outages(evidence: Evidence, fault: np.void, sent_by: np.ndarray) -> bool:
-    """A busy prober that is late sends many steps at once, so one outage reads as several. By chance it takes the
-    probes of one link and not the controls, and a whole switch's fault then seems to be that link's."""
+    """One outage is an event in each round that meets it, and a large fleet has many under way. By chance it takes
+    the probes of one link and not the controls, and a whole switch's fault then seems to be that link's."""
     is_on_a_port = fault["pattern"] == OUTAGE and fault["port"] != NONE
     spells = len(np.unique(sent_by // (RECENT_S / 2))) if is_on_a_port and evidence.site.rates.is_busy else FEW
     return spells < FEW

@@ -68,7 +68,8 @@ class XdpSender:
         refused, times = list[int](), packets.trains["arrived_at"]
         for trains in np.split(packets.trains, 1 + np.flatnonzero(np.diff(times))):
             time.sleep(max(0.0, trains["arrived_at"][0] - time.monotonic()))
-            may_go = self._reopen() and time.monotonic() <= packets.send_by
+            is_open, now = self._reopen(), time.monotonic()
+            may_go, trains["arrived_at"] = is_open and now <= packets.send_by, now
             refused += self._send_now(trains, packets.send_by) if may_go else offsets_of(trains)
         if self._lots:
             self._lots.hold(self._sent.tolist())
