@@ -22,6 +22,13 @@ def test_deciphering_undoes_enciphering(secret, count):
     assert (tokens == plain).all()
 
 
+def test_every_lane_is_enciphered_and_nothing_beyond_the_last():
+    for count in range(200):
+        tokens = np.full(300, 0x6574694C, np.uint32)
+        encipher(round_keys([0x0100, 0x0908, 0x1110, 0x1918]), tokens[:count])
+        assert tokens.tolist() == [0xA86842F2] * count + [0x6574694C] * (300 - count)
+
+
 def test_a_reused_slot_has_another_mask():
     tokens, batch = Tokens(b"secret"), batch_id(3, 5)
     later = [batch + SLOTS * MAX_BATCH, batch_id(4, 5)]

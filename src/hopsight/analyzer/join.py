@@ -24,7 +24,7 @@ from hopsight.wire.tokens import slot_of
 TRACES_HELD = 12 << 20  # only the part in use takes memory
 BEAT_S, BEATS = 0.25, 256
 PEER_HOP = MAX_HOPS - 1  # beyond a routed probe's path. It is filled in if the probe crossed the link between two ToRs
-AHEAD = 12  # records: a trace is fetched from memory while these are joined
+AHEAD = 32  # records: a trace is fetched from memory while these are joined
 
 TRACE = np.dtype(
     [
@@ -81,7 +81,8 @@ class Join:
     def add(self, records: np.ndarray) -> None:
         ring, fabric = self._ring, self._site.fabric
         wiring = fabric.level, fabric.partner, fabric.first_tor
-        joined = join_copies(records, ring.slots, ring.rows, *wiring, self.beat, self._tor_of, self.copies)
+        rows = np.empty(len(records) + AHEAD, np.int32)
+        joined = join_copies(records, ring.slots, rows, ring.rows, *wiring, self.beat, self._tor_of, self.copies)
         self._counters["copies_joined"] += joined
         self._counters["copies_unmatched"] += len(records) - joined
 
@@ -123,42 +124,41 @@ def _note_tor(trace, hop, switch, partner, tor_of):
 
 
 @hot
-def join_copies(records, slots, traces, level, partner, first_tor, beat, tor_of, copies):
-    joined = 0
+def join_copies(records, slots, rows, traces, level, partner, first_tor, beat, tor_of, copies):
+    """`rows` is scratch, AHEAD longer than the records."""
+    for at, record in enumerate(records):
+        is_valid = record["prober"] < len(slots) and np.uint32(record["switch"]) < len(level)
+        rows[at] = find_row(slots, record["prober"], signed(record["ticket"])) if is_valid else -1
+    joined, rows[len(records) :] = 0, -1
     for at in range(len(records)):
-        record, coming = records[at], records[min(at + AHEAD, len(records) - 1)]
-        if coming["prober"] < len(slots):
-            row = max(find_row(slots, coming["prober"], signed(coming["ticket"])), 0)
-            claim(traces, row)
-            claim(traces[row]["path"], 0)  # a trace is two cache lines
-        switch, flags = record["switch"], signed(record["flags"])
-        if record["prober"] >= len(slots) or not 0 <= switch < len(level):
+        coming = np.uint64(max(rows[at + AHEAD], 0))
+        claim(traces, coming)
+        claim(traces[coming]["path"], 0)  # a trace is two cache lines
+        record, trace = records[at], traces[np.uint64(max(rows[at], 0))]
+        if rows[at] < 0 or trace["flow"] != record["flow"]:
             continue
-        row = find_row(slots, record["prober"], signed(record["ticket"]))
-        if row < 0 or traces[row]["flow"] != record["flow"]:
-            continue
-        trace, egress = traces[row], int(flags & EGRESS != 0)
-        outward, path = signed(trace["outward_hops"]), trace["path"]
+        switch, flags, seen = np.uint32(record["switch"]), signed(record["flags"]), trace["seen"]
+        outward, path, egress = signed(trace["outward_hops"]), trace["path"], int(flags & EGRESS != 0)
         if trace["nic"] < 0:
             hop = outward - (flags & LAYERS) - egress
             if flags & REPLY or not 0 <= hop < outward or path[hop] != switch:
                 continue
         else:
-            if level[switch] >= outward or (switch >= first_tor and level[switch] != outward - 1):
+            depth = signed(level[switch])
+            if depth >= outward or (switch >= first_tor and depth != outward - 1):
                 tor_of[trace["nic"]] = switch if switch >= first_tor else tor_of[trace["nic"]]  # at another depth now
                 continue
-            hop = 2 * outward - 1 - level[switch] if flags & REPLY else signed(level[switch])
+            hop = 2 * outward - 1 - depth if flags & REPLY else depth
             if switch >= first_tor:
                 _note_tor(trace, hop, switch, partner[switch], tor_of)
-            path[hop] = switch
+            path[np.uint64(hop)] = switch
             if hop == outward - 1:
                 trace["sequences"][egress] = record["sequence"]
         bit = 1 << (2 * hop + egress)
-        is_new = trace["seen"] & bit == 0  # a replay shows neither that its mirror still works nor that a reply is late
+        is_new = seen & bit == 0  # a replay shows neither that its mirror still works nor that a reply is late
         copies[switch] += is_new
         trace["reply_beat"] = beat if is_new and flags & REPLY else trace["reply_beat"]
-        trace["seen"] |= bit
-        trace["clocks"][2 * hop + egress] = record["clock"]
+        trace["seen"], trace["clocks"][np.uint64(2 * hop + egress)] = seen | bit, record["clock"]
         if flags & REPLY:  # a reset has no payload, so only its checksum can show damage
             is_as_sent = record["digest"] & BAD_CHECKSUM == 0
         else:

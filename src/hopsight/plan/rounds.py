@@ -13,7 +13,7 @@ from hopsight.base.versions import VERSION, fields_of, read_rows
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
 from hopsight.topology.reach import open_below_tops, reach_of
-from hopsight.topology.routes import BARRED, MAX_HOPS, bits_of, most_visits, open_ports, walk, walk_zigzags
+from hopsight.topology.routes import BARRED, MAX_HOPS, most_visits, open_ports, walk
 from hopsight.wire.octets import mix
 from hopsight.wire.probe import ID_BYTES, IP_BYTES, MAX_PAYLOAD
 
@@ -84,7 +84,7 @@ def segment(
 
 def join(tables: list[np.ndarray]) -> np.ndarray:
     """As bytes, which NumPy joins many times faster than records."""
-    return np.concatenate([table.view(np.uint8) for table in tables]).view(tables[0].dtype)
+    return np.frombuffer(bytearray().join([table.tobytes() for table in tables]), tables[0].dtype)
 
 
 def pick(table: np.ndarray, which: np.ndarray) -> np.ndarray:
@@ -291,7 +291,7 @@ def nic_of(rack_start, rack, visit):
 
 
 @step
-def _openness(row):
+def openness(row):
     return OPEN_TO_ORDERS if row["purpose"] >= FOLLOW_UP else OPEN_TO_ALL
 
 
@@ -304,7 +304,7 @@ def item_of(graph, is_usable, row, key):
         return nic_of(graph.rack_start, first + item, lap + item)
     item = _divide(key, span)[1]
     for attempt in range(span + 8 if row["kind"] == SWITCHES and span > 1 else 0):
-        if is_usable[first + item] >= _openness(row):
+        if is_usable[first + item] >= openness(row):
             break
         item = (mix(~key - attempt) & 0xFFFFFFFF) * span >> 32 if attempt < 8 else (item + 1) % span
     return first + item
@@ -350,37 +350,7 @@ def aim(graph, is_open, is_usable, row, key, route):
     item = item_of(graph, is_usable, row, key)
     if row["kind"] != SWITCHES:
         return item, 0
-    return NONE, walk(graph, is_open, _openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
-
-
-@step
-def _aim_at_racks(rack_start, first, span, key, nics):
-    """Most probes go to one rack after another, and need `rack_turn` only once a lap."""
-    (lap, item), left = rack_turn(key, span), span - key % span
-    for run in range(len(nics)):
-        nics[run] = nic_of(rack_start, first + item, lap + item)
-        item, left = item + 1 if item + 1 < span else 0, left - 1
-        if not left:
-            (lap, item), left = rack_turn(key + run + 1, span), span
-
-
-@step
-def aim_runs(graph, is_open, is_usable, row, key, nics, routes, bits):
-    """As `aim`, for one run after another: their `nics` and `routes`. Returns the length of each route."""
-    if row["kind"] == RACKS and row["stride"] == 1:
-        _aim_at_racks(graph.rack_start, signed(row["first"]), signed(row["span"]), key, nics[: len(routes)])
-        return 0
-    are_zigzags = row["kind"] == SWITCHES and row["visits"] > 0 and row["via"] == NONE
-    level, hops = signed(graph.level[row["first"] * are_zigzags]), 0
-    for run in range(len(routes)):
-        if are_zigzags:
-            nics[run], routes[run, level], bits[run] = NONE, item_of(graph, is_usable, row, key), bits_of(key)
-        else:
-            nics[run], hops = aim(graph, is_open, is_usable, row, key, routes[run])
-        key += signed(row["stride"])
-    if are_zigzags:
-        return walk_zigzags(graph, is_open, _openness(row), level, signed(row["visits"]), routes, bits)
-    return hops
+    return NONE, walk(graph, is_open, openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
 
 
 @hot

@@ -147,14 +147,14 @@ def address_table(addresses: np.ndarray) -> np.ndarray:
 
 
 @step
-def _home(table, address):
+def home_slot(table, address):
     return (address * 0x4F1BBCDD >> 20) & (len(table) - 1)
 
 
 @kernel
 def _fill(table, addresses):
     for position in range(len(addresses)):
-        slot = _home(table, np.int64(addresses[position]))
+        slot = home_slot(table, np.int64(addresses[position]))
         while table[slot] >= 0:
             slot = (slot + 1) & (len(table) - 1)
         table[slot] = position << 32 | np.int64(addresses[position])
@@ -163,7 +163,7 @@ def _fill(table, addresses):
 @step
 def look_up(table, address):
     """The position of an address, or -1."""
-    slot = _home(table, address)
+    slot = home_slot(table, address)
     while table[slot] >= 0 and table[slot] & 0xFFFFFFFF != address:
         slot = (slot + 1) & (len(table) - 1)
     return table[slot] >> 32

@@ -11,10 +11,10 @@ import numpy as np
 
 from hopsight.base.jit import hot
 from hopsight.base.records import INDEX_BITS, MAX_BATCH
+from hopsight.wire.speck import CIPHER_ROUNDS, LANES, decipher_lanes, encipher_lanes
 
 SLOTS = 1 << (32 - INDEX_BITS)
 ROUNDS_PER_BATCH = 16
-CIPHER_ROUNDS = 22
 
 
 def slot_of(probe_id: int, round_number: int = 0) -> int:
@@ -46,26 +46,13 @@ class Tokens:
         return int.from_bytes(digest, "big")
 
 
-# With the rounds unrolled, these loops run on vectors of 16-bit halves: under two nanoseconds a token.
-
-
 @hot
 def encipher(keys, tokens):
-    for i in range(len(tokens)):
-        x, y = np.uint16(tokens[i] >> np.uint32(16)), np.uint16(tokens[i])
-        for number in range(CIPHER_ROUNDS):
-            x = np.uint16(np.uint16(np.uint16(x >> 7 | x << 9) + y) ^ keys[number])
-            y = np.uint16(np.uint16(y << 2 | y >> 14) ^ x)
-        tokens[i] = np.uint32(x) << np.uint32(16) | y
+    for start in range(0, len(tokens), LANES):
+        encipher_lanes(keys, tokens[start:])
 
 
 @hot
 def decipher(keys, tokens):
-    for i in range(len(tokens)):
-        x, y = np.uint16(tokens[i] >> np.uint32(16)), np.uint16(tokens[i])
-        for number in range(CIPHER_ROUNDS):
-            y = np.uint16(y ^ x)
-            y = np.uint16(y >> 2 | y << 14)
-            x = np.uint16(np.uint16(x ^ keys[CIPHER_ROUNDS - 1 - number]) - y)
-            x = np.uint16(x << 7 | x >> 9)
-        tokens[i] = np.uint32(x) << np.uint32(16) | y
+    for start in range(0, len(tokens), LANES):
+        decipher_lanes(keys, tokens[start:])
