@@ -16,9 +16,9 @@ from hopsight.api.joined import joined
 from hopsight.api.restricted import Restricted
 from hopsight.api.schema import CoverageReport, State, Status, SwitchCoverage
 from hopsight.base.records import CUT_OFF, Coverage, Notice, Publication, Reason, Suspect
-from hopsight.topology.cells import Cells, divide
+from hopsight.topology.cells import Cells
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.graph import build_graph
+from hopsight.topology.steps import divided
 
 STALE_AFTER_S = 3.0
 READS_KEPT = 16
@@ -66,7 +66,7 @@ class Reading:
             return after._showing(newest, made_after)
         division = newest.topology, newest.cell_size
         cells = self.cells if self.cells and division == self.division else None
-        cells = cells or divide(fabric, build_graph(fabric)[0], newest.cell_size)
+        cells = cells or divided(fabric, newest.cell_size).cells
         parts = {cell: part for cell, part in ours.items() if part[0].cell_size == newest.cell_size}
         return replace(after, cells=cells, division=division, parts=parts)._joined(cells, asked_at)
 

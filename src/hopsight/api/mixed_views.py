@@ -52,7 +52,7 @@ class MixedViews:
         raise KeyError(fingerprint)
 
     def _divide(self, fingerprint: int, cell_size: int) -> Cells:
-        return divided(self._fabric(fingerprint), cell_size)[1]
+        return divided(self._fabric(fingerprint), cell_size).cells
 
     def _names(self, fingerprint: int, view: Coverage, cell: int) -> list[str]:
         names = self._fabric(fingerprint).names

@@ -1,10 +1,7 @@
 """The routes by which a topology is applied to the whole cluster."""
 
-import subprocess
-import sys
+import functools
 import time
-from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Annotated
 
 from anyio.to_thread import run_sync
@@ -14,8 +11,10 @@ from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LISTS, Queue
 from hopsight.api.routes import ApiNode, AsOf, Node, problems
 from hopsight.api.schema import AS_OF_HEADER, TopologyReport
+from hopsight.api.topology_worker import TopologyWorker, WorkerFailed
 from hopsight.base.controls import Applied, Signed
-from hopsight.ledger import applied, topologies
+from hopsight.base.inputs import BadInput
+from hopsight.ledger import applied
 from hopsight.ledger.client import Overtaken
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.replace import MOST_REMOVED
@@ -23,6 +22,7 @@ from hopsight.topology.steps import is_small_step
 
 router = APIRouter()
 ONE_AT_A_TIME = Queue(1)
+worker_for = functools.cache(TopologyWorker)  # by the configuration's file
 FILE_AS_BODY = {"requestBody": {"required": True, "content": {"application/json": {}, "application/yaml": {}}}}
 
 
@@ -63,40 +63,27 @@ async def apply_topology(
     suffix = ".json" if "json" in request.headers.get("content-type", "") else ".yaml"
     signed = Signed(by=caller.name if caller else by, note=note, at=time.time())
     async with ONE_AT_A_TIME.turn(request):
-        encoded = await run_sync(_prepared, node, body, suffix)
-        return await run_sync(_apply, node, encoded, signed, allow_removals, as_of)
+        new = await run_sync(_built, node, body, suffix)
+        return await run_sync(_apply, node, new, signed, allow_removals, as_of)
 
 
-def _prepared(node: ApiNode, text: bytes, suffix: str) -> bytes:
-    """In a process of its own: parsing a large file would hold up this one's pages for seconds."""
-    with TemporaryDirectory() as folder:
-        (file := Path(folder, f"topology{suffix}")).write_bytes(text)
-        command = [
-            sys.executable,
-            "-m",
-            "hopsight",
-            "topology",
-            "prepare",
-            str(file),
-            "--config",
-            str(node.config.path),
-        ]
-        check = subprocess.run(["nice", *command], capture_output=True)
-    mistakes = check.stderr.decode(errors="replace").strip().replace(str(file), "topology")
-    if check.returncode:
-        is_files_fault = check.returncode == 2
-        raise HTTPException(422 if is_files_fault else 503, mistakes if is_files_fault else "the check could not run")
-    return check.stdout
+def _built(node: ApiNode, text: bytes, suffix: str) -> Fabric:
+    try:
+        return worker_for(node.config.path).build(text, suffix)
+    except BadInput as mistakes:
+        raise HTTPException(422, str(mistakes)) from mistakes
+    except WorkerFailed as error:
+        raise HTTPException(503, "the check could not run") from error
 
 
-def _apply(node: ApiNode, encoded: bytes, signed: Signed, allow_removals: bool, as_of: int) -> TopologyReport:
-    new, running, filed = topologies.decode(encoded), node.fabric, node.tracker.filed
+def _apply(node: ApiNode, new: Fabric, signed: Signed, allow_removals: bool, as_of: int) -> TopologyReport:
+    running, filed = node.fabric, node.tracker.filed
     if not allow_removals:
         _refuse_large_removals(running, new)
     since, replaced = node.ledger.revision_at(as_of), [running.fingerprint, filed]
     before = _last_applied(node) or running
     after = before.fingerprint * is_small_step(before, new, node.config.probing.cell_size)
-    if last := applied.apply(node.ledger.etcd, new.fingerprint, encoded, signed, replaced, since, after):
+    if last := applied.apply(node.ledger.etcd, new, signed, replaced, since, after):
         return _report(node, last)
     raise Overtaken("somebody has applied another topology meanwhile: see `hopsight topology show`, and ask again")
 

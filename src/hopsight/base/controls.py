@@ -86,6 +86,9 @@ class Applied(Signed, frozen=True):
     supersedes: tuple[int, ...] = Field((), description="a machine whose file has one of these fingerprints runs this")
     base: int = Field(0, description="the fingerprint from which it descends by changes that need no restart, or 0")
     steps: tuple[int, ...] = Field((), description="the last few that were applied between the two")
+    from_files: bool = Field(
+        False, description="the first prober applied it, since the machines' own files changed to it"
+    )
 
     def base_of(self, fingerprint: int) -> int:
         """Nodes work together, and change while they run, if their topologies have the same."""

@@ -1,6 +1,5 @@
 """`hopsight topology`: give the whole cluster a new topology at once."""
 
-import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -70,13 +69,3 @@ def _show(report: "TopologyReport") -> None:
         if last.fingerprint != report.fingerprint:
             is_pending = report.fingerprint in last.supersedes
             display.say("The nodes are changing to it." if is_pending else "The machines' files were changed since.")
-
-
-@app.command(hidden=True)
-def prepare(file: TopologyFile, config_file: ConfigFile) -> None:
-    """For an api node: check a file as running nodes would, and print it as the ledger stores it."""
-    from hopsight.ledger import topologies
-    from hopsight.topology.check import check_files
-    from hopsight.topology.load import fabric_of
-
-    sys.stdout.buffer.write(topologies.encode(fabric_of(check_files(file, config_file, running=True)[1])))

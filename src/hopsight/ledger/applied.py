@@ -5,32 +5,46 @@ from collections.abc import Sequence
 from hopsight.base.controls import Applied, Signed
 from hopsight.ledger import codec, keys, topologies
 from hopsight.ledger.etcd.calls import Etcd, get, holds, put, unchanged_since
+from hopsight.topology.fabric import Fabric
 
 MOST_SUPERSEDED = 1000  # chosen: the file of the api node that applies is always among the newest
-STEPS_KEPT = 16  # chosen: the probers may be half a minute behind, with a change every 2 s
+STEPS_KEPT = 64  # chosen: the probers may be half a minute behind, with two changes a second
 
 
 def apply(
-    etcd: Etcd, fingerprint: int, encoded: bytes, signed: Signed, replaced: Sequence[int], since: int, after: int = 0
+    etcd: Etcd,
+    fabric: Fabric,
+    signed: Signed,
+    replaced: Sequence[int],
+    since: int,
+    after: int = 0,
+    from_files: bool = False,
 ) -> Applied | None:
     """None if another was applied after the revision `since`. A repeat returns the first. Raises LedgerUnavailable.
     `after` is the fingerprint of the topology before it, if this one is a small step from it."""
+    fingerprint = fabric.fingerprint
     while True:
-        topologies.store(etcd, fingerprint, encoded)
+        topologies.store_step(etcd, fabric, after)
         (stored,) = etcd.read(get(keys.APPLIED))
         last = codec.decode_model(Applied, stored[0].value) if stored else None
         older = [*(last.supersedes if last else ()), *([last.fingerprint] if last else ()), *replaced]
         supersedes = tuple(dict.fromkeys(each for each in reversed(older) if each != fingerprint))[:MOST_SUPERSEDED][
             ::-1
         ]
-        if last and (last.fingerprint, set(last.supersedes)) == (fingerprint, set(supersedes)):
+        if last and (last.fingerprint, {*last.supersedes}, last.from_files) == (fingerprint, {*supersedes}, from_files):
             return last
         if stored and stored[0].mod_revision > since:
             return None
         number = last.number + 1 if last else 1
         base, steps = _descent(last, after, replaced)
         applied = Applied(
-            number=number, fingerprint=fingerprint, supersedes=supersedes, base=base, steps=steps, **dict(signed)
+            number=number,
+            fingerprint=fingerprint,
+            supersedes=supersedes,
+            base=base,
+            steps=steps,
+            from_files=from_files,
+            **dict(signed),
         )
         # It is listed again, or an archiver that has just taken it for old could still drop it.
         key = keys.numbered(keys.TOPOLOGY, fingerprint)

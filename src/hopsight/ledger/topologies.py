@@ -3,6 +3,8 @@ nothing without its topology.
 
 Each prober keeps its own in the ledger. The archivers copy them to the archive, and leave only the newest in the
 ledger. One leaves the archive after the last outcomes that may have been planned under it.
+
+One that was applied in a small step is kept as its difference from an earlier one, which is kept *whole* for as long.
 """
 
 import time
@@ -10,14 +12,16 @@ import zlib
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import fields
+from functools import partial
 from typing import Any, NoReturn
 
 import numpy as np
 
 from hopsight.base.controls import Applied
-from hopsight.ledger import codec, keys
+from hopsight.ledger import codec, differences, keys
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex, as_read
+from hopsight.ledger.differences import Columns
 from hopsight.ledger.etcd.calls import (
     Etcd,
     LedgerUnavailable,
@@ -25,6 +29,7 @@ from hopsight.ledger.etcd.calls import (
     delete_under,
     get,
     get_under,
+    holds,
     put,
     rpc,
     times_written,
@@ -33,10 +38,14 @@ from hopsight.ledger.etcd.calls import (
 from hopsight.topology.fabric import Fabric
 
 PART_BYTES = 256 << 10  # well under etcd's default limit on a request
+LONGEST_DIFFERENCE = 16 << 10  # derived: the least is stored in all, if each change adds 60 bytes and a whole is 2.3 MB
+EXPIRED_AT_ONCE = 10_000  # chosen: several times what an hour of changes retires
 KEPT_IN_LEDGER = 3  # so that an api node can follow a change, or its rollback, without the archive
 LATE_SEALS = 10_000  # chosen: far more than can be open, and so be sealed after their topology has left
 RECHECK_S, RETRY_S = 5.0, 0.5  # a restore may take it out of the ledger again
 NOT_STORED = "planned under an earlier topology that hopsight has no copy of, as for a change made before an upgrade"
+
+_last_whole: dict[int, Columns] = {}  # by its fingerprint. The next difference is nearly always from the same one
 
 
 def encode(fabric: Fabric) -> bytes:
@@ -65,6 +74,25 @@ def store(etcd: Etcd, fingerprint: int, encoded: bytes) -> None:
     etcd.txn([written(key, 0), *present], [put(key, codec.pack(items=list(parts)))])
 
 
+def store_step(etcd: Etcd, fabric: Fabric, after: int) -> None:
+    """As `store`. `after` is the fingerprint of a topology that is much like it, or 0."""
+    key = keys.numbered(keys.TOPOLOGY, fabric.fingerprint)
+    own, before = etcd.read(get(key, keys_only=True), get(keys.numbered(keys.TOPOLOGY, after)))
+    if own:
+        return
+    whole = codec.unpack(before[0].value).get("against", after) if before else 0
+    (listed,) = etcd.read(get(whole_key := keys.numbered(keys.TOPOLOGY, whole)))
+    with suppress(ValueError):
+        if listed and (old := _columns_of(whole, partial(_read, etcd))):
+            changes = differences.difference(old, differences.columns_of(fabric))
+            if len(record := codec.pack(items=[], against=whole, changes=changes)) <= LONGEST_DIFFERENCE:
+                # The whole is listed again, or an archiver that has just taken it for unused could still drop it.
+                writes = [put(whole_key, listed[0].value), put(key, record)]
+                etcd.txn([written(key, 0), holds(whole_key, listed[0].value)], writes)
+                return
+    store(etcd, fabric.fingerprint, encode(fabric))
+
+
 def keep_stored(etcd: Etcd, in_use: Callable[[], Iterable[Fabric]]) -> NoReturn:
     while True:
         with suppress(LedgerUnavailable):
@@ -76,15 +104,40 @@ def keep_stored(etcd: Etcd, in_use: Callable[[], Iterable[Fabric]]) -> NoReturn:
 
 
 def from_ledger(etcd: Etcd, fingerprint: int) -> Fabric | None:
-    stored = _read(etcd, fingerprint)
-    return decode(stored) if stored else None
+    return _fabric(fingerprint, partial(_read, etcd))
 
 
 def from_archive(archive: Archive, fingerprint: int) -> Fabric | None:
+    return _fabric(fingerprint, partial(_read_file, archive))
+
+
+def _fabric(fingerprint: int, read: Callable[[int], bytes | None]) -> Fabric | None:
+    if not (stored := read(fingerprint)):
+        return None
+    if not (whole := _against(stored)):
+        return decode(stored)
+    old = _columns_of(whole, read)
+    return differences.fabric_from(differences.patched(old, codec.unpack(stored)["changes"])) if old else None
+
+
+def _against(stored: bytes) -> int:
+    """The fingerprint of the topology from which that is the difference; 0 if it is a whole one."""
+    return int(codec.unpack(stored).get("against", 0)) if len(stored) <= LONGEST_DIFFERENCE else 0
+
+
+def _columns_of(whole: int, read: Callable[[int], bytes | None]) -> Columns | None:
+    if not (columns := _last_whole.get(whole)) and (stored := read(whole)) and not _against(stored):
+        columns = differences.columns_of(decode(stored))
+        _last_whole.clear()
+        _last_whole[whole] = columns
+    return columns
+
+
+def _read_file(archive: Archive, fingerprint: int) -> bytes | None:
     stored = archive.read_file(_file_of(fingerprint))
     if stored is not None and not codec.is_intact(stored):
         raise ArchiveUnavailable(f"topologies/{fingerprint} in the archive at {archive.location} is damaged")
-    return decode(stored) if stored else None
+    return stored
 
 
 def _file_of(fingerprint: int) -> str:
@@ -96,7 +149,10 @@ def _parts_of(fingerprint: int) -> bytes:
 
 
 def _read(etcd: Etcd, fingerprint: int) -> bytes | None:
+    """A difference stands in the place of the list of parts."""
     (listed,) = etcd.read(get(keys.numbered(keys.TOPOLOGY, fingerprint)))
+    if listed and _against(listed[0].value):
+        return bytes(listed[0].value)
     parts = [keys.value_held(*etcd.read(get(part))) for entry in listed for part in codec.unpack(entry.value)["items"]]
     return b"".join(parts) if parts and all(parts) else None
 
@@ -106,7 +162,8 @@ class TopologyArchiver:
 
     def __init__(self, etcd: Etcd, index: ArchiveIndex) -> None:
         self._etcd, self._index = etcd, index
-        self._copied: set[tuple[str, int]] = set()  # the archive's ID, and the revision at which one was stored
+        # By the archive's ID and the revision at which one was stored: the whole that it needs, or 0.
+        self._copied: dict[tuple[str, int], int] = {}
 
     def step(self) -> None:
         """A topology leaves the ledger only just after its file has been read back. Raises LedgerUnavailable."""
@@ -114,33 +171,41 @@ class TopologyArchiver:
             get_under(keys.TOPOLOGY, keys_only=True), get(keys.SEAL_COUNTER), get(keys.APPLIED)
         )
         last = codec.decode_model(Applied, applied[0].value) if applied else None
-        needed = (last.fingerprint, *last.steps) if last else ()  # by nodes that start
         identity = self._index.prove().value.decode() if listed else ""
-        for age, entry in enumerate(sorted(listed, key=lambda entry: -entry.mod_revision)):
-            fingerprint = keys.number_in(entry.key)
-            is_old = age >= KEPT_IN_LEDGER and fingerprint not in needed
-            if (is_old or (identity, entry.mod_revision) not in self._copied) and self._copy(identity, fingerprint):
-                self._copied.add((identity, entry.mod_revision))
-                if is_old:
-                    drop = [delete(entry.key), delete_under(_parts_of(fingerprint))]
-                    drop.append(
-                        put(
-                            keys.numbered(keys.TOPOLOGY_RETIRED, fingerprint), keys.checked_digits(times_written(seals))
-                        )
-                    )
-                    self._etcd.txn([as_read(entry.key, [entry])], drop)
+        known, self._copied = self._copied, {}
+        for entry in sorted(listed, key=lambda entry: entry.create_revision):  # a whole before its differences
+            if (whole := known.get(copy := (identity, entry.create_revision))) is None:
+                whole = self._copy(identity, keys.number_in(entry.key))
+            if whole is not None:
+                self._copied[copy] = whole
+        needed = {last.fingerprint, *last.steps} if last else set()  # by nodes that start
+        needed.update(self._copied.values())
+        for entry in (entry for entry in listed if (identity, entry.create_revision) not in self._copied):
+            needed.update(_against(own.value) for own in self._etcd.read(get(entry.key))[0])
+        copied = {0, *(keys.number_in(it.key) for it in listed if (identity, it.create_revision) in self._copied)}
+        for entry in sorted(listed, key=lambda entry: -entry.mod_revision)[KEPT_IN_LEDGER:]:
+            if (fingerprint := keys.number_in(entry.key)) not in needed and self._copy(identity, fingerprint) in copied:
+                retired = keys.numbered(keys.TOPOLOGY_RETIRED, fingerprint), keys.checked_digits(times_written(seals))
+                drop = [delete(entry.key), delete_under(_parts_of(fingerprint)), put(*retired)]
+                self._etcd.txn([as_read(entry.key, [entry])], drop)
 
-    def _copy(self, identity: str, fingerprint: int) -> bool:
+    def _copy(self, identity: str, fingerprint: int) -> int | None:
+        """As `_against`; None if it failed. A whole file is never replaced by a difference: others may need it."""
         archive, stored = self._index.archive, _read(self._etcd, fingerprint)
         if not (stored and codec.is_intact(stored)):
-            return False
-        if archive.read_file(name := _file_of(fingerprint)) != stored:
-            archive.write_file(identity, name, stored)
-        return archive.read_file(name) == stored
+            return None
+        filed, whole = archive.read_file(name := _file_of(fingerprint)), _against(stored)
+        if filed == stored or (whole and filed and codec.is_intact(filed) and not _against(filed)):
+            return whole
+        archive.write_file(identity, name, stored)
+        return whole if archive.read_file(name) == stored else None
 
     def expire(self) -> None:
         """Drops the files of those that left the ledger well before the oldest outcomes that are kept were sealed."""
-        retired, in_ledger = self._etcd.read(get_under(keys.TOPOLOGY_RETIRED), get_under(keys.TOPOLOGY, keys_only=True))
+        by_age = {"sort_target": rpc.RangeRequest.MOD, "sort_order": rpc.RangeRequest.ASCEND, "limit": EXPIRED_AT_ONCE}
+        retired, in_ledger = self._etcd.read(
+            get_under(keys.TOPOLOGY_RETIRED, **by_age), get_under(keys.TOPOLOGY, keys_only=True)
+        )
         oldest = next(self._index.segments(per_read=1), None) if retired else None
         for entry in retired:
             if oldest and keys.number_held([entry]) + LATE_SEALS < oldest.first:

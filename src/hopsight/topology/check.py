@@ -1,6 +1,6 @@
 """`hopsight check`: every mistake in a topology and its configuration, in one go."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, get_type_hints
 
@@ -28,7 +28,9 @@ KINDS = get_type_hints(Switch) | {"address": Address}
 FIELDS = {name: TypeAdapter(KINDS[name]) for name in Switch.model_fields}
 
 
-def check_files(topology: Path | None, config_file: Path | None, running: bool = False) -> tuple[Path, TopologyFile]:
+def check_files(
+    topology: Path | None, config_file: Path | None, running: bool = False, read: Callable[[Path], object] = read_data
+) -> tuple[Path, TopologyFile]:
     """Without `topology`, it is the configuration's. The BadInput has a line for each mistake.
 
     Nodes that are `running` must take up what one that starts would, or it would be left alone on the new topology.
@@ -48,7 +50,7 @@ def check_files(topology: Path | None, config_file: Path | None, running: bool =
     if topology is None:
         raise BadInput("\n".join(lines) or "give a topology file, or --config")
     try:
-        described, mistakes = _read_topology(topology)
+        described, mistakes = _check_topology(read(topology))
     except BadInput as error:
         raise BadInput("\n".join([*lines, str(error)])) from error
     if config and config_file and described:
@@ -63,8 +65,8 @@ def check_files(topology: Path | None, config_file: Path | None, running: bool =
     return topology, described
 
 
-def _read_topology(path: Path) -> tuple[TopologyFile | None, list[Mistake]]:
-    data, mistakes = read_data(path), []
+def _check_topology(data: object) -> tuple[TopologyFile | None, list[Mistake]]:
+    mistakes = []
     try:
         described: TopologyFile | None = TopologyFile.model_validate(data)
     except ValidationError:

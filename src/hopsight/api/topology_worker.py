@@ -1,0 +1,88 @@
+"""The process in which an api node has topology files built: parsing a large one would hold up its pages.
+
+It stays for as long as files keep coming, since it then need check only what has changed (`topology/builder.py`).
+"""
+
+import gc
+import os
+import pickle
+import select
+import subprocess
+import sys
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from hopsight.base.inputs import BadInput
+from hopsight.ledger import differences
+from hopsight.topology.builder import Builder
+from hopsight.topology.fabric import Fabric
+
+IDLE_S = 3600.0  # chosen: it then gives its memory back, and the next file is checked whole
+NICENESS = 5  # chosen: the api node's pages come first
+
+
+class WorkerFailed(Exception):
+    """It says nothing of the file."""
+
+
+class TopologyWorker:
+    """For one caller at a time. The process ends with this one, which holds its input open."""
+
+    def __init__(self, config_file: Path) -> None:
+        self._command = [sys.executable, "-m", __name__, str(config_file)]
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def build(self, text: bytes, suffix: str) -> Fabric:
+        """Raises BadInput, in which the file is called `topology`; or WorkerFailed."""
+        was_running = self._process is not None
+        process = self._process = self._process or subprocess.Popen(
+            self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        assert process.stdin and process.stdout
+        try:
+            pickle.dump((text, suffix), process.stdin)
+            process.stdin.flush()
+            answer = pickle.load(process.stdout)
+        except (OSError, EOFError, pickle.UnpicklingError) as error:
+            self.close()
+            if was_running:  # it may only have been idle for too long
+                return self.build(text, suffix)
+            raise WorkerFailed from error
+        if isinstance(answer, BadInput):
+            raise answer
+        return differences.fabric_from(answer)
+
+    def close(self) -> None:
+        if process := self._process:
+            self._process = None
+            process.kill()
+            process.communicate()
+
+
+def serve(config_file: Path) -> None:
+    os.nice(NICENESS)
+    gc.disable()  # a parsed file is millions of objects with no cycle, and looking for some would take a third of the time
+    builder, requests = Builder(config_file), os.fdopen(sys.stdin.fileno(), "rb")
+    while select.select([requests], [], [], IDLE_S)[0] and requests.peek():
+        checks = builder.whole_checks
+        pickle.dump(_answer(builder, *pickle.load(requests)), sys.stdout.buffer)
+        sys.stdout.flush()
+        if builder.whole_checks > checks:
+            gc.collect()
+
+
+def _answer(builder: Builder, text: bytes, suffix: str) -> differences.Columns | BadInput:
+    with TemporaryDirectory() as folder:
+        (file := Path(folder, f"topology{suffix}")).write_bytes(text)
+        try:
+            fabric = builder.build(file)
+        except BadInput as error:
+            return BadInput(str(error).replace(str(file), "topology"))
+    try:
+        return differences.columns_of(fabric)
+    except ValueError as error:
+        return BadInput(f"topology: {error}")
+
+
+if __name__ == "__main__":
+    serve(Path(sys.argv[1]))
