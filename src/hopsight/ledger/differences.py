@@ -1,22 +1,26 @@
 """A topology as its difference from another. No I/O.
 
-Each column is compressed with the other topology's as the dictionary. One added switch or NIC moves the numbers of all
-that follow it, so the columns that hold numbers are first put into a form that it leaves alone.
+Each column is told as pieces of the other topology's, with new bytes between them. One added switch or NIC moves the
+numbers of all that follow it, so columns of numbers are first put into a form that it leaves alone.
 """
 
+import zlib
 from dataclasses import fields
 from typing import Any
 
 import numpy as np
-import zstandard
 
 from hopsight.ledger.etcd.calls import LedgerUnavailable
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 
 TEXT_AT_ONCE = 1 << 17  # measured: splitting so many bytes into names holds the interpreter for under a millisecond
 KINDS, LEAST_ADDRESS = 4, 1 << 24  # no switch's address is in 0.0.0.0/8, which leaves room for the other kinds of port
+ANCHOR_BYTES, REACH_BYTES = 256, 1 << 18  # chosen: after a change, so many equal bytes are sought, within so many
+MOST_PIECES = 5000  # chosen: with more, the whole column is stored instead
 
 Columns = dict[str, bytes]
+Piece = tuple[int, int, bytes]  # how many bytes to skip in the old column, how many to take, and the new ones after
+Changes = dict[str, tuple[int, list[Piece]]]  # with each new column's checksum
 
 
 def columns_of(fabric: Fabric) -> Columns:
@@ -47,39 +51,47 @@ def fabric_from(columns: Columns) -> Fabric:
     return Fabric(**{field.name: values[field.name] for field in fields(Fabric) if field.name in values})
 
 
-def difference(old: Columns, new: Columns) -> Columns:
-    """It is empty for each column that is the same in both."""
-    return {name: b"" if own == old.get(name) else _compressed(own, old.get(name, b"")) for name, own in new.items()}
+def difference(old: Columns, new: Columns) -> Changes:
+    return {name: (zlib.crc32(own), _pieces(old.get(name, b""), own)) for name, own in new.items()}
 
 
-def patched(old: Columns, changes: Columns) -> Columns:
+def patched(old: Columns, changes: Changes) -> Columns:
     """Without any column that only a newer build knows. Raises LedgerUnavailable."""
-    try:
-        return {
-            name: zstandard.ZstdDecompressor(_dictionary(old[name])).decompress(change) if change else old[name]
-            for name, change in changes.items()
-            if name in old
-        }
-    except zstandard.ZstdError as error:
-        raise LedgerUnavailable(f"a stored change does not fit the topology that it is of: {error}") from error
+    found = {}
+    for name in changes.keys() & old.keys():
+        (checksum, pieces), parts, end = changes[name], list[bytes](), 0
+        for skipped, taken, added in pieces:
+            end += skipped + taken
+            parts += old[name][end - taken : end], added
+        found[name] = b"".join(parts)
+        if zlib.crc32(found[name]) != checksum:
+            raise LedgerUnavailable(f"a stored change of a topology's {name} does not fit the one that it is of")
+    return found
 
 
-def _dictionary(column: bytes) -> zstandard.ZstdCompressionDict:
-    return zstandard.ZstdCompressionDict(column, zstandard.DICT_TYPE_RAWCONTENT)
+def _pieces(old: bytes, new: bytes) -> list[Piece]:
+    """zstd, given the old as its dictionary, took up to 88 kB for one host: see journal/live-topology.md."""
+    ours, theirs = np.frombuffer(new, np.uint8), np.frombuffer(old, np.uint8)
+    pieces, at, start, skipped = list[Piece](), 0, 0, 0
+    while at < len(new):
+        taken = _equal_lead(ours[at:], theirs[start:])
+        at, end, ahead = at + taken, start + taken, 0 if len(pieces) < MOST_PIECES else len(new)
+        while (start := old.find(new[at + ahead : at + ahead + ANCHOR_BYTES], end, end + REACH_BYTES)) < 0:
+            ahead = 2 * ahead + 16  # past the end it seeks nothing, which it finds
+        ahead = min(ahead, len(new) - at)
+        back = _equal_lead(ours[at : at + ahead][::-1], theirs[end:start][::-1])
+        pieces.append((skipped, taken, new[at : at + ahead - back]))
+        at, start, skipped = at + ahead - back, start - back, start - back - end
+    return pieces
 
 
-def _compressed(new: bytes, old: bytes) -> bytes:
-    reach = max((len(old) + len(new)).bit_length(), zstandard.WINDOWLOG_MIN)
-    settings = zstandard.ZstdCompressionParameters(
-        window_log=reach,
-        hash_log=reach - 2,
-        chain_log=reach - 2,
-        search_log=1,
-        min_match=7,
-        strategy=zstandard.STRATEGY_LAZY,
-        write_checksum=True,
-    )
-    return zstandard.ZstdCompressor(dict_data=_dictionary(old), compression_params=settings).compress(new)
+def _equal_lead(one: np.ndarray, other: np.ndarray) -> int:
+    """How many items the two begin with alike."""
+    length = min(len(one), len(other))
+    for at in range(0, length, REACH_BYTES):
+        if (differs := one[at:length][:REACH_BYTES] != other[at:length][:REACH_BYTES]).any():
+            return at + int(differs.argmax())
+    return length
 
 
 def _packed(value: np.ndarray | list[str]) -> bytes:

@@ -5,8 +5,9 @@ probers and one down to a rack. If it keeps the rules, and all of those keep the
 whole file. journal/live-topology.md has the argument.
 """
 
+import operator
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, compress, filterfalse, repeat
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -82,7 +83,9 @@ def excerpt_of(old: Parsed, new: Parsed, fabric: Fabric, touched: set[str]) -> T
 
 
 def _changed(old: dict[str, Any], new: dict[str, Any]) -> set[str]:
-    return {name for name, own in new.items() if name not in old or old[name] != own} | (old.keys() - new.keys())
+    changed = set(compress(new, map(operator.ne, new.values(), map(old.get, new, repeat(NotImplemented)))))
+    has_all = len(new) - len(changed.difference(filter(old.__contains__, changed))) == len(old)
+    return changed if has_all else changed.union(filterfalse(new.__contains__, old))
 
 
 def _peers(parsed: Parsed, switches: set[str]) -> Iterator[str]:
