@@ -5,12 +5,13 @@ import numpy as np
 from hopsight.api.repair.happenings import is_in_service
 from hopsight.api.repair.labels import Labels, Selection
 from hopsight.api.repair.paths import Paths
-from hopsight.api.repair.recorder import REWIRED, Seen
+from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.schema import BetweenReport, Event, Gap, NicReport
 from hopsight.api.web import host as host_page
 from hopsight.api.wording import counted, duration, percent
 from hopsight.base.records import PORT_MEMORY_S, Reason
 from hopsight.ledger.repairs.happening import Happening, seconds_within
+from hopsight.ledger.repairs.stretch import REWIRED
 from hopsight.topology.names import dotted, interface_of_nic
 
 MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20

@@ -32,10 +32,12 @@ class Labels:
         order = np.argsort(hosts, kind="stable")
         # Host h has the labels _of_hosts[_first[h] : _first[h + 1]].
         self._of_hosts = np.repeat(np.arange(len(labels)), [*map(len, self.members.values())])[order]
-        self._first = np.append(0, np.cumsum(np.bincount(hosts, minlength=len(wiring.hosts))))
+        self._first = np.append(0, np.cumsum(np.bincount(hosts, minlength=len(wiring.hosts) if labels else 0)))
 
     def among(self, hosts: np.ndarray) -> dict[str, int]:
         """How many of those hosts have each label, the commonest first."""
+        if not self.labels:
+            return {}
         sizes = self._first[hosts + 1] - self._first[hosts]
         rows = np.repeat(self._first[hosts + 1] - np.cumsum(sizes), sizes) + np.arange(sizes.sum())
         counts = np.bincount(self._of_hosts[rows])

@@ -19,7 +19,6 @@ from hopsight.ledger.repairs.timeline import WIDTHS, TimelineStore
 MINUTE = WIDTHS[-1]
 MOST_UNSAVED = 30  # chosen: minutes. Without the ledger a node soon sees nothing anyway
 ADDED_AT_ONCE = 24  # chosen: after each call of numpy a thread waits for the interpreter, if others are busy
-REWIRED = np.uint64(1 << 63)  # among a switch's `reasons`: the topology then lacked it, or wired it otherwise
 
 
 class Recorder:
@@ -27,7 +26,7 @@ class Recorder:
 
     def __init__(self, store: TimelineStore) -> None:
         self._store, self._lock = store, threading.Lock()
-        self._unsaved: dict[tuple[int, int], tuple[Stretch, Wiring]] = {}
+        self._unsaved: dict[int, tuple[Stretch, Wiring]] = {}  # by its start
         self._alerts: dict[tuple[str, int], int] = {}  # of each alert that has ended, the last `seq` that was noted
         self.noted_at = 0.0
 
@@ -58,8 +57,14 @@ class Recorder:
                 seen.switches = happenings.coverage_of(picture, seen.slots_of(since, now))
                 seen.seen = [[max(since, start), min(now, start + MINUTE)]]
                 seen.happenings = {happening.key: happening for happening in found}
-                if (minute := self._unsaved.setdefault((start, seen.topology), (seen, wiring))[0]) is not seen:
+                if start in self._unsaved:
+                    minute, then = self._unsaved[start]
+                    if minute.topology != seen.topology:
+                        minute.renumber(then.identities, wiring.identities)
+                    minute.topology = seen.topology
                     minute.take_in(seen)
+                    seen = minute
+                self._unsaved[start] = seen, wiring
             for old in sorted(self._unsaved)[:-MOST_UNSAVED]:
                 del self._unsaved[old]
 
@@ -95,7 +100,7 @@ class Recorder:
                 if stretch.topology != wiring.fabric.fingerprint:
                     if stretch.topology not in identities:
                         identities[stretch.topology] = self._store.identities(stretch.topology)
-                    stretch.switches = _renumbered(stretch, identities[stretch.topology], wiring.identities)
+                    stretch.renumber(identities[stretch.topology], wiring.identities)
                 yield stretch
 
 
@@ -104,16 +109,6 @@ def _open_alerts(picture: Picture, wiring: Wiring, alerts: AlertState, since: fl
     for alert in alerts.worst_first():
         found = happenings.of_alert(alert, wiring, now, with_past=since < now)
         yield happenings.as_mitigated(found, why, since, now) if (why := mitigated.get(found.switch)) else found
-
-
-def _renumbered(stretch: Stretch, then: np.ndarray | None, now: np.ndarray) -> np.ndarray:
-    switches = np.zeros(len(now), SWITCH)
-    seen = np.bitwise_or.reduce([np.uint64(0), *(stretch.slots_of(*span) for span in stretch.seen)])
-    switches["gaps"], switches["port_gaps"], switches["reasons"] = seen, seen, REWIRED
-    if then is not None:
-        _, old, new = np.intersect1d(then, now, assume_unique=True, return_indices=True)
-        switches[new] = stretch.switches[old]
-    return switches
 
 
 @dataclass

@@ -7,13 +7,14 @@ import numpy as np
 from hopsight.api.coverage import Picture
 from hopsight.api.repair.absences import SHUT
 from hopsight.api.repair.happenings import OUT_OF_SIGHT, faulty_places
-from hopsight.api.repair.recorder import REWIRED, Seen
+from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.wiring import Wiring
 from hopsight.api.wording import listed
 from hopsight.base.records import Reason
 from hopsight.base.repairs import Verification
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, seconds_within
+from hopsight.ledger.repairs.stretch import REWIRED
 
 CLEAN_S = 5.0  # derived: an alert's own probes meet its fault about once a second
 # As a rack changes probers it is `not_probed` for a moment, in which the localizers forget nothing of its links.

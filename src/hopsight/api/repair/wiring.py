@@ -47,9 +47,24 @@ class Wiring:
         self.uplinks = np.searchsorted(self.lower, np.arange(size + 1))  # switch s has links uplinks[s]:uplinks[s + 1]
         levels = fabric.level[self.lower]
         self.layers = [np.flatnonzero(levels == level) for level in np.unique(levels)]  # of links, from the top down
-        self.host_number, self.host_of_nic = number_hosts(fabric)
-        self.hosts = list(self.host_number)
         self.positions = lru_cache(PLACES_CACHED)(self._positions)
+
+    @cached_property
+    def _numbered_hosts(self) -> tuple[dict[str, int], np.ndarray]:
+        """Only once it is needed: it takes long, and most topologies are replaced before anybody asks."""
+        return number_hosts(self.fabric)
+
+    @cached_property
+    def host_number(self) -> dict[str, int]:
+        return self._numbered_hosts[0]
+
+    @cached_property
+    def host_of_nic(self) -> np.ndarray:
+        return self._numbered_hosts[1]
+
+    @cached_property
+    def hosts(self) -> list[str]:
+        return list(self.host_number)
 
     def _positions(self, place: Place) -> list[int]:
         """Where the part is in a list of all switches, then all links, and then all NICs."""
@@ -171,13 +186,12 @@ class Wiring:
     @cached_property
     def identities(self) -> np.ndarray:
         """A number for each switch, which is the same in any topology that gives it the same uplinks and hosts."""
-        fabric, upper, starts, digests = self.fabric, self.upper.tolist(), self.uplinks.tolist(), []
-        for switch, name in enumerate(fabric.names):
-            above, nics = (
-                sorted(fabric.names[n] for n in upper[starts[switch] : starts[switch + 1]]),
-                self.nics_under(switch),
-            )
-            wired = "\0".join([name, *above, *sorted(fabric.nic_host[nics.start : nics.stop])])
+        fabric, digests = self.fabric, []
+        above, links = [*map(fabric.names.__getitem__, self.upper.tolist())], self.uplinks.tolist()
+        nics = fabric.nic_switch.searchsorted(np.arange(len(fabric) + 1, dtype=np.int32)).tolist()
+        for at, name in enumerate(fabric.names):
+            uppers, hosts = above[links[at] : links[at + 1]], fabric.nic_host[nics[at] : nics[at + 1]]
+            wired = "\0".join([name, *sorted(uppers), *sorted(hosts)])
             digests.append(hashlib.blake2b(wired.encode(), digest_size=8).digest())
         return np.frombuffer(b"".join(digests), "<u8")
 

@@ -18,6 +18,7 @@ STEPS_PER_DECADE = 10  # chosen: a stored bound is rounded up, by a quarter at m
 # ports had no bound. `reasons`: a bit for each Reason that it had. The floors are the highest outside those slots.
 BITS, FLOORS = ("gaps", "port_gaps", "reasons"), ("floor", "port_floor")
 SWITCH = np.dtype([*((name, "<u8") for name in BITS), *((name, "<f4") for name in FLOORS)])
+REWIRED = np.uint64(1 << 63)  # among a switch's `reasons`: the topology then lacked it, or wired it otherwise
 
 
 @dataclass
@@ -53,6 +54,16 @@ class Stretch:
                 is_hit = self.switches[name] & self.slots_of(at, at + step) != 0
                 wide.switches[name][is_hit] |= wide.slots_of(at, at + step)
         return wide
+
+    def renumber(self, then: np.ndarray | None, now: np.ndarray) -> None:
+        """From the switches that have the identities `then` to those of `now`. It has seen nothing of any new one."""
+        switches = np.zeros(len(now), SWITCH)
+        seen = np.bitwise_or.reduce([np.uint64(0), *(self.slots_of(*span) for span in self.seen)])
+        switches["gaps"], switches["port_gaps"], switches["reasons"] = seen, seen, REWIRED
+        if then is not None:
+            _, old, new = np.intersect1d(then, now, assume_unique=True, return_indices=True)
+            switches[new] = self.switches[old]
+        self.switches = switches
 
     def take_in(self, other: "Stretch") -> None:
         for name in BITS:

@@ -25,16 +25,21 @@ class TimelineStore:
         self._etcd = etcd
 
     def add(self, minute: Stretch, identities: np.ndarray) -> None:
-        """`identities` tell a reader which of its switches are those of another topology."""
+        """`identities` tell a reader which of its switches are those of another topology. What was stored of the same
+        time under others is merged in, so a topology that keeps changing takes no more room."""
         switches_key = keys.numbered(keys.TIMELINE_SWITCHES, minute.topology)
         for own in (minute.widened(width) for width in WIDTHS):
-            key = key_of(own)
+            key, same_time = key_of(own), get_under(_key(own.width, own.start) + b"/", limit=READ_AT_ONCE)
             while True:
-                stored, has_switches = self._etcd.read(get(key), get(switches_key, keys_only=True))
-                if stored:
-                    own.take_in(Stretch.decode(stored[0].value))
-                also = [] if has_switches else [put(switches_key, codec.pack(identities=identities.tobytes()))]
-                if self._etcd.txn([as_read(key, stored)], [put(key, own.encode()), *also]).succeeded:
+                stored, found, has_switches = self._etcd.read(get(key), same_time, get(switches_key, keys_only=True))
+                others = [entry for entry in found if entry.key != key]
+                for stretch in (Stretch.decode(entry.value) for entry in (*stored, *others)):
+                    if stretch.topology != own.topology:
+                        stretch.renumber(self.identities(stretch.topology), identities)
+                    own.take_in(stretch)
+                writes = [put(key, own.encode()), *(delete(entry.key) for entry in others)]
+                writes += [] if has_switches else [put(switches_key, codec.pack(identities=identities.tobytes()))]
+                if self._etcd.txn([as_read(key, stored), *(as_read(it.key, [it]) for it in others)], writes).succeeded:
                     break
 
     def stretches(self, since: float, until: float, now: float, widest: int = WIDTHS[0]) -> Iterator[Stretch]:
