@@ -55,7 +55,9 @@ class Versions:
         cell = cell if len(source.site.cells) > 1 else None
         if found := self._renumberings.get(key := (source.fingerprint, target.fingerprint, cell)):
             return found
-        if cell is None:
+        if cell is None and (back := self._renumberings.get((target.fingerprint, source.fingerprint, None))):
+            found = back.reversed()
+        elif cell is None:
             old, new = ((site.fabric, site.graph, site.cells) for site in (source.site, target.site))
             found = Renumbering.of_fleets(old, new)
         else:

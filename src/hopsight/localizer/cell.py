@@ -2,6 +2,7 @@
 what it hears is put into that fabric's numbers, and what it says is put back into the fleet's."""
 
 import math
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
@@ -26,11 +27,11 @@ OVERBOOKING = 2.0
 REMINDER_S = 0.15  # chosen: a prober that has no probes to send for the cell hears from it only this often
 
 
-def site_of(site: Site, cell: int) -> Site:
-    """The site on which that cell is decided for."""
+def site_of(site: Site, cell: int, folded: Callable[[int], Folding] | None = None) -> Site:
+    """The site on which that cell is decided for. `folded` may have its small fabric ready."""
     if len(site.cells) == 1:
         return site
-    folding = Folding.of(site.fabric, site.graph, site.cells, cell)
+    folding = folded(cell) if folded else Folding.of(site.fabric, site.graph, site.cells, cell)
     even_share = max(float(np.mean(site.cells.of_switch == cell)), 1 / len(site.cells))
     scope = Scope(folding.owned, folding.switches, site.nodes, min(OVERBOOKING * even_share, 1.0), folding)
     marked = site.rates.marked

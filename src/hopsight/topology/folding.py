@@ -94,8 +94,10 @@ class Folding:
         rows = np.flatnonzero(is_first[owner])
         owner, kind, peer, chip = owner[rows], fleet.port_kind[rows], fleet.port_peer[rows], fleet.port_chip[rows]
         far_end = np.where(kind == TO_SWITCH, peer, owner)
-        is_kept = np.where(kind == TO_NIC, np.isin(peer, self.nics), is_first[far_end] | (far_end < owner))
-        peer = np.select([kind == TO_SWITCH, kind == TO_NIC], [node_of[far_end], self.nics.searchsorted(peer)], peer)
+        nic_of = np.full(len(fleet.nic_switch), NONE, np.int32)
+        nic_of[self.nics] = np.arange(len(self.nics))
+        peer = np.select([kind == TO_SWITCH, kind == TO_NIC], [node_of[far_end], nic_of.take(peer, mode="clip")], peer)
+        is_kept = (peer != NONE) & (is_first[far_end] | (far_end < owner))
         # A stand-in's members are on any line chip, so its port must not count for one of them.
         chip[self.is_stand_in[node_of[far_end]] & (np.bincount(owner, chip)[owner] > 0)] = MOST_CHIPS
         # Where an uplink now leads to a stand-in of the switch that it led to, that one needs a port for it.

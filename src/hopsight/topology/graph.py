@@ -40,13 +40,15 @@ def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
     peer, to_prober = fabric.port_peer + offsets[fabric.port_kind], fabric.port_kind == TO_PROBER
     owner, peer = np.concatenate([owner, peer[to_prober]]), np.concatenate([peer, owner[to_prober]])
     side = (peer >= nodes) | (level[np.minimum(peer, nodes - 1)] > level[owner])
-    order = np.lexsort((peer, side, owner))
+    order = np.argsort((2 * owner + side) << 32 | peer, kind="stable")
     order = order[np.append(True, (np.diff(owner[order]) != 0) | (np.diff(peer[order]) != 0))]
     owner, peer, side = owner[order], peer[order], side[order]
     listed = np.where(order < len(fabric.port_peer), order, NONE)
 
     far_port, links = np.full(len(peer), NONE), np.flatnonzero(peer < nodes)
-    far_port[links[np.lexsort((peer[links], owner[links]))]] = links[np.lexsort((owner[links], peer[links]))]
+    # The far ends, in the order of the ports. NumPy sorts numbers of 16 bits in one pass.
+    far_sides = 2 * peer[links] + (level[owner[links]] > level[peer[links]])
+    far_port[links] = links[np.argsort(far_sides.astype(np.min_scalar_type(2 * nodes)), kind="stable")]
     nic_port = np.zeros(len(fabric.nic_address), np.int64)
     nic_port[peer[peer >= nodes] - nodes] = np.flatnonzero(peer >= nodes)
     sides = np.searchsorted(2 * owner + side, np.arange(2 * nodes + 1))

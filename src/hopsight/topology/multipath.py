@@ -3,14 +3,17 @@
 import numpy as np
 
 from hopsight.base.jit import hot
-from hopsight.topology.fabric import Fabric
+from hopsight.topology.fabric import TO_SWITCH, Fabric
 
 
 class Multipath:
     def __init__(self, fabric: Fabric) -> None:
         self._switches, self._first_tor, self._levels = len(fabric), fabric.first_tor, fabric.levels
-        links = [(upper, lower, 1 / len(above)) for lower, above in enumerate(fabric.above) for upper in above]
-        upper, lower, share = (np.array(column) for column in zip(*links, strict=True))
+        lower, is_link = np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start)), fabric.port_kind == TO_SWITCH
+        lower, upper = lower[is_link], fabric.port_peer[is_link]
+        links = np.sort((lower * len(fabric) + upper)[fabric.level[upper] == fabric.level[lower] - 1])
+        lower, upper = np.divmod(links[np.diff(links, prepend=-1) > 0], len(fabric))
+        share = 1 / np.bincount(lower)[lower]
         order = np.argsort(-fabric.level[upper], kind="stable")  # from the bottom
         self._links = upper[order].astype(np.uint32), lower[order].astype(np.uint32), share[order]
 

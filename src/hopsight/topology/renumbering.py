@@ -36,6 +36,15 @@ class Renumbering:
         nics = _places_in(_pairs(new.nic_switch, new.nic_address), _pairs(switches[old.nic_switch], old.nic_address))
         return cls(old_graph, new_graph, np.append(switches, len(new) + np.arange(len(new.prober_names))), nics)
 
+    def reversed(self) -> "Renumbering":
+        """Of fleets alone: in a cell, two stand-ins may go to the same one."""
+        target = self.target
+        nodes, nics = _inverse(self.nodes, len(target.level)), _inverse(self.nics, len(target.nic_port))
+        back = Renumbering(target, self.source, nodes, nics)
+        if "ports" in vars(self):
+            back.ports = _inverse(self.ports, len(target.peer))
+        return back
+
     def in_cell(self, source: Folding, target: Folding) -> "Renumbering":
         """The same for one cell's small fabric. A stand-in goes where the first of its members that both have goes."""
         nodes, shared = np.full(len(source.nodes), NONE), np.flatnonzero(self.nodes != NONE)
@@ -108,6 +117,12 @@ def carry(table: np.ndarray, old: np.ndarray, new: np.ndarray) -> np.ndarray:
         if (first := table.item(start)) != NONE:
             new[first : first + end - start] = old[start:end]
     return new
+
+
+def _inverse(table: np.ndarray, length: int) -> np.ndarray:
+    found = np.full(length + 1, NONE, np.int32)  # the last takes those that the table has no place for
+    found[table] = np.arange(len(table))
+    return found[:-1]
 
 
 def _pairs(first: np.ndarray, second: np.ndarray) -> np.ndarray:
