@@ -153,7 +153,8 @@ class LocalizerNode:
                 self._start(cell, now)
             case [(seat, _)] if now - seat.began_at >= seat.drift.replaced_at_age_s:
                 self._start(cell, now)
-            case [_, (seat, successor)] if now - seat.began_at >= LEARNING_S:
+            case [(last_seat, forerunner), (seat, successor)] if now - seat.began_at >= LEARNING_S:
+                successor.inherit(forerunner, self._versions.between(last_seat.version, seat.version, cell.number))
                 cell.seated, seat.is_learning, successor.may_lead = cell.seated[1:], False, True
                 self.counters["deciders_replaced"] += 1
 
@@ -171,8 +172,8 @@ class LocalizerNode:
             SeatLedgerClient(seat, CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver))
             for ledger_client in self._ledger_clients
         ]
-        own = site_of(site, cell.number)
         decider: Localizer = self._new_decider(own, peers, *ledger_clients, self.counters, seat.owns, cell.tenure.renew)
+        own = site_of(site, cell.number, seat.version.folding)
         seat.is_learning, decider.may_lead = bool(cell.seated), not cell.seated
         cell.seated.append((seat, decider))
 

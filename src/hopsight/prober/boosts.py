@@ -44,6 +44,7 @@ class Boosts:
 
     def take_over(self, old: "Boosts", change: Renumbering) -> None:
         carry(change.racks, old._owed_until, self._owed_until)
+        carry(change.racks, old._lost_at, self._lost_at)
         self.flows = flows_in(change, old.flows)
 
     def give_way(self, ordered: np.ndarray) -> None:

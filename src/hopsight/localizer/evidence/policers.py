@@ -66,6 +66,12 @@ class Policers:
         self._kept_up_at = np.full(site.nodes, now)  # when its mirror last missed few copies
         self.overrun_at = -math.inf  # when the mirror of a switch that seems to lose much last was
 
+    def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
+        """Probes that keep under a limit do not show it. `nodes` has the number here of each of that one's, if any."""
+        what, theirs = np.nonzero(np.isfinite(old.limits) & (nodes >= 0))
+        for table in ("limits", "policed_at", "met_at", "_growth", "_most"):
+            getattr(self, table)[what, nodes[theirs]] = getattr(old, table)[what, theirs]
+
     def add(self, rows: np.ndarray) -> None:
         _count(self._lost, self._mirrors.shares, rows)
 
