@@ -18,7 +18,7 @@ from hopsight.base.inputs import BadInput
 from hopsight.cluster.supervisor import cpu_seconds, peak_rss_mb
 from hopsight_lab.checks.limits import OUTCOME_S, RECOVERY_S
 from hopsight_lab.cluster.local import Cluster, Wire
-from hopsight_lab.drill.churn import apply_each
+from hopsight_lab.drill.churn import Churn
 from hopsight_lab.drill.failures import Failures
 from hopsight_lab.drill.planned_work import work_on
 from hopsight_lab.drill.watchers import Watchers, read_again
@@ -88,7 +88,7 @@ def _spare_others_files(out: Path, given: str, writes_topology: bool) -> None:
 class _Drill:
     def __init__(self, cluster: Cluster, out: Path, progress: Progress) -> None:
         self._cluster, self._scenario, self._out, self._progress = cluster, cluster.scenario, out, progress
-        self._failures = Failures(cluster)
+        self._failures, self._churn = Failures(cluster), Churn(cluster.scenario)
         self._zero = 0.0  # on the monotonic clock
         self._abandoned = threading.Event()
         self._crashes: list[str] = []
@@ -133,7 +133,9 @@ class _Drill:
         started_at = lab.start_recording()
         self._zero = time.monotonic() - (time.time() - started_at)
         events = [pool.submit(self._carry_out, index) for index in range(len(self._scenario.events))]
-        churn = pool.submit(apply_each, self._scenario, self._cluster.new_client, self._sleep_until)
+        churn = pool.submit(
+            self._churn.apply_each, self._cluster.new_client, self._sleep_until, self._out / files.LOGS / "churn.log"
+        )
         self._watch_until(duration, "running")
         lab.stop_recording()
         used_s = {role: total_s - before_s[role] for role, total_s in self._cpu_seconds().items()}
