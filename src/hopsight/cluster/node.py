@@ -16,6 +16,7 @@ import structlog
 import zmq
 
 from hopsight.base.config import Config
+from hopsight.cluster.changed_file import ChangedFile
 from hopsight.cluster.fetcher import Fetcher
 from hopsight.cluster.following import Following
 from hopsight.cluster.liveness import LedgerContact
@@ -101,6 +102,7 @@ class Node:
         self.transport, self.running = Transport(config, role, name, at_base, self.topology.dated), True
         fetcher = Fetcher(self.topology.read, lambda fabric: self.versions.build(self._site_of(fabric)))
         self._rollout = Rollout(self.versions, self.transport, role, fetcher)
+        self._changed_file = ChangedFile(config, self._ledger, self.topology, name)
         self.transport.fabric = site.fabric.fingerprint
         self._following = Following(self.transport.probers_elsewhere, len(config.probers), self.topology.dated)
         self._ledger_clients: list[ThreadLedgerClient] = []
@@ -129,14 +131,17 @@ class Node:
         return self.transport.is_astray or self.transport.ledger.is_outnumbered
 
     def is_change_due(self) -> bool:
-        """Whether a prober should change to its new file now. Until then it goes on under the old topology."""
-        if not self.topology.outdated:
+        """Whether a prober should start over for its new file now. Until then it goes on under the old topology."""
+        if not ((unapplied := self.topology.unapplied) or self.topology.outdated):
             return False
         awaited = self.transport.lacking(self.topology.filed)
         if awaited and awaited != self._awaited:
             log.info("keeping the old topology until more nodes have the new file", waiting_for=awaited)
         self._awaited = awaited
-        return not awaited
+        if not unapplied or self.transport.is_astray:
+            return self.topology.outdated and not awaited
+        may_apply = not awaited and self.transport.live(PROBER)[:1] == [self.transport.name]
+        return self._changed_file.needs_restart(self.versions.current.site.fabric, may_apply) and not awaited
 
     def ledger_client(self) -> ThreadLedgerClient:
         self._ledger_clients.append(
@@ -199,7 +204,7 @@ class Node:
             probers, topology = len(self.transport.live(PROBER)), self.topology
             topology.follow(self._following.to_follow(probers, time.monotonic()))
             is_away = topology.is_following and not topology.next_step
-            self._must_return = is_away and self._following.should_return(probers, topology.filed)
+            self._must_return = is_away and self._following.should_return(probers, topology.wanted)
             self.versions.is_settled &= not is_away  # the probers may have come back with an old file
 
     def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:

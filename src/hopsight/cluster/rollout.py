@@ -47,8 +47,8 @@ class Rollout:
         first = self._said.get((PROBER, live[0])) if live else None
         if self._role == PROBER and live[:1] == [self._peers.name]:
             self._choose(applied, now)
-        elif first:
-            self.wanted = first.wanted
+        elif first and first.wanted != self.wanted:
+            self.wanted, self._chosen_at = first.wanted, now
         self._hold([*(said.current for said in probers), self.wanted], now)
         versions.is_settled = len(probers) == len(live) and all(said.current in versions.held for said in probers)
         followed = versions.held.get(first.current, versions.current) if first else versions.current

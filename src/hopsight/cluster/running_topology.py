@@ -29,7 +29,7 @@ FOLLOWED_VARIABLE = "HOPSIGHT_FOLLOWED"  # how a process tells the one that repl
 class RunningTopology(CachedTopology):
     def __init__(self, config: Config, ledger: Ledger) -> None:
         self._ledger, self._poll_at = ledger, 0.0
-        self._applied: Applied | None = None
+        self.applied: Applied | None = None
         self._probers_run = self._stored = 0  # a topology to follow; the last such that the ledger was seen to have
         self.began_wrongly = False  # without the ledger, on a file that turned out to be superseded
         self._is_confirmed = False
@@ -41,24 +41,24 @@ class RunningTopology(CachedTopology):
         own, dated = super()._load()
         self._file, followed, held = own.fingerprint, int(os.environ.pop(FOLLOWED_VARIABLE, 0)), None
         with suppress(LedgerUnavailable):
-            self._applied = self._ledger.read_applied()
+            self.applied = self._ledger.read_applied()
             if (wanted := followed or self._wanted(self._file)) != self._file:
                 held = topologies.from_ledger(self._ledger.etcd, wanted)
         self.is_following = bool(held and followed)
-        if held and (last := self._applied) and last.fingerprint == held.fingerprint:
+        if held and (last := self.applied) and last.fingerprint == held.fingerprint:
             dated = last.at
         return held or own, dated
 
     def _wanted(self, file: int) -> int:
-        return last.in_place_of(file) if (last := self._applied) else file
+        return last.in_place_of(file) if (last := self.applied) else file
 
     def _base_of(self, fingerprint: int) -> int:
-        return last.base_of(fingerprint) if (last := self._applied) else fingerprint
+        return last.base_of(fingerprint) if (last := self.applied) else fingerprint
 
     @property
     def next_step(self) -> int:
         """The topology that it wants, if it can change to that while it runs; or 0."""
-        return filed if self._base_of(filed := self.filed) == self.base else 0
+        return wanted if self._base_of(wanted := self.wanted) == self.base else 0
 
     def read(self, fingerprint: int) -> Fabric | None:
         """After a restore, the ledger may lack the topology of the machines' own files. Raises LedgerUnavailable."""
@@ -69,14 +69,31 @@ class RunningTopology(CachedTopology):
 
     @property
     def _file_now(self) -> int:
-        """As it was at the start, if it is not valid now."""
+        """If it is not valid now: as it was at the start, or when it was last applied or superseded."""
         found = self._found
         return found if found and found != self._file and self._stamp() == self._checked else self._file
 
     @property
-    def filed(self) -> int:
-        """The topology that it wants."""
+    def wanted(self) -> int:
         return self._wanted(self._file_now)
+
+    @property
+    def filed(self) -> int:
+        """The topology that this machine asks the others for. Once the files have taken the cluster to one, they can
+        take it back to any: no single old file counts, but enough of them do."""
+        return self._file_now if self.applied and self.applied.from_files else self.wanted
+
+    @property
+    def newest(self) -> int:
+        """Of the topologies that it can change between while it runs."""
+        last = self.applied
+        return last.fingerprint if last and last.base_of(last.fingerprint) == self.base else self.base
+
+    @property
+    def unapplied(self) -> int:
+        """Its own file's, if it asks for that and the cluster has yet to be given it; or 0."""
+        file, known = self._file_now, (self.newest, self.applied and self.applied.fingerprint)
+        return file if file not in known and file == self.filed else 0
 
     @property
     def outdated(self) -> bool:
@@ -87,7 +104,7 @@ class RunningTopology(CachedTopology):
     def confirm(self) -> None:
         """Before any other call to the ledger, so that a superseded file writes nothing. Raises LedgerUnavailable."""
         if not self._is_confirmed:
-            self._applied = last = self._ledger.read_applied()
+            self.applied = last = self._ledger.read_applied()
             is_superseded = bool(last and self.fabric.fingerprint == self._file and self._file in last.supersedes)
             self.began_wrongly = is_superseded and not self.is_following
             if self.began_wrongly:
@@ -112,7 +129,7 @@ class RunningTopology(CachedTopology):
             self._poll_at = math.inf
             if (run := self._probers_run) not in (0, self._stored):
                 ledger_client.ask("has_topology", run, then=partial(self._note_stored, run))
-            ledger_client.ask("applied_topology", self._applied, then=partial(self._note_applied, now))
+            ledger_client.ask("applied_topology", self.applied, then=partial(self._note_applied, now))
 
     def _note_stored(self, fingerprint: int, is_stored: bool | Exception) -> None:
         self._stored = fingerprint * (is_stored is True)
@@ -120,4 +137,6 @@ class RunningTopology(CachedTopology):
     def _note_applied(self, asked_at: float, applied: Applied | Exception | None) -> None:
         self._poll_at = asked_at + POLL_S
         if not isinstance(applied, Exception):
-            self._applied = applied
+            self.applied = applied
+            if applied and applied.in_place_of(file := self._file_now) == applied.fingerprint and self._is_confirmed:
+                self._file = file
