@@ -69,6 +69,31 @@ def test_it_is_read_with_its_own_topology_from_the_ledger_and_then_from_the_arch
         assert capture(desk, f"tor-0-{n}").status_code == 200
 
 
+def test_a_small_step_takes_little_room_and_outlasts_the_whole_that_it_was_told_by(desk):
+    etcd, fabrics = desk.ledger.etcd, [former(desk, "whole")]
+    index = ArchiveIndex(load_config(desk.config_file), etcd)
+    desk.until(lambda: index.found("api-0"))
+    store(desk, fabrics[0])
+    for step in range(2 * topologies.KEPT_IN_LEDGER):
+        fabrics.append(replace(fabrics[0], nic_host=[f"step-{step}", *fabrics[0].nic_host[1:]]))
+        topologies.store_step(etcd, fabrics[-1], fabrics[-2].fingerprint)
+        topologies.TopologyArchiver(etcd, index).step()
+        topologies._last_whole.clear()
+        assert topologies.from_ledger(etcd, fabrics[-1].fingerprint).nic_host == fabrics[-1].nic_host
+    for number in range(topologies.KEPT_IN_LEDGER):
+        store(desk, other := former(desk, f"other{number}"))
+        topologies.TopologyArchiver(etcd, index).step()
+    topologies.TopologyArchiver(etcd, index).step()
+    assert not any(desk.ledger.has_topology(fabric.fingerprint) for fabric in fabrics)
+
+    topologies.store_step(etcd, fabrics[0], other.fingerprint)  # it comes back, and is now itself a difference
+    topologies.TopologyArchiver(etcd, index).step()
+    for fabric in fabrics:
+        topologies._last_whole.clear()
+        assert topologies.from_archive(index.archive, fabric.fingerprint).fingerprint == fabric.fingerprint
+    assert all(len(index.archive.read_file(f"topologies/{fabric.fingerprint}")) < 600 for fabric in fabrics[1:])
+
+
 def test_it_leaves_the_archive_only_after_the_outcomes_of_its_time(desk, monkeypatch):
     monkeypatch.setattr(topologies, "LATE_SEALS", 0)
     config, etcd, old = load_config(desk.config_file), desk.ledger.etcd, former(desk, "oldest")

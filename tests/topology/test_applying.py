@@ -135,3 +135,28 @@ def test_a_change_to_one_host_restarts_no_prober(cluster: Cluster):
     applied = cluster.client.apply_topology(described.model_dump_json().encode(), True, "ada").applied
     until(lambda: cluster.client.topology().fingerprint == applied.fingerprint and cluster.client.status().ready)
     assert cluster.client.status().nodes["prober-0"]["started_at"] == started_at
+
+
+def test_a_changed_file_restarts_nothing_nor_does_its_rollback_and_one_old_file_changes_nothing(cluster, tmp_path):
+    client, file = cluster.client, cluster.config.topology
+    first, first_tier, changed = file.read_text(), client.switch("tor-0-0").tier, variant("filed")
+    changed.switches.reverse()
+
+    def starts() -> dict[str, float]:
+        return {node: counters["started_at"] for node, counters in client.status().nodes.items() if counters}
+
+    before = starts()
+    for text, tier in ((changed.model_dump_json(), "filed"), (first, first_tier), (changed.model_dump_json(), "filed")):
+        file.write_text(text)
+        await_watched(cluster, tier)
+    until(lambda: starts().items() >= before.items())
+    assert (applied := client.topology().applied).from_files and applied.number == 3
+
+    (tmp_path / "old.json").write_text(first)
+    (tmp_path / "old.yaml").write_text(cluster.config_path.read_text().replace("topology.", "old."))
+    cluster.nodes.kill("prober-0")
+    until(lambda: not client.status().ready)
+    with Supervisor(tmp_path / "old.yaml", tmp_path / "old-logs") as machine:
+        machine.start("prober-0")
+        await_watched(cluster, "filed")
+        assert client.topology().applied == applied and not cluster.nodes.crashed()

@@ -61,7 +61,7 @@ class TopologyWorker:
 
 def serve(config_file: Path) -> None:
     os.nice(NICENESS)
-    gc.disable()  # a parsed file is millions of objects with no cycle, and looking for some would take a third of the time
+    gc.disable()  # a parsed file is millions of objects, with no cycle among them
     builder, requests = Builder(config_file), os.fdopen(sys.stdin.fileno(), "rb")
     while select.select([requests], [], [], IDLE_S)[0] and requests.peek():
         checks = builder.whole_checks

@@ -1,4 +1,4 @@
-"""A topology file that has changed on the machines is applied by the first prober, so that nodes take it in as they run.
+"""The first prober applies a topology file that has changed on the machines, so that nodes take it in as they run.
 
 Any change that they cannot take in is left to restart them, and so is one that comes with a changed configuration.
 """

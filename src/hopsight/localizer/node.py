@@ -172,8 +172,8 @@ class LocalizerNode:
             SeatLedgerClient(seat, CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver))
             for ledger_client in self._ledger_clients
         ]
-        decider: Localizer = self._new_decider(own, peers, *ledger_clients, self.counters, seat.owns, cell.tenure.renew)
         own = site_of(site, cell.number, seat.version.folding)
+        decider: Localizer = self._new_decider(own, peers, *ledger_clients, self.counters, seat.owns, cell.tenure.renew)
         seat.is_learning, decider.may_lead = bool(cell.seated), not cell.seated
         cell.seated.append((seat, decider))
 

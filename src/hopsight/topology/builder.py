@@ -1,4 +1,4 @@
-"""Checks and builds one topology file after another. Beyond reading it, each costs by how much it differs from the last."""
+"""Checks and builds one topology file after another. Beyond reading it, each costs by how much has changed."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -27,7 +27,7 @@ class Builder:
         self.whole_checks = 0
 
     def build(self, file: Path) -> Fabric:
-        """As running nodes would. Only the check of a whole file refuses one, with a BadInput that has every mistake."""
+        """As running nodes would. Only the check of a whole file refuses one, by a BadInput with every mistake."""
         config, data = read_text(self._config_file) if self._config_file else "", read_data(file)
         if (last := self._last) and last.config == config:
             with suppress(NotLocal, *UNCHECKED_DATA):

@@ -15,6 +15,8 @@ from hopsight_lab.network.churn import edited, steps_of
 from hopsight_lab.network.clos import topology_as_told
 from hopsight_lab.scenario.schema import Scenario
 
+SPAWN = multiprocessing.get_context("spawn")
+
 
 class Churn:
     """The files are written in another process. A large one would hold up the threads that time the alerts."""
@@ -23,9 +25,7 @@ class Churn:
         self._files, theirs = multiprocessing.Pipe(duplex=False)
         with theirs:
             if scenario.topology_churn:
-                multiprocessing.get_context("spawn").Process(
-                    target=_write, args=(scenario, theirs), daemon=True
-                ).start()
+                SPAWN.Process(target=_write, args=(scenario, theirs), daemon=True).start()
             else:
                 theirs.send(None)
 
