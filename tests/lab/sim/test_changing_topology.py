@@ -5,13 +5,14 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from hopsight.localizer.evidence.policers import REPLIES
 from hopsight.topology.load import build_fabric
 from hopsight_lab.checks.catalogue import problems_in
 from hopsight_lab.network.churn import Edit, edited, steps_of
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import CHECKS
-from hopsight_lab.sim.simulation import Simulation
+from hopsight_lab.sim.simulation import ZERO, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 12}
 ONE_CELL, THREE_CELLS = {"headroom": 1}, {"headroom": 1, "cell_size": 8}
@@ -90,3 +91,20 @@ def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is
     record = run.run()
     assert [alert.state for alert in record.alerts if alert.state != "updated" and alert.seen_at < 26] == ["firing"]
     assert next(reading for reading in record.coverage if reading.seen_at == 25).not_healthy == {"tor-2-1"}
+
+
+@pytest.mark.usefixtures("no_tail")
+def test_a_successor_knows_the_limit_of_a_policer_that_it_never_met():
+    run = simulation(16, ONE_CELL)
+    run.change_topology(1, Edit(gone="tor-0-0"))
+    node = run.localizers["analyzer-0"]
+
+    def watch(at, picture) -> None:
+        if at == 0:
+            policers, tor = node.cells[0].decider.watch.evidence.policers, run.site.fabric.number["tor-1-1"]
+            policers.limits[REPLIES, tor], policers.policed_at[REPLIES, tor] = 5000, ZERO
+
+    run.run(watch)
+    evidence = node.cells[0].decider.watch.evidence
+    limited = np.flatnonzero(np.isfinite(evidence.policers.limits[REPLIES]))
+    assert node.counters["deciders_replaced"] == 1 and [*map(evidence.site.name_of, limited)] == ["tor-1-1"]

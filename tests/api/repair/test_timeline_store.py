@@ -1,0 +1,24 @@
+"""The timeline in a real ledger, while the topology changes."""
+
+import numpy as np
+import pytest
+
+from hopsight.ledger.repairs.stretch import REWIRED, SWITCH, Stretch
+from hopsight.ledger.repairs.timeline import TimelineStore
+
+START = 3600 * 10**6  # far ahead, so that no api node writes or expires it
+
+
+@pytest.mark.cluster
+def test_many_topologies_take_one_record_which_vouches_for_no_switch_before_it_was_so_wired(desk):
+    store = TimelineStore(desk.ledger.etcd)
+    for topology in range(1, 11):
+        seen = [[START + topology, START + topology + 1]]
+        minute, identities = Stretch(START, 60, topology, np.zeros(3, SWITCH), seen), [7, 8, 100 + topology]
+        minute.switches["gaps"][1] = 4 * (topology == 2)
+        order = np.roll(np.arange(3), topology - 10)
+        minute.switches = minute.switches[order]
+        store.add(minute, np.array(identities, "<u8")[order])
+    (kept,) = store.stretches(START, START + 60, START + 60)
+    assert kept.seen == [[START + 1, START + 11]] and len([*store.stretches(START, START + 3600, START + 60)]) == 1
+    assert kept.switches[["gaps", "reasons"]].tolist() == [(0, 0), (4, 0), (0b1111111110, REWIRED)]
