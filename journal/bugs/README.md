@@ -10,7 +10,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
-| [CHG4](CHG4.md) | A changed file, or a change of the probers' links or of the number of cells, restarts the nodes | late or missed | `cluster/test_translation.py` |
+| [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late | late or missed | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
