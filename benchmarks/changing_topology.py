@@ -4,11 +4,13 @@ python benchmarks/changing_topology.py           # each step's CPU time at 12,00
 python benchmarks/changing_topology.py RECORD    # what a drill with a `topology_churn` showed
 """
 
+import gc
 import sys
 import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from types import SimpleNamespace
 from typing import Any, TypeVar
 
@@ -17,21 +19,30 @@ import numpy as np
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.base.config import Promise
 from hopsight.cluster.versions import Versions
-from hopsight.ledger import topologies
+from hopsight.ledger import codec, differences
 from hopsight.localizer.cell import site_of
 from hopsight.localizer.seat import Seat
 from hopsight.localizer.watch import Watch
 from hopsight.plan.site import Site
 from hopsight.prober.prober import Prober
+from hopsight.topology.builder import Builder
 from hopsight.topology.load import build_fabric
 from hopsight.topology.steps import divided, is_small_step
+from hopsight_lab.checks.detection import times_to_alert
 from hopsight_lab.checks.limits import NOTICE_S, RESOLVE_S
 from hopsight_lab.network.churn import Edit, edited, steps_of
 from hopsight_lab.network.clos import topology_of
-from hopsight_lab.record.reading import read_record
+from hopsight_lab.record import files
+from hopsight_lab.record.reading import read_record, read_rows
 from hopsight_lab.scenario.schema import load_scenario
 
 SPAN_S = 0.05
+COUNTED = (
+    "topology_changes",
+    "deciders_replaced",
+    "batches_not_traced",
+    "letters_of_unknown_topology",
+)
 Result = TypeVar("Result")
 
 
@@ -44,11 +55,21 @@ def timed(what: str, work: Callable[..., Result], *args: Any) -> Result:
 def time_one_change() -> None:
     scenario = load_scenario(Path(__file__).parents[1] / "drills" / "larkfield.yaml")
     whole, probing = topology_of(scenario), scenario.system_probing
-    old = Site.of(build_fabric(edited(whole, (Edit("host-0-0-0"), Edit("tor-0-1")))), Promise(), probing, b"key")
-    stored = topologies.encode(timed("api: checking and building the file, in another process", build_fabric, whole))
-    new = timed(f"every node, in the background: decoding {len(stored) / 1e6:.1f} MB", topologies.decode, stored)
+    before = edited(whole, (Edit("host-0-0-0"), Edit("tor-0-1")))
+    gc.disable()  # as in the api node's process; no other holds a parsed file for it to walk
+    old = Site.of(build_fabric(before), Promise(), probing, b"key")
+    with TemporaryDirectory() as folder:
+        builder, file = Builder(None), Path(folder, "topology.json")
+        file.write_text(before.model_dump_json())
+        timed("api: checking and building a first file, in another process", builder.build, file)
+        file.write_text(whole.model_dump_json())
+        new = timed("api: the next file", builder.build, file)
+    columns = differences.columns_of(old.fabric)
+    changes = timed("api: its difference", lambda: differences.difference(columns, differences.columns_of(new)))
+    what = f"every node, in the background: decoding {len(codec.pack(changes=changes))} bytes"
+    new = timed(what, lambda: differences.fabric_from(differences.patched(columns, changes)))
+    divided(old.fabric, probing.cell_size)
     timed("api: telling that it is a small step", is_small_step, old.fabric, new, probing.cell_size)
-    timed("api: dividing it into cells", divided, new, probing.cell_size)
     site = timed("every node, in the background: its tables", Site.of, new, Promise(), probing, b"key")
     idle: Any = SimpleNamespace(now=float, send=print, name="node")
 
@@ -61,29 +82,42 @@ def time_one_change() -> None:
     timed("analyzer, between two ticks", analyzer._tracing_of, version)
 
     seat = Seat(versions := Versions(old), cell := old.cells.uppers, 0.0)
-    versions.prepare = seat.prepare
+    versions.prepare, _ = seat.prepare, Watch(site_of(old, cell, versions.current.folding), 0.0)
     versions.current = timed("localizer, in the background, for each cell", versions.build, site)
     timed("localizer, between two passes: what has changed in a cell", lambda: seat.drift)
-    timed("localizer, between two passes: a successor", lambda: Watch(site_of(site, cell), 0.0))
+    timed(
+        "localizer, between two passes: a successor", lambda: Watch(site_of(site, cell, versions.current.folding), 0.0)
+    )
 
 
 def report(folder: Path) -> None:
     record = read_record(folder)
     steps, duration, layout = steps_of(record.scenario), record.scenario.duration, record.layout
     changed = {name for step in steps for name in (step.edits[1].gone, *step.edits[1].unlinked)}
-    readings, doubted = Counter[bool](), Counter[bool]()
+    readings, doubted, by_second = Counter[bool](), Counter[bool](), list[str]()
     for reading in (reading for reading in record.coverage if NOTICE_S <= reading.seen_at <= duration):
         under_way = [each for each in record.episodes if each.start <= reading.seen_at <= each.end + RESOLVE_S]
         well = set(layout.switches).difference(changed, *(each.switches for each in under_way))
         is_failing = any(each.start <= reading.seen_at <= each.end + NOTICE_S for each in record.failures)
         readings[is_failing] += len(well)
-        doubted[is_failing] += len(well & reading.not_healthy)
+        doubted[is_failing] += (count := len(well & reading.not_healthy))
+        by_second.append(f"{reading.seen_at:.0f}:{count}")
     print(f"{len(steps)} changes; untouched sound switches read healthy: {1 - doubted.total() / readings.total():.2%}")
     for is_failing, count in readings.items():
         print(f"  {'with a node' if is_failing else 'with no node'} just failed: {1 - doubted[is_failing] / count:.2%}")
+    print("  not healthy, by second:", *by_second)
     sent = np.histogram(record.wire.sent_at[record.wire_sampled], np.arange(1, duration - 1, SPAN_S))[0]
     print(f"the fewest probes in {1000 * SPAN_S:.0f} ms: {sent.min() / np.median(sent):.0%} of the median", end="")
-    print(f", at {1 + sent.argmin() * SPAN_S:.1f} s")
+    print(f", at {1 + sent.argmin() * SPAN_S:.1f} s; {record.run.probes_sent / duration / 1e6:.1f} million a second")
+    seconds = np.array([seconds for _, seconds in times_to_alert(record)])
+    p50, p90, p99, worst = np.percentile(seconds, [50, 90, 99, 100], method="nearest")
+    print(f"{(seconds <= 10).sum()} of {len(seconds)} alerted in 10 s: {p50=:.2f} {p90=:.2f} {p99=:.2f} {worst=:.2f}")
+    print("cores:", *(f"{role} {spent / duration:.1f}" for role, spent in record.run.cpu_seconds.items()))
+    if steps:
+        waits = [row["confirmed_at"] - row["sent_at"] for row in read_rows(folder / files.LOGS / "churn.log")]
+        print(f"the median apply took {np.median(waits):.1f} s; the first {waits[0]:.1f} s; all {sum(waits):.0f} s")
+        last = [*read_rows(folder / files.COUNTERS)][-1]["nodes"].values()
+        print(*(f"{name} {max(node.get(name, 0) for node in last):.0f}" for name in COUNTED), sep="; ")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,181 @@
+# The first 70 s of `larkfield`, with a host removed, added or moved every 2 s and a switch every 30 s, while nodes fail.
+name: larkfield-changing
+seed: 102
+duration: 70
+fabric: {pods: 200, tors_per_pod: 50, leaves_per_pod: 8, spines_per_plane: 48, borders: 16, hosts_per_tor: 20, spine_chips: 4}
+cluster: {probers: 8, analyzers: 6, stores: 3, apis: 2}
+noise: {loss: 0.000002, mirror_loss: 0.01, mirror_delay_ms: [5, 800], mirror_duplicate: 0.001, clock_skew_ms: 200, busy_hosts: 0.01}
+record: {sample: 251}
+topology_churn: {host_every: 2, switch_every: 30}
+events:
+  - {at: 5.9, for: 15, kind: loss, switch: tor-154-19, rate: 0.001, direction: up, stage: egress}
+  - {at: 6.0, for: 15, kind: loss, switch: tor-19-39, rate: 0.001, direction: up, stage: ingress}
+  - {at: 6, for: 20, kind: host_stall, rack: tor-149-34, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 6.1, for: 15, kind: loss, switch: leaf-151-6, rate: 0.001, direction: up, stage: ingress}
+  - {at: 6.1, for: 15, kind: loss, switch: tor-71-36, rate: 0.001, direction: up, stage: ingress}
+  - {at: 6.1, for: 15, kind: loss, switch: tor-84-13, rate: 0.001, direction: up, stage: egress}
+  - {at: 6.4, for: 15, kind: loss, switch: tor-69-41, rate: 0.001, direction: up, stage: ingress}
+  - {at: 6.6, for: 15, kind: loss, switch: tor-177-45, rate: 0.001, direction: up, stage: ingress}
+  - {at: 7, for: 20, kind: host_stall, rack: tor-103-32, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 7.2, for: 15, kind: loss, switch: tor-148-9, rate: 0.001, direction: down, stage: ingress}
+  - {at: 7.2, for: 15, kind: loss, switch: tor-155-29, rate: 0.001, direction: up, stage: ingress}
+  - {at: 7.2, for: 15, kind: loss, switch: tor-90-27, rate: 0.001, direction: down, stage: ingress}
+  - {at: 8.0, for: 15, kind: loss, switch: tor-53-6, rate: 0.001, direction: up, stage: egress}
+  - {at: 8.0, for: 15, kind: loss, switch: tor-60-27, rate: 0.001, direction: down, stage: ingress}
+  - {at: 8, for: 20, kind: host_stall, rack: tor-65-29, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 8.5, for: 15, kind: loss, switch: tor-17-16, rate: 0.001, direction: down, stage: ingress}
+  - {at: 8.8, for: 15, kind: loss, switch: leaf-79-2, rate: 0.001, direction: down, stage: egress}
+  - {at: 8.9, for: 15, kind: loss, switch: tor-172-44, rate: 0.001, direction: down, stage: ingress}
+  - {at: 8.9, for: 15, kind: loss, switch: tor-38-47, rate: 0.001, direction: up, stage: ingress}
+  - {at: 9.3, for: 15, kind: loss, switch: tor-197-8, rate: 0.001, direction: down, stage: egress, eats_mirror: true}
+  - {at: 9.7, for: 15, kind: loss, switch: tor-138-4, rate: 0.001, direction: down, stage: ingress}
+  - {at: 10.0, for: 15, kind: loss, switch: tor-111-6, rate: 0.001, direction: down, stage: ingress}
+  - {at: 10.0, for: 15, kind: loss, switch: tor-23-47, rate: 0.001, direction: down, stage: ingress}
+  - {at: 10.1, for: 15, kind: loss, switch: tor-45-33, rate: 0.001, direction: up, stage: ingress}
+  - {at: 10.6, for: 15, kind: loss, switch: tor-49-10, rate: 0.001, direction: down, stage: egress}
+  - {at: 11.0, for: 15, kind: loss, switch: leaf-154-7, rate: 0.001, direction: down, stage: egress, eats_mirror: true}
+  - {at: 11, for: 20, kind: host_stall, rack: tor-119-29, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 11, for: 20, kind: host_stall, rack: tor-171-1, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 11.3, for: 15, kind: loss, switch: tor-140-45, rate: 0.001, direction: down, stage: egress}
+  - {at: 11.3, for: 15, kind: loss, switch: tor-49-47, rate: 0.001, direction: up, stage: ingress}
+  - {at: 12.1, for: 15, kind: loss, switch: tor-154-32, rate: 0.001, direction: up, stage: egress}
+  - {at: 13, for: 20, kind: host_stall, rack: tor-134-9, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 13.5, for: 15, kind: loss, switch: tor-41-42, rate: 0.001, direction: down, stage: ingress}
+  - {at: 13.8, for: 15, kind: loss, switch: tor-72-37, rate: 0.001, direction: up, stage: egress}
+  - {at: 14.1, for: 15, kind: loss, switch: tor-7-8, rate: 0.001, direction: down, stage: egress, eats_mirror: true}
+  - {at: 14.2, for: 15, kind: loss, switch: tor-135-0, rate: 0.001, direction: up, stage: egress}
+  - {at: 14.3, for: 15, kind: loss, switch: tor-56-18, rate: 0.001, direction: up, stage: egress}
+  - {at: 14.6, for: 15, kind: loss, switch: tor-95-47, rate: 0.001, direction: up, stage: ingress}
+  - {at: 14.8, for: 15, kind: loss, switch: tor-148-31, rate: 0.001, direction: down, stage: ingress}
+  - {at: 14.9, for: 15, kind: loss, switch: tor-69-21, rate: 0.001, direction: up, stage: ingress}
+  - {at: 15, for: 20, kind: host_stall, rack: tor-164-29, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 15, for: 20, kind: host_stall, rack: tor-84-49, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 15.2, for: 15, kind: loss, switch: leaf-162-6, rate: 0.001, direction: up, stage: egress}
+  - {at: 15.2, for: 15, kind: loss, switch: tor-135-39, rate: 0.001, direction: down, stage: egress}
+  - {at: 15.2, for: 15, kind: loss, switch: tor-172-12, rate: 0.001, direction: up, stage: ingress}
+  - {at: 15.2, for: 15, kind: loss, switch: tor-175-44, rate: 0.001, direction: down, stage: egress}
+  - {at: 15.6, for: 15, kind: loss, switch: tor-46-27, rate: 0.001, direction: up, stage: ingress}
+  - {at: 15.8, for: 15, kind: loss, switch: leaf-149-4, rate: 0.001, direction: up, stage: egress}
+  - {at: 17.6, for: 15, kind: loss, switch: leaf-26-0, rate: 0.001, direction: up, stage: ingress}
+  - {at: 17.7, for: 15, kind: loss, switch: tor-83-23, rate: 0.001, direction: up, stage: ingress}
+  - {at: 17.9, for: 15, kind: loss, switch: spine-2-6, rate: 0.001, direction: down, stage: ingress, eats_mirror: true}
+  - {at: 18.3, for: 15, kind: loss, switch: leaf-59-1, rate: 0.001, direction: down, stage: egress}
+  - {at: 18.7, for: 15, kind: loss, switch: tor-145-44, rate: 0.001, direction: down, stage: ingress, eats_mirror: true}
+  - {at: 18.8, for: 15, kind: loss, switch: tor-67-39, rate: 0.001, direction: down, stage: ingress, eats_mirror: true}
+  - {at: 18.8, for: 15, kind: loss, switch: tor-72-17, rate: 0.001, direction: up, stage: ingress}
+  - {at: 19.4, for: 15, kind: loss, switch: spine-7-39, rate: 0.001, direction: down, stage: egress, eats_mirror: true}
+  - {at: 19.5, for: 15, kind: loss, switch: tor-46-41, rate: 0.001, direction: up, stage: ingress}
+  - {at: 20, for: 6, kind: kill, process: prober-0}
+  - {at: 20.1, for: 15, kind: loss, switch: tor-197-28, rate: 0.001, direction: up, stage: ingress}
+  - {at: 20.3, for: 15, kind: loss, switch: tor-66-1, rate: 0.001, direction: down, stage: ingress, eats_mirror: true}
+  - {at: 20.6, for: 15, kind: loss, switch: tor-21-44, rate: 0.001, direction: up, stage: ingress}
+  - {at: 20.7, for: 15, kind: loss, switch: tor-159-29, rate: 0.001, direction: down, stage: ingress}
+  - {at: 20.7, for: 15, kind: loss, switch: tor-60-36, rate: 0.001, direction: up, stage: ingress}
+  - {at: 21.1, for: 15, kind: loss, switch: tor-155-15, rate: 0.001, direction: down, stage: egress}
+  - {at: 21.3, for: 15, kind: loss, switch: tor-158-35, rate: 0.001, direction: up, stage: ingress}
+  - {at: 21.7, for: 15, kind: loss, switch: tor-144-37, rate: 0.001, direction: up, stage: ingress}
+  - {at: 21.9, for: 15, kind: loss, switch: tor-139-44, rate: 0.001, direction: down, stage: ingress}
+  - {at: 22.3, for: 15, kind: loss, switch: tor-146-37, rate: 0.001, direction: up, stage: ingress}
+  - {at: 23, for: 20, kind: host_stall, rack: tor-87-13, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 24, for: 20, kind: host_stall, rack: tor-172-13, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 24.2, for: 15, kind: loss, switch: spine-6-31, rate: 0.001, direction: up, stage: ingress}
+  - {at: 24.3, for: 15, kind: loss, switch: tor-175-38, rate: 0.001, direction: up, stage: egress}
+  - {at: 24.4, for: 15, kind: loss, switch: spine-6-10, rate: 0.001, direction: up, stage: egress}
+  - {at: 24.7, for: 15, kind: loss, switch: tor-36-43, rate: 0.001, direction: down, stage: ingress}
+  - {at: 24.9, for: 15, kind: loss, switch: tor-167-29, rate: 0.001, direction: down, stage: ingress}
+  - {at: 26.1, for: 15, kind: loss, switch: tor-149-13, rate: 0.001, direction: down, stage: egress}
+  - {at: 26.4, for: 15, kind: loss, switch: leaf-1-7, rate: 0.001, direction: down, stage: ingress}
+  - {at: 27.0, for: 15, kind: loss, switch: tor-195-16, rate: 0.001, direction: up, stage: ingress}
+  - {at: 27.5, for: 15, kind: loss, switch: tor-83-9, rate: 0.001, direction: down, stage: egress, eats_mirror: true}
+  - {at: 27.7, for: 15, kind: loss, switch: leaf-119-3, rate: 0.001, direction: up, stage: ingress}
+  - {at: 27.8, for: 15, kind: loss, switch: tor-48-27, rate: 0.001, direction: up, stage: ingress}
+  - {at: 28.0, for: 15, kind: loss, switch: tor-160-40, rate: 0.001, direction: up, stage: egress}
+  - {at: 28.4, for: 15, kind: loss, switch: leaf-96-5, rate: 0.001, direction: down, stage: ingress}
+  - {at: 28.4, for: 15, kind: loss, switch: tor-182-45, rate: 0.001, direction: up, stage: egress}
+  - {at: 28.4, for: 15, kind: loss, switch: tor-54-36, rate: 0.001, direction: down, stage: ingress}
+  - {at: 28.9, for: 15, kind: loss, switch: tor-47-31, rate: 0.001, direction: up, stage: egress}
+  - {at: 29.3, for: 15, kind: loss, switch: tor-168-48, rate: 0.001, direction: down, stage: ingress, eats_mirror: true}
+  - {at: 29.7, for: 15, kind: loss, switch: leaf-43-0, rate: 0.001, direction: down, stage: ingress, eats_mirror: true}
+  - {at: 29.9, for: 15, kind: loss, switch: leaf-9-3, rate: 0.001, direction: up, stage: ingress, eats_mirror: true}
+  - {at: 30.7, for: 15, kind: loss, switch: tor-64-27, rate: 0.001, direction: down, stage: egress}
+  - {at: 31.0, for: 15, kind: loss, switch: leaf-120-3, rate: 0.001, direction: down, stage: ingress}
+  - {at: 31.9, for: 15, kind: loss, switch: leaf-158-2, rate: 0.001, direction: down, stage: ingress, eats_mirror: true}
+  - {at: 31.9, for: 15, kind: loss, switch: tor-26-21, rate: 0.001, direction: down, stage: egress}
+  - {at: 32.0, for: 15, kind: loss, switch: leaf-121-3, rate: 0.001, direction: up, stage: egress}
+  - {at: 32.0, for: 15, kind: loss, switch: leaf-142-0, rate: 0.001, direction: down, stage: ingress}
+  - {at: 32, for: 20, kind: host_stall, rack: tor-20-21, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 32, for: 8, kind: kill, process: analyzer-1}
+  - {at: 32.1, for: 15, kind: loss, switch: tor-61-38, rate: 0.001, direction: down, stage: egress, eats_mirror: true}
+  - {at: 33.0, for: 15, kind: loss, switch: tor-125-46, rate: 0.001, direction: down, stage: ingress}
+  - {at: 33, for: 20, kind: host_stall, rack: tor-43-15, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 33.1, for: 15, kind: loss, switch: leaf-11-3, rate: 0.001, direction: down, stage: ingress}
+  - {at: 34, for: 20, kind: host_stall, rack: tor-14-3, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 34.3, for: 15, kind: loss, switch: tor-136-43, rate: 0.001, direction: down, stage: ingress}
+  - {at: 34.4, for: 15, kind: loss, switch: tor-130-27, rate: 0.001, direction: up, stage: ingress}
+  - {at: 34.8, for: 15, kind: loss, switch: tor-55-36, rate: 0.001, direction: up, stage: ingress}
+  - {at: 34.9, for: 15, kind: loss, switch: tor-85-23, rate: 0.001, direction: up, stage: egress}
+  - {at: 36.5, for: 15, kind: loss, switch: tor-53-10, rate: 0.001, direction: up, stage: egress}
+  - {at: 36.7, for: 15, kind: loss, switch: tor-37-46, rate: 0.001, direction: up, stage: ingress}
+  - {at: 37, for: 20, kind: host_stall, rack: tor-149-35, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 37, for: 20, kind: host_stall, rack: tor-88-9, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 37.1, for: 15, kind: loss, switch: tor-185-27, rate: 0.001, direction: up, stage: ingress}
+  - {at: 37.5, for: 15, kind: loss, switch: tor-41-47, rate: 0.001, direction: down, stage: ingress}
+  - {at: 37.8, for: 15, kind: loss, switch: tor-146-16, rate: 0.001, direction: down, stage: egress}
+  - {at: 37.9, for: 15, kind: loss, switch: tor-90-13, rate: 0.001, direction: down, stage: ingress}
+  - {at: 38, for: 20, kind: host_stall, rack: tor-78-25, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 38.5, for: 15, kind: loss, switch: tor-124-21, rate: 0.001, direction: up, stage: egress}
+  - {at: 38.7, for: 15, kind: loss, switch: tor-77-20, rate: 0.001, direction: up, stage: ingress}
+  - {at: 38.9, for: 15, kind: loss, switch: leaf-40-4, rate: 0.001, direction: up, stage: egress}
+  - {at: 39.0, for: 15, kind: loss, switch: leaf-58-0, rate: 0.001, direction: up, stage: ingress}
+  - {at: 39.0, for: 15, kind: loss, switch: tor-144-33, rate: 0.001, direction: down, stage: egress}
+  - {at: 39, for: 20, kind: host_stall, rack: tor-167-2, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 39.2, for: 15, kind: loss, switch: leaf-186-1, rate: 0.001, direction: down, stage: egress}
+  - {at: 39.3, for: 15, kind: loss, switch: leaf-19-0, rate: 0.001, direction: up, stage: egress}
+  - {at: 40.5, for: 15, kind: loss, switch: tor-157-9, rate: 0.001, direction: up, stage: ingress}
+  - {at: 40.8, for: 15, kind: loss, switch: tor-157-27, rate: 0.001, direction: down, stage: egress}
+  - {at: 41, for: 20, kind: host_stall, rack: tor-168-8, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 41, for: 20, kind: host_stall, rack: tor-172-49, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 41.3, for: 15, kind: loss, switch: tor-140-30, rate: 0.001, direction: down, stage: ingress}
+  - {at: 41.7, for: 15, kind: loss, switch: tor-196-35, rate: 0.001, direction: down, stage: egress}
+  - {at: 42.5, for: 15, kind: loss, switch: leaf-145-1, rate: 0.001, direction: up, stage: ingress}
+  - {at: 42.7, for: 15, kind: loss, switch: leaf-145-6, rate: 0.001, direction: down, stage: ingress}
+  - {at: 43.0, for: 15, kind: loss, switch: tor-10-7, rate: 0.001, direction: up, stage: egress}
+  - {at: 43.1, for: 15, kind: loss, switch: leaf-56-5, rate: 0.001, direction: up, stage: ingress}
+  - {at: 43.5, for: 15, kind: loss, switch: leaf-122-6, rate: 0.001, direction: down, stage: ingress}
+  - {at: 43.5, for: 15, kind: loss, switch: leaf-171-2, rate: 0.001, direction: down, stage: ingress}
+  - {at: 43.5, for: 15, kind: loss, switch: tor-123-28, rate: 0.001, direction: down, stage: egress}
+  - {at: 44.0, for: 15, kind: loss, switch: tor-2-48, rate: 0.001, direction: down, stage: egress, eats_mirror: true}
+  - {at: 44.0, for: 15, kind: loss, switch: tor-98-24, rate: 0.001, direction: down, stage: ingress}
+  - {at: 44, for: 4, kind: kill, process: store-1}
+  - {at: 45.1, for: 15, kind: loss, switch: tor-158-23, rate: 0.001, direction: up, stage: ingress}
+  - {at: 45.1, for: 15, kind: loss, switch: tor-26-1, rate: 0.001, direction: down, stage: egress}
+  - {at: 46.0, for: 15, kind: loss, switch: tor-22-22, rate: 0.001, direction: up, stage: egress}
+  - {at: 46, for: 20, kind: host_stall, rack: tor-167-18, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 46.8, for: 15, kind: loss, switch: tor-177-46, rate: 0.001, direction: down, stage: ingress}
+  - {at: 46.9, for: 15, kind: loss, switch: leaf-14-5, rate: 0.001, direction: down, stage: egress}
+  - {at: 46.9, for: 15, kind: loss, switch: leaf-78-3, rate: 0.001, direction: down, stage: ingress}
+  - {at: 46.9, for: 15, kind: loss, switch: tor-97-17, rate: 0.001, direction: up, stage: egress}
+  - {at: 47.0, for: 15, kind: loss, switch: tor-192-47, rate: 0.001, direction: up, stage: egress}
+  - {at: 47, for: 20, kind: host_stall, rack: tor-117-47, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 47, for: 20, kind: host_stall, rack: tor-192-33, delay_ms: [200, 6000], drop: 0.2}
+  - {at: 47.7, for: 15, kind: loss, switch: tor-67-8, rate: 0.001, direction: up, stage: ingress}
+  - {at: 47.8, for: 15, kind: loss, switch: tor-157-48, rate: 0.001, direction: up, stage: egress}
+  - {at: 48.0, for: 15, kind: loss, switch: tor-147-7, rate: 0.001, direction: up, stage: egress}
+  - {at: 48.5, for: 15, kind: loss, switch: leaf-103-4, rate: 0.001, direction: up, stage: ingress}
+  - {at: 48.7, for: 15, kind: loss, switch: tor-80-3, rate: 0.001, direction: up, stage: ingress}
+  - {at: 48.7, for: 15, kind: loss, switch: tor-89-31, rate: 0.001, direction: down, stage: ingress}
+  - {at: 49.1, for: 15, kind: loss, switch: tor-153-25, rate: 0.001, direction: up, stage: ingress}
+  - {at: 49.1, for: 15, kind: loss, switch: tor-79-35, rate: 0.001, direction: up, stage: egress}
+  - {at: 49.4, for: 15, kind: loss, switch: tor-100-35, rate: 0.001, direction: down, stage: egress}
+  - {at: 49.4, for: 15, kind: loss, switch: tor-40-6, rate: 0.001, direction: up, stage: egress}
+  - {at: 49.8, for: 15, kind: loss, switch: tor-17-42, rate: 0.001, direction: up, stage: ingress}
+  - {at: 50.3, for: 15, kind: loss, switch: tor-178-3, rate: 0.001, direction: down, stage: egress}
+  - {at: 50.3, for: 15, kind: loss, switch: tor-60-10, rate: 0.001, direction: down, stage: ingress, eats_mirror: true}
+  - {at: 50.4, for: 15, kind: loss, switch: tor-135-47, rate: 0.001, direction: down, stage: egress, eats_mirror: true}
+  - {at: 50.8, for: 15, kind: loss, switch: leaf-125-2, rate: 0.001, direction: up, stage: ingress, eats_mirror: true}
+  - {at: 51.7, for: 15, kind: loss, switch: tor-147-42, rate: 0.001, direction: up, stage: ingress}
+  - {at: 52.3, for: 15, kind: loss, switch: tor-188-26, rate: 0.001, direction: down, stage: ingress}
+  - {at: 53.3, for: 15, kind: loss, switch: tor-8-21, rate: 0.001, direction: down, stage: ingress}
+  - {at: 54.5, for: 15, kind: loss, switch: tor-113-41, rate: 0.001, direction: down, stage: egress}
+  - {at: 54.8, for: 15, kind: loss, switch: spine-5-26, rate: 0.001, direction: down, stage: egress}
+  - {at: 54.8, for: 15, kind: loss, switch: tor-18-16, rate: 0.001, direction: up, stage: ingress}
