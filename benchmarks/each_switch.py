@@ -10,6 +10,7 @@ import logging
 import os
 import sys
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from itertools import product
 from pathlib import Path
@@ -40,6 +41,15 @@ def try_fault(file: Path, seed: int, fault: dict[str, str]) -> tuple[str, float,
     return outcome, timing.seconds, findings.sound_switches_named, before.not_healthy
 
 
+def faults_of(file: Path, is_quick: bool) -> Iterator[dict[str, str]]:
+    """An empty rack's ToR has no port that faces down, and so only two ways."""
+    shape = FabricFile(file=file)
+    for number, switch in enumerate(shape.switches()):
+        ways = [WAYS[0], WAYS[-1]] if switch in shape.empty_racks else WAYS
+        for direction, stage in [ways[number % len(ways)]] if is_quick else ways:
+            yield {"switch": switch, "direction": direction, "stage": stage}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("files", type=Path, nargs="+")
@@ -49,12 +59,7 @@ def main() -> None:
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.ERROR))
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for file in arguments.files:
-            faults = [
-                {"switch": switch, "direction": direction, "stage": stage}
-                for switch, (direction, stage) in product(on_topology(file).fabric.switches(), WAYS)
-            ]
-            if arguments.quick:
-                faults = [faults[at + at // len(WAYS) % len(WAYS)] for at in range(0, len(faults), len(WAYS))]
+            faults = faults_of(file, arguments.quick)
             runs = [pool.submit(try_fault, file, *each) for each in enumerate(faults, arguments.seed)]
             results = [run.result() for run in runs]
             outcomes, named = Counter(outcome for outcome, *_ in results), sum(sound for _, _, sound, _ in results)

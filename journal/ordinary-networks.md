@@ -2,7 +2,7 @@
 
 hopsight probes the Clos that lies inside a topology file, and reports the rest of the file as not probed, instead of refusing it.
 The lab routes such a file by a table of distances, beside the arithmetic that it keeps for generated fabrics.
-[wirings.md](wirings.md) goes on to probers under different switches, bonded servers and bundles.
+[wirings.md](wirings.md) goes on to probers under different switches, bonded servers, bundles, empty racks and hosts above the racks.
 
 ## The problem
 

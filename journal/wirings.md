@@ -80,6 +80,35 @@ Cells go by `Fabric.rank`, the level that a switch would have in the deepest pod
 Only a prober's own pod reaches that pod's other racks by going down. Each prober has one stretch of racks, in every report and cap, so those racks are numbered in the middle of its stretch, and the stretches' ends keep clear of them.
 Random runs with no IP-in-IP found one crash, where a leaf's twins were sought among ToRs; and a shallow ToR that was switched off was paged as dead, without the other cause.
 
+## Empty racks
+
+They were left out, and read `unobserved`. Loopbacks need no host, so each is now a ToR whose rack has no NIC; so is any other dead end, such as a border when the probers are in racks.
+
+| option | why, or why not |
+| --- | --- |
+| a switch above the racks with nothing below | crossings and the east-west test need a link down. Its first server would renumber it, which restarts the nodes |
+| a made-up NIC that is always excluded | the lab, the API and every check would have to hide it |
+| the ToR's own address as a host | its processor answers, behind a policer |
+| **a rack of size 0** | five reductions and six divisions took a rack to have a NIC |
+
+It is `healthy` by the loopbacks that turn at it, which cross all the ports that it uses. The lab refuses a fault on ports that it does not have.
+
+**A wrong guess:** that this was all. A link that stops loopbacks waits for routed probes to show whether it is shut or dead, and none takes these. So one empty rack that was switched off
+kept every switch `partial`, and held up the page for another link of its spine from 0.6 s to 10.4 s. Such a link now counts as shut, and its notice gives both causes.
+
+## Hosts above the racks
+
+The servers on a prober's own ToR were not probed, so that ToR was always `partial`.
+
+| option | why, or why not |
+| --- | --- |
+| their ports on the switch's lower side | that would page for them too. But about 300 lines in 100 files take a NIC's switch for a ToR, or a lower port above the racks for a link |
+| a second node for the switch, as a ToR | two switches with one name; and a fault that shows in both looks like the prober's |
+| **unmarked probes in rounds of their own, and one more test before `healthy`** | two small files. Loss on those ports alone gets only a notice ([WIRE7](bugs/WIRE7.md)) |
+
+The test has the odds of every other. A NIC counts in a round only if it was slow neither then nor in the round before. Each NIC that misses several probes in a row counts as one loss, so an outage of
+the ports takes `healthy` away; only lone losses count for the notice, so a rack that powers off gets none. A bonded server there is still not probed, since no unmarked probe shows which ToR its reply took.
+
 ## Copies that cross the fabric
 
 `in_band_copies` routes each copy to the top, as one flow for each switch, when the fresh copies are handed over. So it costs nothing while it is off. Copies meet faults and full queues, but not background loss, and are not delayed.

@@ -24,9 +24,9 @@ OBSTACLE = namespaces.missing(clos.PROGRAMS)
 pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=f"no Linux Clos here: {OBSTACLE}")
 
 SPINES = ["spine-a", "spine-b"]
-RACKS = {"home": [PROBER], "left": ["web", "both"], "right": ["db", "both"], "far": ["mail", "dns", "ntp"]}
+RACKS = {"home": [PROBER, "near"], "left": ["web", "both"], "right": ["db", "both"], "far": ["mail", "dns", "ntp"]}
 PORTS = {spine: [*RACKS] for spine in SPINES} | {tor: [*SPINES, *hosts] for tor, hosts in RACKS.items()}
-HOSTS = {host: [f"10.2.0.{number}"] for number, host in enumerate(("web", "db", "mail", "dns", "ntp"), 1)}
+HOSTS = {host: [f"10.2.0.{number}"] for number, host in enumerate(("web", "db", "mail", "dns", "ntp", "near"), 1)}
 SITE = TopologyFile(
     switches=[
         Switch(
@@ -124,9 +124,20 @@ def test_copies_may_come_through_a_pipe(tmp_path: Path) -> None:
 
 @pytest.mark.cluster
 @pytest.mark.cores(8)
-def test_after_a_clean_preflight_a_fault_on_one_tor_of_a_pair_is_named(tmp_path: Path) -> None:
+def test_after_a_preflight_a_fault_on_one_tor_of_a_bonded_pair_is_named(tmp_path: Path) -> None:
+    """`web` and `db` are each bonded to both ToRs, under one address. `both` keeps an address on each."""
+    bonded = SITE.model_copy(deep=True)
+    for tor in (switch for switch in bonded.switches if switch.name in ("left", "right")):
+        tor.ports = [*SPINES, "web", "db", "both"]
+
     def test(site: LinuxSite) -> None:
         assert preflight(tmp_path) == (0, {})
+        with (
+            site.without("spine-a", clos.MIRROR),
+            site.without("far", clos.DECAP),
+            site.dropping("mail", "input", "", 1),
+        ):
+            assert preflight(tmp_path) == (1, {"no_mirror": ["spine-a"], "no_decap": ["far"], "no_reply": ["mail"]})
         site.nodes.start()
         wait_until_ready(site.nodes, site.client)
         deadline = time.monotonic() + 60
@@ -139,4 +150,4 @@ def test_after_a_clean_preflight_a_fault_on_one_tor_of_a_pair_is_named(tmp_path:
             time.sleep(3)
         assert {event.switch for event in site.client.alert_page().events} == {"right"}
 
-    on_the_site(tmp_path, test)
+    on_the_site(tmp_path, test, bonded)

@@ -121,13 +121,19 @@ def test_what_cannot_be_probed_is_left_out_and_each_remaining_port_keeps_its_own
     file["hosts"]["db-1"] = ["10.3.0.1", "10.2.1.1"]
     spine.update(ports=["db-1", "station", "new", "rack A", "rack B"], chips=[0, 1, 2, 3, 4], interfaces=list("abcde"))
     file["switches"].append(rack_b | {"name": "new", "address": "10.1.0.4", "ports": ["spine"]})
+    file["switches"].append(rack_b | {"name": "behind", "address": "10.1.0.5", "ports": ["rack A"]})
+    rack_a["ports"].append("behind")
     rack_a["ports"].append("rack B"), rack_b["ports"].append("rack A")
     (tmp_path / "t.yaml").write_text(yaml.safe_dump(file))
     fabric = fabric_of(check_files(tmp_path / "t.yaml", None)[1])
-    assert (fabric.names, fabric.left_out) == (["spine", "rack A", "rack B"], ["new"])
-    assert (fabric.port_name[fabric.ports(0)], fabric.port_chip[fabric.ports(0)].tolist()) == (list("bde"), [1, 3, 4])
+    assert (fabric.names, fabric.left_out) == (["spine", "rack A", "rack B", "new"], ["behind"])
+    assert (fabric.upper_hosts, fabric.upper_addresses, fabric.upper_switches) == (["db-1"], ["10.3.0.1"], ["spine"])
+    assert (fabric.port_name[fabric.ports(0)], fabric.port_chip[fabric.ports(0)].tolist()) == (
+        list("bcde"),
+        [1, 2, 3, 4],
+    )
     assert fabric.nic_address.tolist() == [0x0A020001, 0x0A020002, 0x0A020101]
-    assert [sentence.rpartition(": ")[2] for sentence in fabric.untested] == ["new", "spine", "rack A to rack B"]
+    assert [sentence.rpartition(": ")[2] for sentence in fabric.untested] == ["behind", "spine", "rack A to rack B"]
 
 
 def test_ipv6_addresses_beside_ipv4_ones_change_nothing(tmp_path: Path) -> None:
@@ -195,9 +201,9 @@ def test_a_server_may_have_a_bond_and_another_nic(tmp_path: Path) -> None:
     assert fabric.bond_mate[3:].tolist() == [5, 4, 3]
 
 
-def test_racks_that_bonds_join_in_threes_are_left_out_whole_and_said_to_be(tmp_path: Path) -> None:
+def test_racks_that_bonds_join_in_threes_get_only_loopbacks_and_that_is_said(tmp_path: Path) -> None:
     fabric = with_more_racks(tmp_path, "web-2", "web-1")
-    assert (fabric.nic_host, fabric.left_out) == (["db-1"], ["rack A", "rack C", "rack D"])
+    assert (fabric.nic_host, fabric.with_unprobed_hosts) == (["db-1"], ["rack A", "rack C", "rack D"])
     assert ["bonds" in said and said.endswith("rack A, rack C, rack D") for said in fabric.untested] == [True]
     with pytest.raises(BadInput, match=r"hosts.*no pair of ToRs"):
         with_more_racks(tmp_path, "web-2", "web-1", "db-1", "db-1")

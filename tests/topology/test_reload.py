@@ -109,7 +109,7 @@ def test_nodes_refuse_a_broken_topology_and_take_up_one_that_numbers_everything_
     assert "tor-0-0" in client.coverage().faulty
 
 
-def test_an_alert_stays_open_when_its_tors_hosts_are_taken_out_of_the_topology(tmp_path) -> None:
+def test_an_alert_stays_open_when_the_topology_puts_its_tor_where_it_is_not_probed(tmp_path) -> None:
     with Cluster(SCENARIO, tmp_path) as cluster:
         cluster.wait_until_ready()
         break_switch(cluster, "tor-1-1")
@@ -117,7 +117,10 @@ def test_an_alert_stays_open_when_its_tors_hosts_are_taken_out_of_the_topology(t
         described = topology_of(SCENARIO)
         tor = next(switch for switch in described.switches if switch.name == "tor-1-1")
         tor.ports = [peer for peer in tor.ports if not described.hosts.pop(peer, None)]
-        tor.chips, tor.interfaces = [], []
+        for other in (switch for switch in described.switches if switch.name in (*tor.ports, "tor-1-0")):
+            other.ports = [peer for peer in other.ports if peer != tor.name] + [tor.name] * (other.name == "tor-1-0")
+            other.chips, other.interfaces = [], []
+        tor.ports, tor.chips, tor.interfaces = ["tor-1-0"], [], []
         cluster.config.topology.write_text(described.model_dump_json())
         until(lambda: cluster.client.switch("tor-1-1").reason == "left_out" and cluster.client.status().ready, 60)
         time.sleep(2)

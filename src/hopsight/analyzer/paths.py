@@ -43,8 +43,8 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
     nic, kept = int(probe["nic"]), np.frombuffer(seal.paths, PATH)
     return {
         "prober": fabric.prober_names[plan.prober],
-        "target": fabric.nic_host[nic] if nic >= 0 else None,
-        "target_address": str(ipaddress.IPv4Address(int(fabric.nic_address[nic]))) if nic >= 0 else None,
+        "target": fabric.target_host[nic] if nic >= 0 else None,
+        "target_address": str(ipaddress.IPv4Address(int(fabric.target_address[nic]))) if nic >= 0 else None,
         "source_port": int(probe["port"]),
         "payload_bytes": int(probe["payload"]) or None,
         "marked": bool(probe["marked"]),

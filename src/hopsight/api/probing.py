@@ -50,8 +50,8 @@ def _change(node: ApiNode, change: Change, as_of: int) -> ProbingReport:
 def _refuse_unknown(node: ApiNode, change: Change) -> None:
     """A rule may outlast its place in the topology, and can then still be lifted."""
     fabric, scopes = node.fabric, {place.scope for place in change.places}
-    racks = slice(fabric.first_tor, None)
-    listed = {"pod": fabric.pods[racks], "rack": fabric.names[racks], "host": fabric.nic_host}
+    racks = fabric.names[fabric.first_tor :] + fabric.upper_switches
+    listed = {"pod": [fabric.pods[fabric.number[name]] for name in racks], "rack": racks, "host": fabric.target_host}
     known = {scope: set(listed[scope]) - {""} for scope in scopes}
     ruled = {rule.place for rule in node.ledger.read_controls().rules} if change.action == "lift" else set[Place]()
     for place in change.places:

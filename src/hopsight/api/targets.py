@@ -28,8 +28,8 @@ class _Names:
 
     def __init__(self, fabric: Fabric) -> None:
         self._fabric, self._routing = fabric, routing_of(fabric)
-        self._probers, self._hosts = pa.array(fabric.prober_names), pa.array(fabric.nic_host)
-        self._tors = pa.array(fabric.names).take(fabric.nic_switch)
+        self._probers, self._hosts = pa.array(fabric.prober_names), pa.array(fabric.target_host)
+        self._tors = pa.array(fabric.names).take(fabric.target_switch)
 
     def of(self, runs: list[tuple[Plan, np.ndarray]]) -> pa.Array:
         """Each run is a plan, and the indexes of some of its probes."""

@@ -319,7 +319,7 @@ _REASONS = {
     Reason.out_of_service: ("unobserved", "all of its links towards the probers are shut"),
     Reason.congested: ("partial", "its full queues drop enough to hide a fault"),
     Reason.masked: ("partial", "a neighbour's fault or missing mirror would hide a fault of its own"),
-    Reason.hosts_not_probed: ("partial", "it is above the racks, and the hosts on its own ports are not probed"),
+    Reason.hosts_not_probed: ("partial", "some of its hosts are not probed, as their bonds join no plain pair of ToRs"),
     Reason.paused: ("unobserved", "an operator has paused all probing"),
     Reason.excluded: ("unobserved", "an operator has excluded its hosts from probing"),
     Reason.resuming: ("unobserved", "probing has only just resumed"),

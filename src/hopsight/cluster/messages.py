@@ -194,6 +194,16 @@ class MirrorHealth(NamedTuple):
     counters: dict[str, float]
 
 
+class UpperCounts(NamedTuple):
+    """One round's probes of one class, for the hosts on a switch above the racks."""
+
+    switch: str
+    traffic: int
+    answered: int
+    lost: int  # each between two that its NIC answered
+    gaps: int  # the NICs that missed others, as in an outage or as a host stops
+
+
 class Baseline(NamedTuple):
     """Prober to localizers: the unmarked probes of the last `seconds` whose loss would have been followed up."""
 
@@ -209,6 +219,7 @@ class Baseline(NamedTuple):
     noticing: np.ndarray = np.zeros(0, np.float32)  # for each rack, the share of NICs whose losses can be told just now
     idle_s: float = 0.0  # of the `seconds`: for so long none was sent
     vanished: tuple[int, ...] = ()  # while it is deaf: the IDs of a few marked probes from rounds that had no reply
+    upper_hosts: tuple[UpperCounts, ...] = ()
 
 
 class Boosted(NamedTuple):

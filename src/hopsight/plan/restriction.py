@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopsight.base.controls import Controls, Rule
+from hopsight.topology import racks
 from hopsight.topology.fabric import TO_SWITCH, Fabric
 
 
@@ -16,29 +17,31 @@ class Restriction:
 
     controls: Controls
     nic_limit: np.ndarray
-    rack_limit: np.ndarray  # the highest of its NICs'
+    rack_limit: np.ndarray  # the highest of its NICs', if it has any
     is_apart: np.ndarray  # for each NIC, whether its limit is below its rack's
     is_excluded: np.ndarray  # for each switch: no probe is to enter it, since every host below it is excluded
     gates: tuple[int, ...]  # the excluded switches by which a loopback could get among the others
+    upper_limit: np.ndarray  # for each NIC above the racks
 
     @classmethod
     def of(cls, fabric: Fabric, controls: Controls, is_in_reach: np.ndarray | bool = True) -> "Restriction":
         """A rule for a name that the topology lacks has no effect, but for `only`, which still excludes the rest.
         A prober gives the racks that are in its reach, and excludes the others."""
         limits = _limits_by_name(controls.rules)
-        by_rack = np.minimum(
-            _looked_up(limits["rack"], fabric.names[fabric.first_tor :]),
-            _looked_up(limits["pod"], pods := fabric.pods[fabric.first_tor :]),
-        )
+        by_switch = np.minimum(_looked_up(limits["rack"], fabric.names), _looked_up(limits["pod"], fabric.pods))
         if pilots := {rule.name for rule in controls.rules if (rule.kind, rule.scope) == ("only", "pod")}:
-            by_rack[[pod not in pilots for pod in pods]] = 0
+            by_switch[[pod not in pilots for pod in fabric.pods]] = 0
         sizes = np.diff(fabric.rack_start)
-        by_rack = np.where(is_in_reach, by_rack, 0)
+        by_rack = np.where(is_in_reach, by_switch[fabric.first_tor :], 0)
         by_rack = np.minimum(by_rack, by_rack[fabric.partner[fabric.first_tor :] - fabric.first_tor])
         nic_limit = np.minimum(np.repeat(by_rack, sizes), _looked_up(limits["host"], fabric.nic_host))
-        rack_limit = np.maximum.reduceat(nic_limit, fabric.rack_start[:-1])
+        rack_limit = racks.by_rack(np.maximum, nic_limit, fabric.rack_start, if_empty=by_rack)
         is_apart = nic_limit < np.repeat(rack_limit, sizes)
-        return cls(controls, nic_limit, rack_limit, is_apart, *_excluded_switches(fabric, rack_limit == 0))
+        (is_excluded, gates), uppers = _excluded_switches(fabric, rack_limit == 0), fabric.upper_switches
+        by_switch[is_excluded] = 0
+        upper_limit = by_switch[[fabric.number[name] for name in uppers]]
+        upper_limit = np.minimum(upper_limit, _looked_up(limits["host"], fabric.upper_hosts))
+        return cls(controls, nic_limit, rack_limit, is_apart, is_excluded, gates, upper_limit)
 
     @property
     def is_idle(self) -> bool:

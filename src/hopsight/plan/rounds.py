@@ -219,7 +219,7 @@ class Plan:
         return (
             self.steps > 0
             and all(0 <= min(numbers) and max(numbers) < limit for numbers, limit in lists if numbers)  # noqa: SIM300
-            and _fits(graph, len(fabric), self.segments)
+            and _fits(graph, len(fabric), len(fabric.upper_hosts) * bool(self.topology), self.segments)
             and all(plan.fits(fabric, graph) for plan in self.rounds)
         )
 
@@ -228,11 +228,13 @@ _most_visits = step(most_visits)
 
 
 @hot
-def _fits(graph, switches, segments):
+def _fits(graph, switches, upper_nics, segments):
+    """Only unmarked probes may go to the NICs above the racks, and no order, which names no topology."""
     may_be_marked = True
     for row in segments:
         kind, first, last = row["kind"], signed(row["first"]), signed(row["first"]) + signed(row["span"]) - 1
-        limit = len(graph.nic_port) if kind == NICS else len(graph.rack_start) - 1 if kind == RACKS else switches
+        nics = len(graph.nic_port) + upper_nics * (not row["marked"])
+        limit = nics if kind == NICS else len(graph.rack_start) - 1 if kind == RACKS else switches
         if kind > SWITCHES or not 0 <= first <= last < limit or min(row["runs"], row["run"] - 1, row["key"]) < 0:
             return False
         if row["every"] not in (1, 2, EVERY_MS, THRIFTY, SELDOM):

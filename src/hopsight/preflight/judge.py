@@ -27,7 +27,7 @@ def judge(survey: Survey, described: TopologyFile) -> Report:
     unwrapping = {s for s in survey.switches if _any_back(by_test[Test.unwrap][s,] + by_test[Test.dscp_mode][s,])}
     moved = _moved_hosts(survey, by_test[Test.host], report)
     answering = {nic for (nic,), probes in by_test[Test.host].items() if _any_back(probes) and nic not in moved}
-    crossed = unwrapping | {int(fabric.nic_switch[nic]) for nic in answering}
+    crossed = unwrapping | {int(fabric.target_switch[nic]) for nic in answering}
     alive = crossed | {switch for switch in survey.switches if fabric.names[switch] in survey.erspan}
     _hosts(survey, by_test[Test.host], report)
     _unwrapping(survey, by_test, unwrapping, alive, report)
@@ -48,14 +48,14 @@ def _any_back(probes: list[Probe]) -> bool:
 
 
 def _name_of(survey: Survey, nic: int) -> str:
-    return f"{survey.fabric.nic_host[nic]} ({dotted(survey.fabric.nic_address[nic])})"
+    return f"{survey.fabric.target_host[nic]} ({dotted(survey.fabric.target_address[nic])})"
 
 
 def _hosts(survey: Survey, by_nic: Grouped, report: Report) -> None:
     fabric, port, results = survey.fabric, survey.probing.port, []
     for (nic,), probes in by_nic.items():
         name, answered = [_name_of(survey, nic)], [probe for probe in probes if probe.answer]
-        tor = fabric.names[fabric.nic_switch[nic]]
+        tor = fabric.names[fabric.target_switch[nic]]
         if any(probe.answer == SYN | ACK for probe in answered):
             change = f"Move that service, and add {port} to net.ipv4.ip_local_reserved_ports"
             report.add("port_open", name, f"something listens on TCP port {port}, so no reset comes", change)
@@ -87,7 +87,7 @@ def _moved_hosts(survey: Survey, by_nic: Grouped, report: Report) -> set[int]:
     fabric, moved = survey.fabric, set()
     for (nic,), probes in by_nic.items():
         seen = {fabric.number.get(seen.switch, -1) for probe in probes for seen in probe.sightings}
-        listed, tors = int(fabric.nic_switch[nic]), {switch for switch in seen if switch >= fabric.first_tor}
+        listed, tors = int(fabric.target_switch[nic]), {switch for switch in seen if switch >= fabric.first_tor}
         tors = {listed if tor == fabric.partner[listed] else tor for tor in tors}
         if tors and listed not in tors:
             text = f"it is under {fabric.names[min(tors)]}, and the topology says {fabric.names[listed]}"

@@ -55,7 +55,8 @@ def judge_mirrors(survey: Survey, crossed: set[int], report: Report) -> None:
 
 def _compare(fabric: Fabric, switch: int, erspan: int, leaving: _Leaving, report: Report) -> None:
     name, listed = fabric.names[switch], EGRESS[fabric.egress[switch]]
-    has_edge = fabric.level[switch] == 0 or switch >= fabric.first_tor
+    is_rack = switch >= fabric.first_tor and not fabric.is_empty_rack[switch]
+    has_edge = fabric.level[switch] == 0 or is_rack
     at_edge, inside = leaving.copies(True, listed != "none"), leaving.copies(False, listed == "all")
     if has_edge:
         egress = EGRESS[at_edge + (at_edge and inside)]
@@ -66,7 +67,7 @@ def _compare(fabric: Fabric, switch: int, erspan: int, leaving: _Leaving, report
         said = f"erspan: {fabric.erspan[switch]}, egress: {listed}" if fabric.erspan[switch] else "null"
         text = f"its mirror is `erspan: {erspan}, egress: {egress}`, and the topology says `{said}`"
         report.add("mirror_differs", [name], text, MEASURED)
-    if egress == "none" and switch >= fabric.first_tor:
+    if egress == "none" and is_rack:
         report.add("no_egress_copies", [name], "no egress copies, so loss towards its hosts cannot be told from theirs")
     if len(leaving.misread) == 1:
         report.macs[name] = min(leaving.misread)
@@ -84,7 +85,10 @@ def _egress_copies(survey: Survey) -> defaultdict[str, _Leaving]:
             continue
         for name, is_homeward, later in _passages(fabric, probe):
             switch = fabric.number[name]
-            is_edge = bool(fabric.level[switch] == 0 if is_homeward else switch >= fabric.first_tor)
+            is_last = switch >= fabric.first_tor or (
+                probe.nic is not None and switch == fabric.target_switch[probe.nic]
+            )
+            is_edge = bool(fabric.level[switch] == 0 if is_homeward else is_last)
             found[name].chances[is_edge] += 1
             found[name].copied[is_edge] += bool(later)
             found[name].misread |= {seen.source_mac for seen in later if not seen.reads_leaving}

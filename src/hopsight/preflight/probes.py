@@ -65,7 +65,10 @@ class Probe:
 
     def packet(self, token: int, fabric: Fabric, source: int, closed_port: int) -> bytes:
         size = IP_BYTES * len(self.dscps) + TCP_BYTES + self.payload
-        data, target = np.zeros(size + 8, np.uint8), source if self.nic is None else int(fabric.nic_address[self.nic])
+        data, target = (
+            np.zeros(size + 8, np.uint8),
+            source if self.nic is None else int(fabric.target_address[self.nic]),
+        )
         waypoints, port = fabric.address[list(self.route)].astype(np.int64), source_port(token)
         _write(data, size, waypoints, np.array(self.dscps), token, self.payload, source, target, port, closed_port)
         return data[:size].tobytes()

@@ -64,8 +64,10 @@ class Survey:
             yield Probe(Test.dscp_mode, (switch,), (traffic.mark, traffic.dscp))
             for upper in filter(self._reached.__getitem__, fabric.above[switch]):
                 yield Probe(Test.link, (upper, switch), (traffic.mark,) * 3)
-        racks = [switch - fabric.first_tor for switch in self.switches if switch >= fabric.first_tor]
-        for nics in (range(*fabric.rack_start[rack : rack + 2]) for rack in racks):
+        nics_of = defaultdict[int, list[int]](list)
+        for nic, switch in enumerate(fabric.target_switch.tolist()):
+            nics_of[switch].append(nic)
+        for nics in filter(None, map(nics_of.get, self.switches)):
             for _, mark, nic in product(range(math.ceil(2 * TRIES / len(nics))), self.probing.marks, nics):
                 yield Probe(Test.host, (), (mark,), nic)
             yield from (Probe(Test.host, (), (traffic.dscp,), nic, is_large=True) for nic in nics)
@@ -97,7 +99,7 @@ class Survey:
             copy = self._decoder.decode(0, packet)
             if not copy or copy.token is None or not (probe := self._probe_of(copy.token)):
                 continue
-            target = self._source if probe.nic is None else self.fabric.nic_address[probe.nic]
+            target = self._source if probe.nic is None else self.fabric.target_address[probe.nic]
             if {copy.source, copy.destination} == {dotted(self._source), dotted(target)}:
                 self.erspan[copy.switch][copy.erspan] += 1
                 if probe.test == Test.burst and copy.switch != self.fabric.names[probe.route[0]]:

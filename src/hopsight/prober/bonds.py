@@ -30,8 +30,9 @@ class BondCredit:
     def __init__(self, site: Site) -> None:
         fabric, self._keys = site.fabric, WAYS * site.classes * SORTS  # of each switch, in `Boosted.crossings`
         self._fabric, self._runs = fabric, np.zeros((len(fabric), 3))  # as in BondShares, fading
-        is_bonded, nics = fabric.bond_mate != np.arange(len(fabric.bond_mate)), np.bincount(fabric.nic_switch)
-        self._bonded = np.bincount(fabric.nic_switch, is_bonded) / nics.clip(1)  # for each switch, that share of NICs
+        is_bonded = fabric.bond_mate != np.arange(len(fabric.bond_mate))
+        bonded, nics = (np.bincount(fabric.nic_switch, weights, len(fabric)) for weights in (is_bonded, None))
+        self._bonded = bonded / nics.clip(1)  # for each switch, that share of NICs
 
     def take_over(self, old: "BondCredit", change: Renumbering) -> None:
         carry(change.switches, old._runs, self._runs)

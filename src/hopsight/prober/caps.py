@@ -170,7 +170,9 @@ def share_room(segments, runs, rack_of, rack_start, room):
         if row["kind"] == NICS:
             singles[signed(row["first"])] = singles.get(signed(row["first"]), 0.0) + runs[at] * row["run"]
         elif row["kind"] == RACKS:
-            whole[row["first"]] += runs[at] * row["run"] / (rack_start[row["first"] + 1] - rack_start[row["first"]])
+            nics = rack_start[row["first"] + 1] - rack_start[row["first"]]
+            runs[at] *= nics > 0
+            whole[row["first"]] += runs[at] * row["run"] / max(nics, 1)
     for at, row in enumerate(segments):
         if row["kind"] == NICS:
             rack, wanted = rack_of[row["first"]], singles[signed(row["first"])]

@@ -77,7 +77,7 @@ def _to_busiest_host(fabric: Fabric, rows: np.ndarray, amounts: np.ndarray) -> f
     for (kind, first, span), amount in zip(rows[["kind", "first", "span"]].tolist(), amounts, strict=True):
         if kind in by_kind:
             by_kind[kind][first : first + span] += amount / span
-    to_nics = by_kind[NICS] + np.repeat(by_kind[RACKS] / sizes, sizes)
+    to_nics = by_kind[NICS] + np.repeat(by_kind[RACKS] / sizes.clip(1), sizes)
     return float(np.bincount(np.unique(fabric.nic_host, return_inverse=True)[1], to_nics).max())
 
 
@@ -102,7 +102,8 @@ def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
     )
     copies, overhead = probe_copies.sum() + reply_copies.sum(), ERSPAN_BYTES + FRAME_BYTES
     copy_bytes = probe_copies @ (size + overhead) + reply_copies.sum() * (IP_BYTES + TCP_BYTES + overhead)
-    to_a_rack = ((planner.nic_rate - rates.census) * np.diff(fabric.rack_start)).min() / site.classes
+    sizes = np.diff(fabric.rack_start)
+    to_a_rack = ((planner.nic_rate - rates.census) * sizes)[sizes > 0].min() / site.classes
     probes, probers = float(rate.sum()), len(fabric.prober_names)
     bits = 8 * rate * np.maximum(size + FRAME_BYTES, SHORTEST_FRAME_BYTES)
     analyzers_needed = math.ceil(copies / COPIES_PER_ANALYZER) + 1

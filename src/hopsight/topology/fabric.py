@@ -1,7 +1,9 @@
 """The topology as arrays. Switches, NICs and probers are numbered; names are only for people."""
 
 import hashlib
-from dataclasses import dataclass, fields
+import socket
+from collections.abc import Iterable
+from dataclasses import dataclass, field, fields
 from functools import cached_property
 
 import numpy as np
@@ -15,7 +17,8 @@ TO_SWITCH, TO_NIC, TO_PROBER = range(3)
 @dataclass
 class Fabric:
     """Switches are numbered level by level from the probers down, and then come the ToRs, whatever their levels.
-    NICs go rack by rack. A server that is bonded to two ToRs has a NIC on each, both with its one address."""
+    NICs go rack by rack, and a rack may be empty. A server that is bonded to two ToRs has a NIC on each, both with its
+    one address."""
 
     names: list[str]
     tiers: list[str]
@@ -39,6 +42,10 @@ class Fabric:
     left_out: list[str]
     with_unprobed_hosts: list[str]
     untested: list[str]
+    # For each NIC on a switch above the racks, switch by switch. They are in none of the tables above.
+    upper_hosts: list[str] = field(default_factory=list)
+    upper_addresses: list[str] = field(default_factory=list)
+    upper_switches: list[str] = field(default_factory=list)
 
     def __len__(self) -> int:
         return len(self.names)
@@ -47,7 +54,7 @@ class Fabric:
     def fingerprint(self) -> int:
         """Numbers mean the same in two fabrics only if this is equal. It is never 0, and fits a JSON number."""
         digest = hashlib.blake2b(digest_size=6)
-        for value in (getattr(self, field.name) for field in fields(self)):
+        for value in (getattr(self, each.name) for each in fields(self)):
             digest.update(value.tobytes() if isinstance(value, np.ndarray) else "\0".join(value).encode())
         return 1 + int.from_bytes(digest.digest())
 
@@ -62,7 +69,11 @@ class Fabric:
 
     @cached_property
     def first_tor(self) -> int:
-        return int(self.nic_switch[0])
+        """Only empty racks' ToRs come between it and the first NIC's."""
+        first = int(self.nic_switch[0])
+        while (self.port_peer[ports := self.ports(first - 1)][self.port_kind[ports] == TO_SWITCH] < first).all():
+            first -= 1
+        return first
 
     @cached_property
     def rank(self) -> np.ndarray:
@@ -100,6 +111,24 @@ class Fabric:
         return np.searchsorted(self.nic_switch, np.arange(self.first_tor, len(self) + 1)).astype(np.int32)
 
     @cached_property
+    def is_empty_rack(self) -> np.ndarray:
+        """For each switch: whether it is a ToR with no NIC, which only loopbacks visit."""
+        return np.append(np.zeros(self.first_tor, bool), np.diff(self.rack_start) == 0)
+
+    @cached_property
+    def target_address(self) -> np.ndarray:
+        """For each NIC that a plan can name: the racks', and then those above the racks."""
+        return np.append(self.nic_address, addresses_of(self.upper_addresses)) if self.upper_hosts else self.nic_address
+
+    @cached_property
+    def target_host(self) -> list[str]:
+        return self.nic_host + self.upper_hosts if self.upper_hosts else self.nic_host
+
+    @cached_property
+    def target_switch(self) -> np.ndarray:
+        return np.append(self.nic_switch, [self.number[name] for name in self.upper_switches]).astype(np.int32)
+
+    @cached_property
     def above(self) -> list[list[int]]:
         """For each switch, its neighbours towards the probers."""
         return self._neighbours(-1)
@@ -131,6 +160,10 @@ class Fabric:
             peers, chips = self.port_peer[ports][linked], self.port_chip[ports][linked]
             found[switch] = dict(zip(peers.tolist(), chips.tolist(), strict=True))
         return found
+
+
+def addresses_of(dotted: Iterable[str]) -> np.ndarray:
+    return np.frombuffer(b"".join(map(socket.inet_aton, dotted)), ">u4").astype(np.uint32)
 
 
 @step

@@ -1,7 +1,7 @@
 """The small fabric on which one cell is decided for. It is the fleet's, with most of what lies elsewhere folded up.
 
 It has the cell's own switches, their neighbours, and every switch above the pods. Of the rest, those that hang from
-the same switches become one *stand-in*, which has the name of the first and, if it is a ToR, one NIC. So every path
+the same switches become one *stand-in*, which has the name of the first and, if it has hosts, one NIC. So every path
 through the fleet is also a path through the small fabric, and a stand-in's counts are the sums of its members'.
 """
 
@@ -49,7 +49,7 @@ class Folding:
         """For each NIC here, its number in the fleet."""
         is_kept = self.owned[self.node_of[self.fleet.nic_switch]]
         tors = self.switches[self.switches >= self.fleet.first_tor]
-        is_kept[self.fleet.rack_start[tors - self.fleet.first_tor]] = True
+        is_kept[self.fleet.rack_start[tors[~self.fleet.is_empty_rack[tors]] - self.fleet.first_tor]] = True
         return np.flatnonzero(is_kept)
 
     @cached_property
@@ -140,6 +140,7 @@ def _first_alike(fleet: Fabric, graph: Graph, is_kept: np.ndarray) -> np.ndarray
         is_folded = (_ranks(fleet) == rank) & ~is_kept
         uplinks = np.flatnonzero(is_folded[graph.owner] & (graph.peer < graph.owner))
         sums, folded = 4 * fleet.erspan.astype(np.int64) + fleet.egress, np.flatnonzero(is_folded)
+        sums += 16 * fleet.is_empty_rack
         np.add.at(sums, graph.owner[uplinks], marks[first[graph.peer[uplinks]]])
         _, firsts, alike = np.unique(sums[folded], return_index=True, return_inverse=True)
         first[folded] = folded[firsts[alike]]

@@ -63,7 +63,7 @@ def ports_of(graph: Graph, node: int, side: int | None = None) -> range:
 
 
 def first_tor_of(graph: Graph) -> int:
-    return int(graph.owner[graph.nic_port[0]])
+    return int(np.count_nonzero(graph.level >= 0)) + 1 - len(graph.rack_start)
 
 
 @step

@@ -1,13 +1,12 @@
 """From a topology file to a Fabric, refusing one that breaks the rules of `rules.py`."""
 
-import socket
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 
 from hopsight.base.inputs import BadInput, read_model
-from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
+from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric, addresses_of
 from hopsight.topology.order import in_order
 from hopsight.topology.rules import levels_of, mistakes_in
 from hopsight.topology.schema import TopologyFile
@@ -55,7 +54,7 @@ def fabric_of(described: TopologyFile) -> Fabric:
         tiers=[s.tier or f"level {level[s.name]}" for s in switches],
         pods=[s.pod for s in switches],
         level=np.array([level[s.name] for s in switches], np.int8),
-        address=_addresses(s.address for s in switches),
+        address=addresses_of(s.address for s in switches),
         mac=np.array([int(s.mac.replace(":", ""), 16) for s in switches], np.int64),
         erspan=np.array([s.mirror.erspan if s.mirror else 0 for s in switches], np.int8),
         egress=np.array([("none", "edge", "all").index(s.mirror.egress) if s.mirror else 0 for s in switches], np.int8),
@@ -64,14 +63,17 @@ def fabric_of(described: TopologyFile) -> Fabric:
         port_peer=np.array([peer for _, peer in ports], np.int32),
         port_chip=np.array([chip for s in switches for chip in s.chips or [0] * len(s.ports)], np.int8),
         port_name=[name for s in switches for name in s.interfaces or [""] * len(s.ports)],
-        nic_address=_addresses(address for _, address, _ in nics),
+        nic_address=addresses_of(address for _, address, _ in nics),
         nic_switch=np.array([switch for _, _, switch in nics], np.int32),
         nic_host=[host for host, _, _ in nics],
         prober_names=list(described.probers),
-        prober_address=_addresses(described.probers.values()),
+        prober_address=addresses_of(described.probers.values()),
         left_out=part.left_out,
         with_unprobed_hosts=part.with_unprobed_hosts,
         untested=part.untested,
+        upper_hosts=[nic.host for nic in part.upper_nics],
+        upper_addresses=[nic.address for nic in part.upper_nics],
+        upper_switches=[nic.switch for nic in part.upper_nics],
     )
 
 
@@ -79,7 +81,3 @@ def _addresses_by_switch(clos: TopologyFile) -> dict[str, Iterator[str]]:
     """Of the NICs on its ports. A host's addresses go to its ports in the order of the file."""
     left = {host: iter(addresses) for host, addresses in clos.hosts.items()}
     return {switch.name: iter([next(left[peer]) for peer in switch.ports if peer in left]) for switch in clos.switches}
-
-
-def _addresses(dotted: Iterable[str]) -> np.ndarray:
-    return np.frombuffer(b"".join(map(socket.inet_aton, dotted)), ">u4").astype(np.uint32)

@@ -4,13 +4,23 @@ from hopsight.topology.rules import levels_of
 from hopsight.topology.schema import Switch, TopologyFile
 
 
+def tors_in(clos: TopologyFile, level: dict[str, int]) -> set[str]:
+    """The switches that have hosts, or else nothing below them."""
+    return {
+        switch.name
+        for switch in clos.switches
+        if not clos.hosts.keys().isdisjoint(switch.ports)
+        or all(level.get(peer, -1) < level[switch.name] for peer in switch.ports)
+    }
+
+
 def in_order(clos: TopologyFile, level: dict[str, int] | None = None) -> list[Switch]:
     """Level by level, and then the ToRs. A prober takes one stretch of those, so a rack that not all probers reach goes
     in the middle of the stretch of the first that does. Otherwise the file's order stands."""
     level = level or levels_of(clos)
     switches = sorted(clos.switches, key=lambda switch: level[switch.name])
-    above = [switch for switch in switches if clos.hosts.keys().isdisjoint(switch.ports)]
-    tors = [switch for switch in switches if not clos.hosts.keys().isdisjoint(switch.ports)]
+    names = tors_in(clos, level)
+    above, tors = [s for s in switches if s.name not in names], [s for s in switches if s.name in names]
     if level[tors[0].name] == level[tors[-1].name]:
         return above + tors
     reached_by = {name: {name} for name in clos.probers}

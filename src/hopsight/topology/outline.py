@@ -25,8 +25,8 @@ class Outline(BaseModel):
         return cls(
             fingerprint=fabric.fingerprint,
             switches_by_level=np.bincount(fabric.level).tolist(),
-            hosts=len(set(fabric.nic_host)),
-            nics=len(fabric.nic_host),
+            hosts=len(set(fabric.target_host)),
+            nics=len(fabric.target_host),
             probers=fabric.prober_names,
             unmirrored=[fabric.names[switch] for switch in np.flatnonzero(fabric.erspan == 0)],
             tors_without_egress_mirror=int(np.count_nonzero(fabric.egress[fabric.first_tor :] == EGRESS_NONE)),
@@ -40,7 +40,7 @@ def _tops_without_every_rack(fabric: Fabric) -> list[str]:
     tops: list[frozenset[int]] = []
     for switch, above in enumerate(fabric.above):
         tops.append(frozenset().union(*(tops[upper] for upper in above)) or frozenset([switch]))
-    over_all = frozenset.intersection(*tops[fabric.first_tor :])
+    over_all = frozenset.intersection(*(tops[tor] for tor in np.unique(fabric.nic_switch).tolist()))
     return [fabric.names[top] for top in np.flatnonzero(fabric.level == 0).tolist() if top not in over_all]
 
 

@@ -51,7 +51,7 @@ class Renumbering:
         folded, firsts = np.unique(source.node_of[shared], return_index=True)
         nodes[folded] = target.node_of[self.nodes[shared[firsts]]]
         tors, own = nodes[source.fabric.nic_switch], _places_in(target.nics, self.nics[source.nics])
-        only_nics = np.where(tors == NONE, NONE, target.fabric.nic_switch.searchsorted(tors))
+        only_nics = _places_in(target.fabric.nic_switch, tors)
         nics = np.where(source.owned[source.fabric.nic_switch], own, only_nics)
         return Renumbering(source.graph, target.graph, nodes, nics)
 

@@ -24,7 +24,8 @@ def mistakes_in(described: TopologyFile) -> Iterator[Mistake]:
 
 
 def levels_of(described: TopologyFile) -> dict[str, int]:
-    """Each switch's distance from the probers, if it has one. A link counts even if only one end lists it."""
+    """Each switch's distance from the probers, if it has one. A link counts even if only one end lists it. The peer
+    link of a prober's ToR, which only bonded servers' traffic takes, does not."""
     linked: dict[str, set[str]] = {switch.name: set() for switch in described.switches}
     for switch in described.switches:
         for peer in linked.keys() & switch.ports:
@@ -32,6 +33,9 @@ def levels_of(described: TopologyFile) -> dict[str, int]:
             linked[peer].add(switch.name)
     level: dict[str, int] = {}
     layer, depth = {s.name for s in described.switches if not described.probers.keys().isdisjoint(s.ports)}, 0
+    for top in (switch for switch in described.switches if switch.name in layer):
+        if bonded := {peer for peer in top.ports if len(described.hosts.get(peer, ())) == 1}:
+            linked[top.name] -= {s.name for s in described.switches if not bonded.isdisjoint(s.ports)}
     while layer:
         level |= dict.fromkeys(layer, depth)
         layer, depth = {peer for name in layer for peer in linked[name] if peer not in level}, depth + 1

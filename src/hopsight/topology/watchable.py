@@ -6,33 +6,46 @@ No shortest path from a prober to a host of that Clos crosses the rest, so leavi
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import groupby
+from typing import NamedTuple
 
-from hopsight.topology.rules import MOST_LEVELS, levels_of, partners_in, rack_level, racks_in
+from hopsight.topology.rules import MOST_LEVELS, bonded_hosts, levels_of, partners_in, rack_level, racks_in
 from hopsight.topology.schema import Switch, TopologyFile
 
 NAMES_SHOWN = 8
 
 
+class UpperNic(NamedTuple):
+    """One on a switch above the racks."""
+
+    host: str
+    address: str
+    switch: str
+
+
 @dataclass
 class Watchable:
     clos: TopologyFile
-    left_out: list[str] = field(default_factory=list)  # switches that lead to no rack with a host
+    left_out: list[str] = field(default_factory=list)  # switches that no probe crosses
     off_level: list[str] = field(
         default_factory=list
     )  # those of them that have hosts, but are too deep or behind a rack
-    with_unprobed_hosts: list[str] = field(default_factory=list)  # switches above the racks
+    upper_nics: list[UpperNic] = field(default_factory=list)
+    with_unprobed_hosts: list[str] = field(default_factory=list)  # their bonds join no plain pair of ToRs
     peer_links: list[str] = field(default_factory=list)
     paired: list[str] = field(default_factory=list)  # those of `left_out` whose hosts' bonds join no plain pair of ToRs
 
     @property
     def untested(self) -> list[str]:
         told, rack = {*self.off_level, *self.paired}, "that is probed" if self.paired else "with a host"
+        uppers = [nic.switch for nic in self.upper_nics]
         gaps = {
             f"switches that lead to no rack {rack}, and their links": [n for n in self.left_out if n not in told],
             "switches behind a rack or too deep, at another level than most racks', with those hosts": self.off_level,
             "switches that servers' bonds join otherwise than in pairs of ToRs, with their hosts": self.paired,
-            "the ports of hosts that are above the racks, on": self.with_unprobed_hosts,
+            "the ports of servers that are bonded otherwise than to a pair of ToRs, on": self.with_unprobed_hosts,
+            "single ports of hosts above the racks, which are tested only together, on": uppers,
             "links between switches of one level": self.peer_links,
         }
         return [f"{what}: {some(names)}" for what, names in gaps.items() if names]
@@ -54,7 +67,18 @@ def _probed(
         ends = {name for name in leads_on.keys() & racks - behind if depth and not leads_on[name]}
         tors |= {name for name in ends if ends.issuperset(partners.get(name, ()))}
         kept |= tors | {name for name in leads_on if leads_on[name]}
-    return kept, tors
+    return kept | _dead_ends(switches, level, kept, tors), tors
+
+
+def _dead_ends(switches: list[Switch], level: dict[str, int], kept: set[str], tors: set[str]) -> set[str]:
+    """The other switches that loopbacks can visit, such as empty racks' ToRs: those that are no deeper than the
+    deepest rack, and behind no ToR with hosts. `switches` are in order of level."""
+    deepest, passable, found = max(map(level.__getitem__, tors), default=0), kept - tors, set[str]()
+    for switch in (s for s in switches if s.name not in kept and 0 < level[s.name] <= deepest):
+        if passable.issuperset(peer for peer in switch.ports if level.get(peer) == level[switch.name] - 1):
+            found.add(switch.name)
+            passable.add(switch.name)
+    return found
 
 
 def watchable(described: TopologyFile) -> Watchable:
@@ -62,6 +86,7 @@ def watchable(described: TopologyFile) -> Watchable:
     level, partners = levels_of(described), partners_in(described)
     kept, tors = _probed(described, level, racks := racks_in(described, partners, level), partners)
     found, switches, hosts, seen = Watchable(described), [], dict[str, list[str]](), Counter[str]()
+    bonds = cache(lambda: bonded_hosts(described))
     for switch in described.switches:
         own, is_kept, ports, addresses = level[switch.name], switch.name in kept, [], set[str]()
         for port, peer in enumerate(switch.ports):
@@ -72,7 +97,13 @@ def watchable(described: TopologyFile) -> Watchable:
                     addresses.add(address)
                     hosts.setdefault(peer, []).append(address)
                     ports.append(port)
-            elif peer in described.probers or (peer in kept and level[peer] != own):
+                elif is_kept and address not in addresses:
+                    addresses.add(address)
+                    if (switch.name in partners and (peer, address) in bonds()) or not _leads_on(switch, level, kept):
+                        found.with_unprobed_hosts += [switch.name] * (switch.name not in found.with_unprobed_hosts[-1:])
+                    else:
+                        found.upper_nics.append(UpperNic(peer, address, switch.name))
+            elif peer in described.probers or (peer in kept and abs(level[peer] - own) == 1):
                 ports.append(port)
             elif is_kept and peer in kept and switch.name < peer:
                 found.peer_links.append(f"{switch.name} to {peer}")
@@ -81,12 +112,14 @@ def watchable(described: TopologyFile) -> Watchable:
             if not described.hosts.keys().isdisjoint(switch.ports):
                 (found.off_level if switch.name in racks else found.paired).append(switch.name)
             continue
-        if switch.name not in tors and not described.hosts.keys().isdisjoint(switch.ports):
-            found.with_unprobed_hosts.append(switch.name)
         is_whole = len(ports) == len(switch.ports) and not switch.bundles
         switches.append(switch if is_whole else _with_ports(switch, ports, _port_names(switch, described.hosts)))
     found.clos = TopologyFile.model_construct(switches=switches, hosts=hosts, probers=described.probers)
     return found
+
+
+def _leads_on(switch: Switch, level: dict[str, int], kept: set[str]) -> bool:
+    return any(peer in kept and level[peer] == level[switch.name] + 1 for peer in switch.ports)
 
 
 def _port_names(switch: Switch, hosts: dict[str, list[str]]) -> list[str]:

@@ -33,7 +33,7 @@ def wire_is_whole(record: Record) -> Iterator[str]:
     wire = record.wire
     if np.any(wire.harmed != (wire.switch != NULL)) or np.any(wire.leg[wire.harmed] == NULL):
         yield "a probe's switch and leg do not go with its fate"
-    if np.any((wire.nic >= record.run.nics) | (wire.sent_at < -1) | (wire.sent_at > record.scenario.duration + 2)):
+    if np.any((wire.nic >= _all_nics(record)) | (wire.sent_at < -1) | (wire.sent_at > record.scenario.duration + 2)):
         yield "a probe has a NIC or a time that the drill did not have"
     rows, due = np.count_nonzero(record.wire_sampled), record.run.probes_sent / record.sample
     slack = 0.001 * due if record.sample == 1 else 0.05 * due + 4 * math.sqrt(due)
@@ -69,7 +69,7 @@ def budget_kept(record: Record) -> Iterator[str]:
 
 
 def nic_cap_kept(record: Record) -> Iterator[str]:
-    wire, nics, cap = record.wire, record.run.nics, record.scenario.nic_cap
+    wire, nics, cap = record.wire, _all_nics(record), record.scenario.nic_cap
     rows = record.wire_sampled & (wire.nic != NULL)
     cells, counts = np.unique(np.floor(wire.sent_at[rows]).astype(int) * nics + wire.nic[rows], return_counts=True)
     allowed = 1.1 * cap if record.sample == 1 else most(1.1 * cap / record.sample, deviations=6)
@@ -92,6 +92,11 @@ def copies_taken_in(record: Record) -> Iterator[str]:
     delivered = (run.copies_sent - beyond) * copies.kept(copies.lost) + beyond * copies.kept(copies.lost_at_worst())
     if run.copies_received < 0.9 * delivered * _share_clear(record, Downtime(record).an_analyzer):
         yield f"the analyzers took in only {run.copies_received} of {run.copies_sent} copies"
+
+
+def _all_nics(record: Record) -> int:
+    shape = record.scenario.fabric
+    return record.run.nics + (shape.upper_nics if isinstance(shape, FabricFile) else 0)
 
 
 def _marked_to_nics(record: Record) -> np.ndarray:

@@ -109,7 +109,7 @@ def _misses_last_hop(record: Record, rows: np.ndarray) -> np.ndarray:
     if designs := record.of_kind("early_egress_copy"):
         fabric, nic = build_fabric(topology_of(record.scenario)), wire.nic[rows]
         for design in designs:
-            in_rack = np.isin(fabric.nic_switch[nic], [fabric.number[switch] for switch in design.switches])
+            in_rack = np.isin(fabric.target_switch[nic], [fabric.number[switch] for switch in design.switches])
             missed |= (nic != NULL) & in_rack & Spans.of([design]).near(wire.sent_at[rows], 1, 1)
     return missed
 

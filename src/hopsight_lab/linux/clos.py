@@ -33,6 +33,7 @@ PROGRAMS = (
 )
 MANAGEMENT, ANALYZER_ADDRESS, ANALYZER_MAC = "management", "10.255.0.1", "02:ff:00:00:00:01"
 HOST_MAC = "02:ee:00:00:00:01"  # of every host and of the prober: no two share a link
+MIRROR, DECAP = 1, 2  # the priorities of a port's filters
 FILTERS = NAMES / ".filters"
 MIRROR_QUEUE = 30_000  # packets. Open vSwitch copies in user space, far more slowly than the kernel forwards
 
@@ -107,7 +108,12 @@ class LinuxClos:
         pin_unwrapper(int(IPv4Address(switch.address)), FILTERS / switch.name)
         shell(switch.name, self._routing(switch))
         self._start_mirror(switch)
-        shell(switch.name, [line for peer in switch.ports for line in self._port_filters(switch, peer)])
+        self.load_filters(switch.name)
+
+    def load_filters(self, name: str) -> None:
+        """Gives that switch's ports their mirror and their decapsulation, in place of any filters that they have."""
+        switch = self._switches[name]
+        shell(name, [line for peer in switch.ports for line in self._port_filters(switch, peer)])
 
     def _routing(self, switch: Switch) -> list[str]:
         fabric, number = self._fabric, self._fabric.number[switch.name]
@@ -175,14 +181,14 @@ class LinuxClos:
 
     def _port_filters(self, switch: Switch, peer: str) -> list[str]:
         copies = [
-            f"protocol ip prio 1 u32 match ip dsfield {mark << 2:#x} 0xfc match ip {end} {prober}/32"
+            f"protocol ip prio {MIRROR} u32 match ip dsfield {mark << 2:#x} 0xfc match ip {end} {prober}/32"
             " action mirred egress mirror dev copies"
             for mark, end, prober in self._mirrored
         ]
         lines = [
-            f"tc qdisc add dev {peer} clsact",
+            f"tc qdisc del dev {peer} clsact 2>/dev/null || true; tc qdisc add dev {peer} clsact",
             *(f"tc filter add dev {peer} ingress {copy} continue" for copy in copies),
-            f"tc filter add dev {peer} ingress protocol ip prio 2 bpf direct-action pinned {FILTERS / switch.name}",
+            f"tc filter add dev {peer} ingress protocol ip prio {DECAP} bpf da pinned {FILTERS / switch.name}",
         ]
         egress = switch.mirror.egress if switch.mirror else "none"
         if egress == "all" or (egress == "edge" and peer not in self._switches):

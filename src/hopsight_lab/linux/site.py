@@ -73,7 +73,7 @@ class LinuxSite:
         (folder / SECRET).write_text(secrets.token_hex(32))
         (folder / CONFIG).write_text(yaml.safe_dump(_configuration(described), sort_keys=False))
         self._config = load_config(folder / CONFIG)
-        self._hosts = described.hosts
+        self._hosts, self._ports = described.hosts, {switch.name: switch.ports for switch in described.switches}
         self._clos = LinuxClos(described, self._config.probing.marks, self._folder / "switches")
         self.nodes = Supervisor(folder / CONFIG, self._folder / "logs")
         self.client = Client(api.http.reach for api in self._config.apis.values())
@@ -108,6 +108,13 @@ class LinuxSite:
         shell(namespace, [f"nft 'table ip trouble {{ {chain}; }}'"])
         yield
         shell(namespace, ["nft delete table ip trouble"])
+
+    @contextmanager
+    def without(self, switch: str, priority: int) -> Iterator[None]:
+        """Takes away its MIRROR or its DECAP."""
+        shell(switch, [f"tc filter del dev {port} ingress prio {priority}" for port in self._ports[switch]])
+        yield
+        self._clos.load_filters(switch)
 
     @contextmanager
     def busy(self, hosts: list[str]) -> Iterator[None]:

@@ -19,7 +19,7 @@ from hopsight_lab.network.dataplane.tables import COPY, SENDER, Outbox
 from hopsight_lab.network.events import Events
 from hopsight_lab.network.garbage import PERIOD_S, GarbageMaker
 from hopsight_lab.network.recorder import Recorder
-from hopsight_lab.network.wiring import build_tables, zeros
+from hopsight_lab.network.wiring import build_tables, with_upper_nics, zeros
 from hopsight_lab.scenario.conditions import HostJitter, Policer
 from hopsight_lab.scenario.schema import Scenario, Shape
 
@@ -59,7 +59,7 @@ class Network:
     def __init__(
         self, scenario: Scenario, fabric: Fabric, marks: list[int] | None = None, origin: float = 0.0, workers: int = 1
     ) -> None:
-        self.probers = fabric.prober_names
+        self.probers, fabric = fabric.prober_names, with_upper_nics(fabric)
         self.analyzers = [f"analyzer-{number}" for number in range(scenario.cluster.analyzers)]
         self._has_jitter = any(isinstance(event, HostJitter) for event in scenario.events)
         self.needs_time_order = self._has_jitter or any(isinstance(event, Policer) for event in scenario.events)

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import mmap
+from dataclasses import replace
 from statistics import NormalDist
 
 import numpy as np
@@ -45,6 +46,26 @@ def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:
     with contextlib.suppress(OSError):  # a kernel may have no huge pages
         memory.madvise(mmap.MADV_HUGEPAGE)
     return np.frombuffer(memory, dtype)
+
+
+def with_upper_nics(fabric: Fabric) -> Fabric:
+    """To the lab, a NIC above the racks is like any other. Its port comes after its switch's others."""
+    if not fabric.upper_hosts:
+        return fabric
+    nics = np.arange(len(fabric.nic_address), len(fabric.target_address))
+    switches = fabric.target_switch[nics]
+    rows, added = fabric.port_start[switches + 1], np.bincount(switches + 1, minlength=len(fabric) + 1)
+    return replace(
+        fabric,
+        port_start=(fabric.port_start + added.cumsum()).astype(np.int32),
+        port_kind=np.insert(fabric.port_kind, rows, TO_NIC),
+        port_peer=np.insert(fabric.port_peer, rows, nics),
+        port_chip=np.insert(fabric.port_chip, rows, 0),
+        port_name=np.insert(np.array(fabric.port_name, object), rows, "").tolist(),
+        nic_address=fabric.target_address,
+        nic_switch=fabric.target_switch,
+        nic_host=fabric.target_host,
+    )
 
 
 def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: float, workers: int) -> list[t.Tables]:

@@ -10,7 +10,7 @@ from pydantic import Field
 from hopsight.base.inputs import Strict
 from hopsight.topology.check import check_files
 from hopsight.topology.load import fabric_of
-from hopsight.topology.order import in_order
+from hopsight.topology.order import in_order, tors_in
 from hopsight.topology.rules import levels_of, partners_in
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import Watchable, watchable
@@ -42,6 +42,15 @@ class FabricFile(Strict):
     def never_healthy(self) -> list[str]:
         return self._part.with_unprobed_hosts
 
+    @property
+    def upper_nics(self) -> int:
+        """Those above the racks. They are numbered after the racks', and get no marked probes."""
+        return len(self._part.upper_nics)
+
+    @cached_property
+    def empty_racks(self) -> set[str]:
+        return {name for name, tier in self._tiers.items() if tier == "tor"}.difference(*self._racks.values())
+
     @cached_property
     def bond_mates(self) -> list[int]:
         return [*fabric_of(self.topology).bond_mate.tolist()]
@@ -67,17 +76,19 @@ class FabricFile(Strict):
     def _tiers(self) -> dict[str, str]:
         level = levels_of(self._part.clos)
         words = TIERS[max(level.values()) + 1]
-        others = dict.fromkeys(self._part.clos.hosts, "host") | dict.fromkeys(self._part.clos.probers, "prober")
-        tors = {tor: "tor" for racks in self._racks.values() for tor in racks}
+        others = dict.fromkeys(self._racks, "host") | dict.fromkeys(self._part.clos.probers, "prober")
+        tors = dict.fromkeys(tors_in(self._part.clos, level), "tor")
         return {name: words[depth] for name, depth in level.items()} | tors | others
 
     @cached_property
     def _racks(self) -> dict[str, list[str]]:
-        """For each host, the ToR of each of its NICs."""
+        """For each host, the switch of each of its NICs."""
         racks = defaultdict(list)
         for switch in self._part.clos.switches:
             for host in filter(self._part.clos.hosts.__contains__, switch.ports):
                 racks[host].append(switch.name)
+        for nic in self._part.upper_nics:
+            racks[nic.host].append(nic.switch)
         return racks
 
     @cached_property
@@ -108,7 +119,7 @@ class FabricFile(Strict):
         return list(self._switches)
 
     def has(self, name: str) -> bool:
-        return name in self._switches or name in self._part.clos.hosts
+        return name in self._switches or name in self._racks
 
     def tier_of(self, name: str) -> str:
         return self._tiers.get(name, "")

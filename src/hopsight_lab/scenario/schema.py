@@ -414,6 +414,10 @@ class Scenario(Strict):
                 return f"switch: no switch {event.switch}"
             case SwitchFault(peer=str(peer)) if not shape.has(peer) and peer not in processes[: self.cluster.probers]:
                 return f"peer: no switch, host or prober {peer}"
+            case SwitchFault(direction="down", stage="egress") | SwitchFault(direction="up", stage="ingress") if (
+                isinstance(shape, FabricFile) and event.switch in shape.empty_racks
+            ):
+                return f"stage: {event.switch} has no port that faces down, so no packet would meet this fault"
             case SwitchFault(chip=int(chip)) if not shape.has_chip(event.switch, chip):
                 return f"chip: {event.switch} has no chip {chip}"
             case SwitchFault(member=int(member), peer=str(peer)) if member >= shape.members(event.switch, peer):

@@ -9,14 +9,14 @@ from hopsight.topology.schema import TopologyFile
 
 
 @pytest.fixture(scope="module")
-def desk_with_an_empty_rack(running_desk):
+def desk_with_a_switch_behind_a_tor(running_desk):
     desk = running_desk
     path = desk.config_file.with_name("topology.json")
     described = read_model(path, TopologyFile)
-    leaf = next(switch for switch in described.switches if switch.name == "leaf-0-0")
-    fields = {"name": "empty", "address": "10.250.0.1", "mac": "02:00:0a:fa:00:01", "ports": [leaf.name], "chips": []}
-    described.switches.append(leaf.model_copy(update=fields))
-    leaf.ports.append("empty")
+    tor = next(switch for switch in described.switches if switch.name == "tor-0-0")
+    fields = {"name": "empty", "address": "10.250.0.1", "mac": "02:00:0a:fa:00:01", "ports": [tor.name], "chips": []}
+    described.switches.append(tor.model_copy(update=fields))
+    tor.ports.append("empty")
     path.write_text(described.model_dump_json())
     desk.supervisor.kill("api-0", "api-1")
     desk.await_ready()
@@ -24,8 +24,8 @@ def desk_with_an_empty_rack(running_desk):
 
 
 @pytest.mark.cluster
-def test_the_list_and_the_metrics_agree_with_coverage(desk_with_an_empty_rack):
-    desk = desk_with_an_empty_rack
+def test_the_list_and_the_metrics_agree_with_coverage(desk_with_a_switch_behind_a_tor):
+    desk = desk_with_a_switch_behind_a_tor
     with Client(desk.addresses) as client:
         switches = {row.switch: row for row in client.switches()}
         assert len(switches) == client.coverage().switches
@@ -35,7 +35,7 @@ def test_the_list_and_the_metrics_agree_with_coverage(desk_with_an_empty_rack):
 
 
 @pytest.mark.cluster
-def test_so_does_the_page(desk_with_an_empty_rack, page):
-    desk = desk_with_an_empty_rack
+def test_so_does_the_page(desk_with_a_switch_behind_a_tor, page):
+    desk = desk_with_a_switch_behind_a_tor
     page.goto(f"http://{desk.addresses[0]}/")
     page.get_by_text(f"{len(desk.fabric)} of {len(desk.fabric) + 1} switches watched and healthy").wait_for()

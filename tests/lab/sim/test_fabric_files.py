@@ -28,8 +28,8 @@ def test_quiet_loss_on_a_tor_and_then_on_a_spine_is_named(file: Path) -> None:
 @pytest.mark.parametrize(
     ("name", "unobserved", "partial", "untested"),
     [
-        ("empty-rack", {"leaf5"}, set(), "and their links: leaf5"),
-        ("prober-under-leaf", set(), {"leaf1"}, "above the racks, on: leaf1"),
+        ("empty-rack", set(), set(), "links that are shut"),
+        ("prober-under-leaf", set(), set(), "tested only together, on: leaf1"),
         ("two-ips-peer-link", set(), set(), "one level: leaf1 to leaf2, leaf3 to leaf4"),
     ],
 )
@@ -43,6 +43,38 @@ def test_what_is_not_probed_is_reported_and_the_rest_is_healthy(name, unobserved
 def run_on(name: str, duration: int, *events: dict, seed: int = 1) -> Record:
     fields = on_topology(FILES[0].with_stem(name)).model_dump(exclude_unset=True)
     return Simulation(Scenario.model_validate(fields | {"seed": seed, "duration": duration, "events": events})).run()
+
+
+def test_quiet_loss_at_an_empty_racks_tor_is_paged() -> None:
+    record = run_on("empty-rack", 6, {"at": 2, "kind": "loss", "switch": "leaf5", "rate": 0.001, "direction": "down"})
+    assert {(alert.switch, alert.severity) for alert in record.claims} == {("leaf5", "critical")}
+
+
+def test_an_empty_rack_that_is_switched_off_pages_nobody_and_holds_up_no_other_page() -> None:
+    link = {"at": 4, "kind": "loss", "switch": "spine1", "peer": "leaf2", "rate": 0.01}
+    record = run_on("empty-rack", 8, {"at": 1, "kind": "switch_off", "switch": "leaf5"}, link)
+    assert {frozenset((alert.switch, alert.peer)) for alert in record.alerts} == {frozenset(("spine1", "leaf2"))}
+    assert record.alerts[0].seen_at < 8
+    assert "leaf5" in next(reading for reading in record.coverage if reading.seen_at == 8).unobserved
+
+
+def test_loss_towards_the_servers_beside_a_prober_takes_healthy_from_its_tor_and_gets_a_notice() -> None:
+    loss = {"at": 9, "kind": "loss", "switch": "leaf1", "rate": 0.001, "stage": "egress"}
+    record = run_on("prober-under-leaf", 19, *(loss | {"peer": f"srv1-{number}"} for number in range(1, 5)))
+    before, after = (next(reading for reading in record.coverage if reading.seen_at == at) for at in (9, 19))
+    assert "leaf1" not in before.not_healthy and after.partial == {"leaf1"}
+    assert any("between it and its hosts" in caveat for caveat in after.caveats)
+
+
+def test_loss_at_the_port_of_a_server_beside_a_prober_is_paged() -> None:
+    loss = {"at": 1, "kind": "loss", "switch": "leaf1", "peer": "srv1-1", "rate": 0.05, "stage": "egress"}
+    assert {alert.switch for alert in run_on("prober-under-leaf", 4, loss).alerts} == {"leaf1"}
+
+
+def test_a_probers_tor_is_not_healthy_while_the_servers_beside_it_are_off() -> None:
+    record = run_on("prober-under-leaf", 10, *({"at": 0, "kind": "host_off", "host": f"srv1-{n}"} for n in range(1, 5)))
+    reading = next(reading for reading in record.coverage if reading.seen_at == 10)
+    assert (reading.partial, reading.notices, record.alerts) == ({"leaf1"}, frozenset(), [])
 
 
 def test_the_loss_of_a_prober_that_has_a_switch_to_itself_names_both_and_pages_neither() -> None:

@@ -66,6 +66,15 @@ def test_a_probers_only_switch_dead_or_off_and_that_probers_link_cut() -> None:
     assert dead[1].endswith("it was switched off, or prober-0 lost its link to it")
 
 
+def test_an_empty_racks_tor_dead_or_off() -> None:
+    file = Path(__file__).parents[3] / "drills" / "topologies" / "empty-rack.yaml"
+    dead, off = (
+        heard(4, {"at": 1, "kind": kind, "switch": "leaf5"}, probers=1, file=file)
+        for kind in ("switch_down", "switch_off")
+    )
+    assert dead == off
+
+
 def test_either_of_the_only_two_spines_dead_and_the_other_off() -> None:
     def stop(*kinds: str) -> str:
         events = ({"at": 1, "kind": kind, "switch": f"spine-0-{number}"} for number, kind in enumerate(kinds))

@@ -166,10 +166,9 @@ class DrainCheck:
         racks = self._racks
         if self._picture.blind:
             return self._picture.pause or "it is blind, or this api node has no fresh analysis"
-        if own := [
-            place.switch for place in self._asked if not place.peer and place.switch in self._fabric.with_unprobed_hosts
-        ]:
-            return f"{listed(own)} has hosts on its own ports, which are not probed"
+        with_hosts = {*self._fabric.with_unprobed_hosts, *self._fabric.upper_switches}
+        if own := [place.switch for place in self._asked if not place.peer and place.switch in with_hosts]:
+            return f"{listed(own)} has hosts on its own ports, which are not counted here"
         if len(bonded := self._nics[self._fabric.bond_mate[self._nics] != self._nics]):
             return f"no probe shows that the other leg of each bond is up, as of {self._fabric.nic_host[bonded[0]]}"
         is_dark = (self._is_unseen & self._loses_uplink)[racks]

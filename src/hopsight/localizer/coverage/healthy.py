@@ -205,6 +205,10 @@ class LossBounds:
         for test, (ways, tors_way) in enumerate(zip(TESTS, TOR_TESTS, strict=True)):
             tests[..., upper, :, test] = sum(by_way[..., upper, :, way] for way in ways)
             tests[..., tors, :, test] = by_way[..., tors, :, tors_way]
+        if len(
+            empty := np.flatnonzero(fabric.is_empty_rack)
+        ):  # loopbacks cross all the ports that those use, both ways
+            tests[..., empty, :, :] = by_way[..., empty, :, BOUNCE : BOUNCE + 1]
         return tests
 
 

@@ -110,7 +110,7 @@ class Baselines:
         starts = self._site.fabric.rack_start[racks.start : racks.stop + 1]
         nics, sizes, hosts = slice(starts[0], starts[-1]), np.diff(starts), baseline.hosts
         is_probing, since = hosts[:, ANSWERED].any(), now - baseline.seconds
-        runs_each = hosts[:, SENT] / sizes / self._site.rates.census_run * is_probing
+        runs_each = hosts[:, SENT] / sizes.clip(1) / self._site.rates.census_run * is_probing
         reported_at = self._reported_at[self._tors][racks]
         if is_probing and (has_gap := since - reported_at > RECENT_S / 2).any():
             is_short = np.repeat(reported_at, sizes) - self._unheard_at[nics] <= LONGEST_STALL_S
@@ -151,7 +151,8 @@ class Baselines:
             racks, seconds = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks)), baseline.seconds
             keys, looped = baseline.loopbacks["key"], baseline.loopbacks["probes"] / np.float32(seconds + 1e-3)
             by_rack[racks] += (routed := baseline.racks / (seconds + 1e-3))
-            is_probed[racks] += baseline.hosts[:, SENT].any() and not baseline.deaf
+            is_sending = baseline.hosts[:, SENT].any() or (len(keys) and fabric.is_empty_rack[self._tors][racks].all())
+            is_probed[racks] += is_sending and not baseline.deaf
             rates.ravel()[keys] += looped
             node, way, cell = np.unravel_index(keys, (site.nodes, WAYS, 2 * site.classes))
             is_first_hop = (site.graph.level[node] == 0) & ((way == DOWN) | (way == BOUNCE))

@@ -94,6 +94,9 @@ class Links:
         self._fresh: set[int] = set()
         self._dead_since: dict[int, float] = {}
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
+        # For each node: no host is below it, so no routed probe can show whether a link to it is dead or shut.
+        below = multipath.spread(np.diff(site.fabric.rack_start))
+        self.is_hostless = np.append(below == 0, np.zeros(site.nodes - len(below), bool))
         self._ways, self._ways_home = site.ways, WaysHome(site.graph)
         # The share of the routed probes for each switch that get past the dead ones above it.
         self._dead, self._arriving = np.zeros(site.fabric.first_tor), np.ones(len(site.fabric))
@@ -372,7 +375,8 @@ class Links:
         # A death may be told of a review or two after its probe was counted, so no one review may turn a link.
         most = np.where(is_beside_loud | (links["state"] >= State.shut), DEAD_ODDS / 2, np.inf)
         is_unseen = links["unseen"] > links["dying"] / 2  # what hosts lose then seems to die on any link that is shut
-        return np.where(is_beside_loud, beside_loud, odds).clip(-most, np.where(is_unseen, 0, most))
+        odds = np.where(is_beside_loud, beside_loud, odds).clip(-most, np.where(is_unseen, 0, most))
+        return np.where(self.is_hostless[lower], -DEAD_ODDS, odds)
 
     def lacks_large_copies(self) -> bool:
         """Whether full-sized probes may leave no copies. Only a top switch is sure to show that: loopbacks, which

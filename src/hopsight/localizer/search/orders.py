@@ -83,7 +83,7 @@ class Dispatcher:
             self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
         rows = pick(rows, np.argsort(rows["marked"] == 0, kind="stable"))  # as in any plan
-        caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)
+        caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start).clip(1)
         racks = np.flatnonzero(np.isfinite(caps))
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
         boosts = join([self.boosts(), self._repeats(now)])

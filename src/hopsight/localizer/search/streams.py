@@ -243,6 +243,8 @@ class Streams:
                 if is_looped
                 else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
             )
+        if self._site.fabric.is_empty_rack[node] and self._can_loop(node):
+            return Stream(BOUNCED, node, rate, aim.cell | PINNED, run, aim.port)
         if aim.port != NONE and self._evidence.places.is_bundle[aim.port] and not aim.cell & PINNED:
             return self._routed_over(aim.port, rate, aim.cell)._replace(run=run)  # loopbacks take only one member
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):

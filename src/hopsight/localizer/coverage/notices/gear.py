@@ -19,6 +19,8 @@ NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the sm
 OUT_OF_SERVICE = "all of its links towards the probers are shut, and routing goes round it"
 NO_DECAP = "it does not end IP-in-IP, so its east-west traffic is untested"
 SHUT = "its link to {} is shut, and routing goes round it"
+OFF_OR_DEAD = "no probe gets to it. No host is below it, so it may be off or dead"
+SHUT_OR_DEAD = "no probe gets over its link to {}. No host is behind that link, so it may be shut or dead"
 
 
 class Gear:
@@ -26,14 +28,16 @@ class Gear:
         self._site, self._evidence, self._rival_at, self._reasons = evidence.site, evidence, rival_at, reasons
 
     def find(self, now: float) -> Iterator[Finding]:
+        is_hostless = self._evidence.links.is_hostless
         for node in np.flatnonzero(self._reasons == Reason.maintenance).tolist():
             yield Finding("maintenance", node, Reason.maintenance.sentence)
         for node in np.flatnonzero(self._reasons == Reason.out_of_service).tolist():
-            yield Finding("out_of_service", node, OUT_OF_SERVICE)
+            yield Finding("out_of_service", node, OFF_OR_DEAD if is_hostless[node] else OUT_OF_SERVICE)
         for node in self._without_decap(now).tolist():
             yield Finding("decap_limited", node, NO_DECAP)
         for upper, lower in self._shut_links(now).T.tolist():
-            yield Finding("link_shut", upper, SHUT.format(self._site.name_of(lower)), lower)
+            text = SHUT_OR_DEAD if is_hostless[lower] else SHUT
+            yield Finding("link_shut", upper, text.format(self._site.name_of(lower)), lower)
 
     def refutes(self, finding: Finding, now: float) -> bool:
         evidence, graph, node = self._evidence, self._site.graph, finding.node

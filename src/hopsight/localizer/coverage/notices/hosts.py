@@ -89,7 +89,7 @@ class Hosts:
         fabric, baselines, sizes = self._site.fabric, self._baselines, np.diff(self._site.fabric.rack_start)
         # The late replies of a NIC that is really in another rack say nothing of this one.
         shares = baselines.hosts[:, TO_SLOW] / (baselines.hosts[:, SENT] + 1)
-        shares -= np.bincount(self._site.rack_of[[*strays]], minlength=len(sizes)) / sizes
+        shares -= np.bincount(self._site.rack_of[[*strays]], minlength=len(sizes)) / sizes.clip(1)
         racks = np.flatnonzero((shares > SLOW_NICS) & baselines.is_short_of_replies())
         delays = baselines.hosts[racks][:, [SLOW_MS, LOOPBACKS_MS]] / baselines.hosts[racks, TO_SLOW, None]
         self._overloaded.clear()

@@ -18,6 +18,7 @@ from hopsight.plan.site import Site
 from hopsight.prober.tuning import NIC_BOOST
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import DOWN
+from hopsight.topology.racks import by_rack
 
 SOUGHT_LOSS = 0.002  # chosen: the test is then quickest for this much, and still ends for about half of it
 RACK_MARGIN, WORSE = 2.0, 3.0  # chosen: a sound port loses up to so many times its rack's rate; a bad one, times more
@@ -48,7 +49,7 @@ class PortTest(ABC):
 
     def __init__(self, site: Site, baselines: Baselines, now: float) -> None:
         self._site, self._baselines, self._reviewed_at, fabric = site, baselines, now, site.fabric
-        self._sizes, self._starts, nics = np.diff(fabric.rack_start), fabric.rack_start[:-1], len(fabric.nic_host)
+        self._sizes, self._starts, nics = np.diff(fabric.rack_start), fabric.rack_start, len(fabric.nic_host)
         self._new = np.zeros((2, nics), np.float32)  # losses since the last review: unmarked, and marked
         self._lost, self._probes = np.zeros((2, nics), np.float32)  # unmarked, fading over PORT_MEMORY_S
         self._slow_at = np.full(nics, -np.inf)  # when a marked probe last found its host slow or silent
@@ -76,7 +77,7 @@ class PortTest(ABC):
         lost, probes = self._lost.copy(), self._probes.copy()
         probes[self._baselines.silent_nics(now)] = 0
         lost[named], probes[named] = 0, np.inf
-        most, fewest = np.maximum.reduceat(lost, self._starts), np.minimum.reduceat(probes, self._starts)
+        most, fewest = by_rack(np.maximum, lost, self._starts), by_rack(np.minimum, probes, self._starts)
         return np.where(np.isfinite(fewest), ((most + 3 + 1.7 * np.sqrt(most)) / (fewest + 1)).clip(max=1), 1)
 
     def review(self, now: float) -> None:
@@ -86,7 +87,7 @@ class PortTest(ABC):
         boosted = NIC_BOOST * baselines.boosted[tors]  # that part of a boost goes to the NIC that lost a probe
         baselines.boosted[:] = 0
         is_heard = ~baselines.is_unheard(slice(None))
-        heard = np.add.reduceat(is_heard, self._starts, dtype=np.int32).clip(1)
+        heard = by_rack(np.add, is_heard, self._starts, dtype=np.int32).clip(1)
         each = (baselines.counts[tors, DOWN].sum(axis=(1, 2)) - boosted).clip(0) / heard
         for counts, new in (
             (self._lost, self._new[0]),
