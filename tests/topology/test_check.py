@@ -8,10 +8,11 @@ from pathlib import Path
 import pytest
 import yaml
 
-from hopsight.base.inputs import BadInput
+from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.check import check_files
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import fabric_of
+from hopsight.topology.schema import TopologyFile
 
 SOUND = """\
 probers: {station: 10.0.0.1}
@@ -46,7 +47,7 @@ SLIPS = [
     ("10.1.0.1", "10.1.0.1/32", 8, "switches.spine.address: not an IPv4 .* Leave out the prefix length"),
     ("erspan: 3", "erpsan: 3", 10, r"switches.spine.mirror.erpsan: there is no such field. Did you mean erspan\?"),
     ("rack A, rack B]", "rack A, rack B, rack B]", 11, "switches.spine.ports: .* here 2 times, and there 1. Add spine"),
-    ('"02:00:0a:01:00:02"', "0200.0a01.0002", 14, "switches.rack A.mac: not a MAC address. Write six pairs"),
+    ('"02:00:0a:01:00:02"', "0200.0a01.002", 14, "switches.rack A.mac: not a MAC address. Write six pairs"),
     ("- web-2", "- web-2\n      - wbe-1", 20, r"switches.rack A.ports: wbe-1 is no .* Did you mean web-1\?"),
 ]
 
@@ -73,7 +74,7 @@ def test_every_mistake_is_listed_at_once_with_its_line_and_a_cure(tmp_path: Path
         ("10.1.0.3", "10.2.0.2", 21, "switches.rack B.address: .* web-2 has it too"),
         ("01:00:03", "01:00:01", 9, "switches.spine.mac: its neighbour rack B has the same MAC"),
         ("    address: 10.1.0.3\n", "", 20, "switches.rack B.address: it is missing. Add"),
-        ("[10.2.0.2]", "10.2.0.2", 4, "hosts.web-2: .* Write it as a list"),
+        ("[10.2.0.2]", "{eth0: 10.2.0.2}", 4, "hosts.web-2: .* Write it as a list"),
         ("[spine, db-1]", "[spine, db-1]\n    chips: [0]", 25, "switches.rack B.chips: has 1 entries for 2 ports"),
         ("[spine, db-1]", "spine", 24, "switches.rack B.ports: .* Write it as a list"),
         ("station, rack", "rack", 1, "probers: no switch links to a prober"),
@@ -134,6 +135,36 @@ def test_what_cannot_be_probed_is_left_out_and_each_remaining_port_keeps_its_own
     )
     assert fabric.nic_address.tolist() == [0x0A020001, 0x0A020002, 0x0A020101]
     assert [sentence.rpartition(": ")[2] for sentence in fabric.untested] == ["behind", "spine", "rack A to rack B"]
+
+
+def test_names_and_macs_are_read_as_people_type_them(tmp_path: Path) -> None:
+    typed = (
+        SOUND.replace("rack A", "0102")
+        .replace("rack B", "1.10")
+        .replace("web-1", "no")
+        .replace("[10.2.0.1]", "10.2.0.1")
+    )
+    for number, mac in enumerate(("001c.7300.0099", "00-1C-73-00-00-9A", "12:34:56:00:11:22"), 1):
+        typed = typed.replace(f'"02:00:0a:01:00:0{number}"', mac)
+    (tmp_path / "t.yaml").write_text(typed, encoding="utf-8-sig", newline="\r\n")
+    described = check_files(tmp_path / "t.yaml", None)[1]
+    assert described == read_model(tmp_path / "t.yaml", TopologyFile) and described.hosts["no"] == ["10.2.0.1"]
+    assert {switch.name: switch.mac for switch in described.switches} == {
+        "spine": "00:1c:73:00:00:99",
+        "0102": "00:1c:73:00:00:9a",
+        "1.10": "12:34:56:00:11:22",
+    }
+
+
+def test_the_peer_link_of_a_probers_tor_does_not_put_its_partner_among_the_spines() -> None:
+    described = read_model(Path(__file__).parents[2] / "drills" / "topologies" / "mlag-one-ip.yaml", TopologyFile)
+    spine1, spine2, leaf1, leaf2, *_ = described.switches
+    spine1.ports.remove("prober-0"), spine2.ports.remove("prober-0")
+    leaf1.ports += ["prober-0", "leaf2"]
+    leaf2.ports.append("leaf1")
+    fabric = fabric_of(described)
+    assert (fabric.level[fabric.number["leaf2"]], fabric.with_unprobed_hosts) == (2, ["leaf1", "leaf2"])
+    assert fabric.untested[-1].endswith(": leaf1 to leaf2")
 
 
 def test_ipv6_addresses_beside_ipv4_ones_change_nothing(tmp_path: Path) -> None:
@@ -204,6 +235,6 @@ def test_a_server_may_have_a_bond_and_another_nic(tmp_path: Path) -> None:
 def test_racks_that_bonds_join_in_threes_get_only_loopbacks_and_that_is_said(tmp_path: Path) -> None:
     fabric = with_more_racks(tmp_path, "web-2", "web-1")
     assert (fabric.nic_host, fabric.with_unprobed_hosts) == (["db-1"], ["rack A", "rack C", "rack D"])
-    assert ["bonds" in said and said.endswith("rack A, rack C, rack D") for said in fabric.untested] == [True]
+    assert ["bonded" in said and said.endswith("rack A, rack C, rack D") for said in fabric.untested] == [True]
     with pytest.raises(BadInput, match=r"hosts.*no pair of ToRs"):
         with_more_racks(tmp_path, "web-2", "web-1", "db-1", "db-1")

@@ -191,6 +191,20 @@ def test_a_primary_address_in_place_of_a_loopbacks_is_told_of(netbox: NetBox) ->
     ]
 
 
+@pytest.mark.parametrize("name", ["eth0.100", "br0", "lo"])
+def test_a_servers_address_may_be_on_a_vlan_a_bridge_or_its_loopback(netbox: NetBox, name: str) -> None:
+    netbox.site("bundles")
+    address, interfaces = netbox.tables["ip-addresses"][-1], netbox.tables["interfaces"]
+    port = next(row for row in interfaces if row["id"] == address["assigned_object"]["id"])
+    virtual = port | {"id": 99, "name": name, "connected_endpoints": None}
+    virtual["parent"] = {"id": port["id"]} if name == "eth0.100" else None
+    port["bridge"] = {"id": 99} if name == "br0" else None
+    interfaces.append(virtual)
+    address["assigned_object"] |= {"id": 99, "name": name}
+    _, hosts, notes = netbox.with_notes()
+    assert (hosts["server-2"], notes) == (["10.12.2.1"], [])
+
+
 def test_a_switchs_bundles_are_kept(netbox: NetBox) -> None:
     netbox.site("bundles")
     assert netbox.with_notes()[0]["rack-1"].bundles == {"PortChannel1": ["Ethernet100", "Ethernet96"]}

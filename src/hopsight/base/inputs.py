@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 import yaml
 from pydantic import BaseModel, ConfigDict, ValidationError
@@ -26,6 +26,10 @@ class Strict(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
 
+class Named(Strict):
+    """It is full of people's names for things, which may look like numbers. So its YAML is read as text."""
+
+
 class _KeyTwice(Exception):
     """The message begins with what follows the file's name."""
 
@@ -40,6 +44,15 @@ class _Loader(yaml.SafeLoader):
                 raise _KeyTwice(f"{key.start_mark.line + 1}: {key.value}")
             seen.add(key.value)
         return node
+
+
+class _TextLoader(_Loader):
+    """Every value but `null` stays as it was typed. YAML would make numbers of `0102` and `1.10`, and False of `no`."""
+
+    yaml_implicit_resolvers: ClassVar = {  # type: ignore[misc]
+        first: [(tag, pattern) for tag, pattern in resolvers if tag.endswith((":null", ":merge"))]
+        for first, resolvers in _Loader.yaml_implicit_resolvers.items()
+    }
 
 
 def _json_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
@@ -57,11 +70,13 @@ def read_text(path: Path) -> str:
         raise BadInput(f"{path}: is not UTF-8, at byte {error.start}. Save it as UTF-8") from error
 
 
-def read_data(path: Path) -> object:
+def read_data(path: Path, as_text: bool = False) -> object:
     """Reads YAML, or JSON if the name says so."""
     try:
         text = read_text(path)
-        return json.loads(text, object_pairs_hook=_json_object) if path.suffix == ".json" else yaml.load(text, _Loader)
+        if path.suffix.lower() == ".json":
+            return json.loads(text, object_pairs_hook=_json_object)
+        return yaml.load(text, _TextLoader if as_text else _Loader)
     except _KeyTwice as error:
         raise BadInput(f"{path}:{error} {TWICE}") from error
     except RecursionError as error:
@@ -77,7 +92,7 @@ def read_data(path: Path) -> object:
 
 
 def read_model(path: Path, model: type[Model]) -> Model:
-    return validate(read_data(path), model, str(path))
+    return validate(read_data(path, issubclass(model, Named)), model, str(path))
 
 
 def validate(data: object, model: type[Model], source: str, folder: Path | None = None) -> Model:

@@ -4,8 +4,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from hopsight.base.inputs import BadInput, read_data, read_text
-from hopsight.topology.check import check_files
+from hopsight.base.inputs import BadInput, read_text
+from hopsight.topology.check import check_files, read_topology
 from hopsight.topology.excerpt import NotLocal, Parsed
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import fabric_of
@@ -28,7 +28,7 @@ class Builder:
 
     def build(self, file: Path) -> Fabric:
         """As running nodes would. Only the check of a whole file refuses one, by a BadInput with every mistake."""
-        config, data = read_text(self._config_file) if self._config_file else "", read_data(file)
+        config, data = read_text(self._config_file) if self._config_file else "", read_topology(file)
         if (last := self._last) and last.config == config:
             with suppress(NotLocal, *UNCHECKED_DATA):
                 parsed = Parsed.of(data)

@@ -28,8 +28,16 @@ KINDS = get_type_hints(Switch) | {"address": Address}
 FIELDS = {name: TypeAdapter(KINDS[name]) for name in Switch.model_fields}
 
 
+def read_topology(path: Path) -> object:
+    """Unchecked."""
+    return read_data(path, as_text=True)
+
+
 def check_files(
-    topology: Path | None, config_file: Path | None, running: bool = False, read: Callable[[Path], object] = read_data
+    topology: Path | None,
+    config_file: Path | None,
+    running: bool = False,
+    read: Callable[[Path], object] = read_topology,
 ) -> tuple[Path, TopologyFile]:
     """Without `topology`, it is the configuration's. The BadInput has a line for each mistake.
 

@@ -38,7 +38,9 @@ class Parsed(NamedTuple):
         switches = {entry["name"]: entry for entry in data["switches"]}
         if len(switches) < len(data["switches"]):
             raise NotLocal("two switches have one name")
-        return cls(switches, data["hosts"], {key: own for key, own in data.items() if key not in cls._fields[:2]})
+        if str in set(map(type, (hosts := data["hosts"]).values())):
+            hosts = {host: [own] if isinstance(own, str) else own for host, own in hosts.items()}
+        return cls(switches, hosts, {key: own for key, own in data.items() if key not in cls._fields[:2]})
 
 
 def touched_by(old: Parsed, new: Parsed) -> set[str]:

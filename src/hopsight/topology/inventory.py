@@ -39,6 +39,7 @@ class Inventory:
         addresses: list[Row],
         switches: set[int],
         management: set[int],
+        virtual: list[Row],
     ) -> None:
         self.notes: list[str] = []
         self.problems: list[str] = []
@@ -54,6 +55,12 @@ class Inventory:
             self._addresses[interface["id"]] = address
             if self._is_loopback(interface["name"]):
                 self._loopbacks[interface["device"]["id"]] = address
+        self._carried = defaultdict[int, list[int]](list)  # by interface: its VLANs' interfaces, and its bridge
+        for row in (*interfaces, *virtual):
+            if row.get("parent"):
+                self._carried[row["parent"]["id"]].append(row["id"])
+            if row.get("bridge"):
+                self._carried[row["id"]].append(row["bridge"]["id"])
         self._cables = defaultdict[int, list[tuple[Row, Row]]](list)  # by device: its interface, and the far one
         for near in sorted(interfaces, key=lambda row: row["name"]):
             is_connected = (
@@ -150,15 +157,26 @@ class Inventory:
         for near, far in self._cables[host["id"]]:
             if far["device"]["id"] in switches:
                 bundles[(near["lag"] or near)["id"]].append((near, far))
+        addresses = {interface: self._address_on(interface) for interface in bundles}
+        routed = None if any(addresses.values()) else self._loopbacks.get(host["id"])  # as with unnumbered BGP
         for interface, members in bundles.items():
             first = members[0][0]
             where = f"left out: {host['name']} {(first['lag'] or first)['name']}"
-            if interface not in self._addresses:
+            if not (address := addresses[interface] or routed):
                 self.notes.append(f"{where}: it has no IPv4 address")
             else:
                 by_switch = {far["device"]["id"]: near["id"] for near, far in reversed(members)}
-                found |= dict.fromkeys(by_switch.values(), self._addresses[interface])
+                found |= dict.fromkeys(by_switch.values(), address)
         return found
+
+    def _address_on(self, interface: int) -> str:
+        """Its own; or else that of the nearest VLAN or bridge that it carries. Empty if there is none."""
+        carried = [interface]
+        for each in carried:  # which grows
+            if each in self._addresses and each not in self._management:
+                return self._addresses[each]
+            carried += sorted(set(self._carried.get(each, ())).difference(carried))
+        return ""
 
     def _switch(self, device: Row, cables: list[tuple[Row, Row]]) -> Switch:
         mirror = None if _has_tag(device, NO_MIRROR_TAG) else self._selection.mirror
@@ -194,7 +212,7 @@ class Inventory:
             if device["id"] in self._switch_ids:
                 self.notes.append(f"guessed: {lack}, so it gets its primary one, {address}")
             return str(address)
-        cabled = {self._addresses.get((near["lag"] or near)["id"], "") for near, _ in self._cables[device["id"]]}
+        cabled = {self._address_on((near["lag"] or near)["id"]) for near, _ in self._cables[device["id"]]}
         if device["id"] not in self._switch_ids and len(cabled) == 1 and "" not in cabled:
             return cabled.pop()
         if interface:

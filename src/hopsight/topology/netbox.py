@@ -72,7 +72,7 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
         )
         interfaces = _rows(
             api.dcim.interfaces,
-            f"id,name,device,lag,mac_address,{CABLE_FIELDS}",
+            f"id,name,device,lag,bridge,mac_address,{CABLE_FIELDS}",
             site=selection.sites,
             cabled=True,
             enabled=True,
@@ -88,7 +88,8 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
         # This filter also finds the devices of a role's child roles.
         switches = _rows(api.dcim.devices, "id", site=selection.sites, status="active", role=selection.switch_roles)
         management = _rows(api.dcim.interfaces, "id", site=selection.sites, mgmt_only=True)
-        inventory = Inventory(selection, devices, interfaces, addresses, ids_of(switches), ids_of(management))
+        virtual = _rows(api.dcim.interfaces, "id,parent,bridge", site=selection.sites, kind="virtual", enabled=True)
+        inventory = Inventory(selection, devices, interfaces, addresses, ids_of(switches), ids_of(management), virtual)
         described = inventory.topology()
     if problems := inventory.problems + _mistakes(described):
         raise BadInput("\n".join(f"{url}: {problem}" for problem in problems))

@@ -36,12 +36,14 @@ class Outline(BaseModel):
 
 
 def _tops_without_every_rack(fabric: Fabric) -> list[str]:
-    """The top-level switches from which some rack cannot be reached by going only down."""
+    """The top-level switches that have no way down to a rack which another switch of their prober has."""
     tops: list[frozenset[int]] = []
     for switch, above in enumerate(fabric.above):
         tops.append(frozenset().union(*(tops[upper] for upper in above)) or frozenset([switch]))
-    over_all = frozenset.intersection(*(tops[tor] for tor in np.unique(fabric.nic_switch).tolist()))
-    return [fabric.names[top] for top in np.flatnonzero(fabric.level == 0).tolist() if top not in over_all]
+    of_racks = {tops[tor] for tor in np.unique(fabric.nic_switch).tolist()}
+    linked = (frozenset(tops_of(fabric, prober)) for prober in fabric.prober_names)
+    lacking = {top for own in linked for above in of_racks if own & above for top in own - above}
+    return [fabric.names[top] for top in sorted(lacking)]
 
 
 def tops_of(fabric: Fabric, prober: str) -> list[int]:

@@ -11,5 +11,8 @@ def sonic_name(interface: str) -> str:
 
 
 def eos_name(interface: str) -> str:
-    found = re.fullmatch(r"(?:eth|[Ee]t)([1-9]\d*(?:[_/]\d+)*)", interface)
+    """It also spells out what `show` commands shorten."""
+    if bundle := re.fullmatch(r"(?i:po|port-channel)([1-9]\d*)", interface):
+        return f"Port-Channel{bundle[1]}"
+    found = re.fullmatch(r"(?i:et|eth|ethernet)([1-9]\d*(?:[_/]\d+)*)", interface)
     return f"Ethernet{found[1].replace('_', '/')}" if found else interface

@@ -84,7 +84,7 @@ def _parts(described: TopologyFile) -> Parts:
 
 
 def _text(described: TopologyFile, suffix: str) -> str:
-    if suffix == ".json":
+    if suffix.lower() == ".json":
         return described.model_dump_json(exclude_unset=True)
     return yaml.safe_dump(described.model_dump(exclude_unset=True), sort_keys=False, default_flow_style=None)
 

@@ -1,11 +1,12 @@
 """The topology file, as people and importers write it. docs/topology.md describes it."""
 
+import re
 from ipaddress import IPv6Interface
 from typing import Annotated, Literal
 
 from pydantic import AfterValidator, BeforeValidator, Field
 
-from hopsight.base.inputs import Strict
+from hopsight.base.inputs import Named, Strict
 
 
 def _is_ipv6(address: str) -> bool:
@@ -30,11 +31,27 @@ def only_address(value: object) -> object:
     return first
 
 
+def _with_colons(mac: object) -> object:
+    """Switches print a MAC as 001c.7300.0099, and Windows as 00-1C-73-00-00-99."""
+    if isinstance(mac, str) and re.fullmatch(r"[0-9a-fA-F]{12}", digits := re.sub("[.-]", "", mac)):
+        return bytes.fromhex(digits).hex(":")
+    return mac
+
+
+def _as_list(value: object) -> object:
+    return [value] if isinstance(value, str) else value
+
+
+def _as_number(value: object) -> object:
+    return int(value) if value in ("1", "2", "3") else value
+
+
 Address = Annotated[str, BeforeValidator(only_address)]
+Mac = Annotated[str, Field(pattern=r"^[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}$"), BeforeValidator(_with_colons)]
 
 
 class Mirror(Strict):
-    erspan: Literal[1, 2, 3] = 3
+    erspan: Annotated[Literal[1, 2, 3], BeforeValidator(_as_number)] = 3
     # Egress copies gain a ToR's loss towards its hosts told apart from the hosts' own; by how much was not measured.
     # Off because not every switch makes them, and one that is wrongly said to would mislead. Turn it on for each switch
     # that copies packets after its queues. No journal entry weighs it; see docs/outcomes.md, and
@@ -44,10 +61,10 @@ class Mirror(Strict):
     )
 
 
-class Switch(Strict):
+class Switch(Named):
     name: str
     address: Address = Field(description="the source of its copies, and where it ends IP-in-IP")
-    mac: str = Field(pattern=r"^[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}$", description="of its routed ports")
+    mac: Mac = Field(description="of its routed ports")
     tier: str = Field("", description="a label for people; the wiring decides the real level")
     pod: str = ""
     mirror: Mirror | None = Field(description="null if it has no mirror session")
@@ -57,9 +74,9 @@ class Switch(Strict):
     bundles: dict[str, list[str]] = Field({}, description="each port channel's member interfaces")
 
 
-class TopologyFile(Strict):
+class TopologyFile(Named):
     switches: list[Switch] = Field(min_length=1)
-    hosts: dict[str, Annotated[list[str], AfterValidator(without_ipv6)]] = Field(
+    hosts: dict[str, Annotated[list[str], BeforeValidator(_as_list), AfterValidator(without_ipv6)]] = Field(
         min_length=1, description="each host's NIC addresses"
     )
     probers: dict[str, Address] = Field(min_length=1, description="each prober's address")
