@@ -76,7 +76,7 @@ def excerpt_of(old: Parsed, new: Parsed, fabric: Fabric, touched: set[str]) -> T
         entries.append(entry := new.switches[name])
         if name not in touched:
             ports, switch = [peer for peer in entry["ports"] if peer in shown], fabric.number[name]
-            if switch >= fabric.first_tor:
+            if switch >= fabric.first_tor and not fabric.is_empty_rack[switch]:
                 ports.append(host := f"\0{switch}")
                 hosts[host] = [dotted(FIRST_MADE_UP + switch)]
             ports += probers if fabric.level[switch] == 0 else []
