@@ -98,6 +98,13 @@ def cut_off(
     return Group(stopped, above, either, rows)
 
 
+def cut_off_alone(site: Site, tor: int, above: list[int], rows: np.ndarray) -> Group:
+    """Those above still reach others, and are still sent probes for it."""
+    drop = "{} drop" + "s" * (len(above) == 1) + " everything for it"
+    causes = [_cause(site, "fault", [tor], "it is dead"), _cause(site, "fault", above, drop)]
+    return Group([tor], [], Either(seen=f"{site.name_of(tor)} and its rack are unreachable", causes=causes), rows)
+
+
 def with_its_probers(site: Site, top: int, probers: list[int], vanished: tuple[int, ...]) -> Group:
     """It is their only way in, and no other prober's probes cross it."""
     names, its = _names(site, probers), "its link" if len(probers) == 1 else "their links"

@@ -85,6 +85,8 @@ class GroupPages:
         told = next((said for said in pages if said.switch in nodes), None)
         if any(map(writer.is_writing, nodes)) or (told and nodes.keys() <= {*told.suspects}):
             return
+        if all((said := writer.open(name)) and said.kind == "down" and not told for name in nodes):
+            return
         free = [name for name, node in nodes.items() if not self._is_in_work(node, now)]
         name = told.switch if told else min(free, key=lambda name: writer.open(name) is not None)
         lost = len(group.rows) + len(group.vanished)

@@ -202,6 +202,12 @@ class Baselines:
         enough_s[self._broken_at[nics] == began_at] += UNHEARD_S  # just after a gap, a NIC is listed at its first miss
         return nics[(reported_at - began_at > enough_s) & (now - reported_at < SILENT_S)]
 
+    def is_unbroken(self, nics: np.ndarray) -> np.ndarray:
+        """For silent NICs: whether more than a stall has passed since the last gap. In that a busy host may have
+        answered, unheard, between two stalls."""
+        reported_at = self._reported_at[self._site.fabric.nic_switch[nics]]
+        return np.asarray(reported_at - self._broken_at[nics] > LONGEST_STALL_S + RECENT_S)
+
     def is_past_a_stall(self, nics: np.ndarray) -> np.ndarray:
         """For silent NICs. One that is seldom probed may have missed only one run."""
         least_s = self._least_s[nics]

@@ -305,6 +305,10 @@ class Evidence:
         is_on_way = (place == ALL) | (place == WAY + DOWN) | (place == SIDE + 2 * ENTERING + UPPER)
         return (faults["rate"] * (is_on_way & (faults["traffic"] == ANY) & (faults["sort"] & LARGE == 0))).round(1)
 
+    def is_gone(self, now: float) -> np.ndarray:
+        """For each node: a ToR that has vanished for good."""
+        return np.asarray(self._has_vanished & self._has_stayed_away(now))
+
     def _has_stayed_away(self, now: float) -> np.ndarray:
         """For each ToR: whether probes have ended just above it ever since its last copy, and for so long that even
         stalled hosts or a lagging mirror would have shown one. If routing went round it at first, it was switched off,

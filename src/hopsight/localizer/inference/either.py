@@ -11,9 +11,9 @@ from hopsight.base.records import Either
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer import causes
 from hopsight.localizer.causes import Group
-from hopsight.localizer.evidence.cuts import LISTED
+from hopsight.localizer.evidence.cuts import LEAST_PROBES, LISTED
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.losses import SHOWN, take
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.own_switches import stopped_with_probers
@@ -94,6 +94,7 @@ class Stopped:
     def groups(self, now: float) -> Iterator[Group]:
         yield from _twins(self._evidence, now)
         yield from _cut_off(self._evidence, now)
+        yield from _cut_off_alone(self._evidence, now)
         site, mirrors = self._evidence.site, self._evidence.mirrors
         has_stopped = mirrors.were_working() & (mirrors.copied_at < now - COUNTED_S)
         yield from stopped_with_probers(site, self._evidence.baselines.fresh(now), has_stopped)
@@ -142,3 +143,28 @@ def _cut_off(evidence: Evidence, now: float) -> Iterator[Group]:
         may_be_off = bool(is_top and not (rows["loss"]["last"] & 1).any())
         rows = take(rows, np.argsort(rows["at"], kind="stable")[-LISTED:])
         yield causes.cut_off(site, stopped, above, rows, may_be_off, not is_looped)
+
+
+def _cut_off_alone(evidence: Evidence, now: float) -> Iterator[Group]:
+    """A ToR whose copies, loopbacks and replies stopped at once, while probes for it keep getting to its leaves.
+    A proof mostly comes long before. But none can while its whole pod loses much of some traffic."""
+    site, graph, faults = evidence.site, evidence.site.graph, evidence.known.faults
+    rates = faults["rate"]
+    for tor in np.flatnonzero(evidence.is_gone(now)).tolist():
+        above = graph.peer[ports_of(graph, tor, UPPER)].tolist()
+        is_proved = rates[above].max() > ROUGHLY_ALL or (rates[tor] > LOUD and faults["mode"][tor] == EATEN)
+        if is_proved or graph.level[tor] < 2:  # just below the top, one that is off looks the same
+            continue
+        is_alone = evidence.mirrors.passed_at[evidence.cuts.below(above[0])].max() > now - COUNTED_S
+        rows = evidence.short_of_tor.since(0)
+        tors = rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]
+        rows = take(rows, (tors == tor) & (rows["at"] > now - SILENT_S))
+        if is_alone and rows["loss"]["probes"].sum() >= LEAST_PROBES and _looped_to_the_end(evidence, tor):
+            yield causes.cut_off_alone(site, tor, above, rows[-LISTED:])
+
+
+def _looped_to_the_end(evidence: Evidence, tor: int) -> bool:
+    """And they have died on every link to it since. A mirror and hosts that stop together would not stop those."""
+    ports, table = ports_of(evidence.site.graph, tor, UPPER), evidence.links.table
+    has_looped = table["passed_at"][ports].max() > max(evidence.mirrors.passed_at[tor] - ACTIVE_S, 0)
+    return bool(has_looped and tor in evidence.lifeless)

@@ -128,6 +128,8 @@ def best_weighing(
         weighing = weighing._replace(fault=link[0])
     if weighing and weighing.margin >= RIVAL_ODDS and not is_congestion and (link := _dead_way_out(known, weighing)):
         weighing = weighing._replace(fault=link[0], supposed_rate=1.0)
+    if weighing and weighing.margin >= RIVAL_ODDS and not is_congestion and (link := _only_way_in(known, weighing)):
+        weighing = weighing._replace(fault=link[0])
     if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion or work[0] <= 0:
         return weighing
     if weighing.rival != NONE and known.places.graph.level[weighing.rival] < 0 and weighing.fault["events"] > ENOUGH:
@@ -290,6 +292,17 @@ def _only_link(known: Known, weighing: Weighing) -> list[np.void]:
     lost = rows["loss"]["probes"][rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage] == port].sum()
     fault["rate"] = min(lost / max(probed_by(known.places, fault), 1), 1)
     return [fault] * (len(ports_of(graph, weighing.rival)) > 1)
+
+
+def _only_way_in(known: Known, weighing: Weighing) -> list[np.void]:
+    """A top switch's link from the only prober, if all that it eats came that way. However well the whole switch fits,
+    losses on one link can prove only that link."""
+    fault, rows = weighing.fault, weighing.rows
+    if fault["mode"] != EATEN or known.places.graph.level[fault["node"]] != 0:
+        return []
+    events = rows["loss"]["events"] * (weighing.shares > SURE)
+    is_so = events @ (weighing.hops > 1) < events.sum() / FEW**2 and events.sum() > ENOUGH
+    return [link for link in _only_link(known, weighing) if is_so and link["pattern"] == fault["pattern"]]
 
 
 def _in_use(known: Known, ports: range) -> list[int]:

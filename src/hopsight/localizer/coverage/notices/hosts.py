@@ -125,6 +125,8 @@ class Hosts:
             self._baselines.is_past_a_stall(nics),
             delivered + undelivered >= np.bincount(tors)[tors],
         )
+        sizes = np.diff(fabric.rack_start)[tors - fabric.first_tor]
+        is_sure &= self._baselines.is_unbroken(nics) | (2 * np.bincount(tors)[tors] > sizes + 1)  # no chance in so many
         is_off = is_probed & has_egress & ~is_reached & (undelivered > 2 * np.bincount(tors, ~is_reached)[tors])
         is_silent = is_probed & is_sure & (~has_egress | (is_reached & (self._off_at[nics] < now - WAKING_S)))
         self._off_at[nics[is_off]] = now
