@@ -16,6 +16,14 @@ def test_a_busy_host_is_not_called_silent_when_its_prober_dies() -> None:
     assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]
 
 
+def test_nor_when_its_one_answer_between_two_stalls_went_to_that_prober() -> None:
+    fabric = FABRIC | {"pods": 1, "spines_per_plane": 1, "hosts_per_tor": 60}
+    kill = {"at": 2, "for": 6, "kind": "kill", "process": "prober-1"}
+    fields = {"seed": 0, "duration": 9, "fabric": fabric, "noise": NOISE, "events": [kill]}
+    (simulation := Simulation(Scenario.model_validate(fields))).run()
+    assert "hosts_silent" not in {kind for kind, _ in simulation.noticed}
+
+
 @pytest.mark.parametrize(("seed", "for_s"), [(3, 6), (44001, 4)])
 def test_nor_when_the_stores_have_had_no_quorum(seed: int, for_s: int) -> None:
     fields = {"seed": seed, "duration": 18, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
