@@ -58,6 +58,23 @@ class Desk:
         return [(event.state, event.severity) for _, event in self.ledger.alerts]
 
 
+def test_an_all_clear_that_an_acknowledgement_forestalls_needs_no_second_clean_spell(new_bench):
+    desk, tried_at = Desk(new_bench(searching=True), most=8000), []
+
+    def acknowledge(event: AlertEvent) -> None:
+        if event.state == "resolved" and not tried_at:
+            last = desk.ledger.latest_alerts()[TOR]
+            desk.ledger.append_alert(last.model_copy(update={"state": "acknowledged", "seq": last.seq + 1}))
+        tried_at.extend([desk.bench.now] * (event.state == "resolved"))
+
+    desk.before_writing, bench = acknowledge, desk.bench
+    bench.watch.trials.count_afresh(Trial(bench.number[TOR], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    desk.run(5)
+    bench.drops.clear()
+    desk.run(42)
+    assert desk.written()[-1][0] == "resolved" and len(tried_at) == 2
+
+
 def test_the_rise_is_written_though_an_acknowledgement_gets_there_first(new_bench):
     desk, rose_at = Desk(new_bench(searching=True), most=1500), []
 

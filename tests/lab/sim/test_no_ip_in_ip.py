@@ -81,5 +81,6 @@ def test_and_so_is_one_from_a_top_switch_whether_it_is_dead_one_way_or_both(ways
     events = [GEAR[0] | {"switch": "*"}, *(loss | {"switch": ends[way], "peer": ends[1 - way]} for way in range(ways))]
     fabric = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}
     fields = {"duration": 10, "fabric": fabric, "cluster": {"analyzers": 1}, "events": events}
-    [alert] = Simulation(Scenario.model_validate(fields)).run().firing
-    assert {alert.switch, alert.peer} == {*ends}
+    record = Simulation(Scenario.model_validate(fields)).run()
+    alert = [claim for claim in record.claims if claim.seen_at < 10][-1]
+    assert len(record.firing) == 1 and {alert.switch, alert.peer} == {*ends}

@@ -136,6 +136,13 @@ def test_a_tor_that_eats_all_in_short_outages_and_one_whose_hosts_drop_all_while
     assert faulty == heard(5, refusal, *(spell | cause for spell in spells for cause in innocent))
 
 
+def test_a_tor_that_drops_all_for_its_hosts_one_second_in_four_and_a_rack_that_is_off_then() -> None:
+    spells, off = [{"at": at, "for": 1} for at in (3, 7, 11)], {"kind": "host_off", "rack": TOR}
+    loss = {"kind": "loss", "switch": TOR, "rate": 1, "direction": "down", "stage": "egress"}
+    faulty, innocent = (heard(13, *(spell | cause for spell in spells), erspan=1) for cause in (loss, off))
+    assert faulty == innocent
+
+
 def drops(switches: list[str], direction: str, stage: str, **more: object) -> list[dict]:
     return [{"kind": "loss", "switch": it, "rate": 1, "direction": direction, "stage": stage} | more for it in switches]
 

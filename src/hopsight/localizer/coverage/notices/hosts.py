@@ -126,12 +126,13 @@ class Hosts:
             delivered + undelivered >= np.bincount(tors)[tors],
         )
         sizes = np.diff(fabric.rack_start)[tors - fabric.first_tor]
-        is_sure &= self._baselines.is_unbroken(nics) | (2 * np.bincount(tors)[tors] > sizes + 1)  # no chance in so many
+        are_most = 2 * np.bincount(tors)[tors] > sizes + 1  # so many do not stall twice running by chance
         is_off = is_probed & has_egress & ~is_reached & (undelivered > 2 * np.bincount(tors, ~is_reached)[tors])
         is_silent = is_probed & is_sure & (~has_egress | (is_reached & (self._off_at[nics] < now - WAKING_S)))
         self._off_at[nics[is_off]] = now
         self._note_other_ports(nics, now)
         is_one_port = is_sure & (self._alone_at[nics] > now - STEADY_S) & (self._all_silent_at[nics] < now - WAKING_S)
+        is_silent &= self._baselines.is_unbroken(nics) | are_most | is_one_port
         keys = tors * len(SILENCES) + np.select([is_one_port, is_off, has_egress], [ONE_PORT, OFF, REACHED], UNSEEN)
         found = np.flatnonzero(is_off | is_silent)
         found = found[np.argsort(keys[found], kind="stable")]
