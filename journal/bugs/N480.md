@@ -2,9 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_no_ip_in_ip.py::test_a_dead_spine_is_alerted_where_no_switch_has_it`, `::test_one_that_only_falls_silent_there_is_not`; expected to fail: `::test_a_dead_link_to_a_spine_is_alerted_there_too`
+- **Test:** `tests/lab/sim/test_no_ip_in_ip.py::test_a_dead_spine_is_alerted_where_no_switch_has_it`, `::test_one_that_only_falls_silent_there_is_not`, `::test_a_dead_link_to_a_spine_is_alerted_there_too`
 - **Found by:** trying the fix of N354 on other faults
-- **Known issue:** Where no switch ends IP-in-IP, a link above the leaves that drops everything is not alerted. Nor is a dead spine, if another of its plane was already losing much or stops with it.
+- **Known issue:** Where no switch ends IP-in-IP, a dead spine is not alerted if another of its plane was already losing much, or stops with it.
 
 **How it showed.** In the simulator, with two spines to a plane: a dead spine, 100% on a leaf's link to a spine, and 100% on a border's link to one.
 
@@ -21,3 +21,7 @@ and counted there (`evidence/gaps.py`). The check before an alert does the rest.
 
 **A second attempt that failed.** For a link on the way up, the first again, with those probes counted at both ends, and by port. A leaf's dead link had no alert after 6 s in two runs of two; why was not traced.
 For a spine's dead link to a border, the spine was paged for a black hole, and the link was not named. It was not kept. Links on the way down were not tried again.
+
+**Fix for a dead link.** What names a ToR's idle uplink now serves every level, and a top switch's links down (`evidence/uplinks.py`). The link must still carry probes the other way, or both its ends must lose its share.
+That is much like the second attempt; why that one failed is not known. Links up from a leaf and a spine, and down from a border, were named in 2.1 to 3.8 s, and two that were mended resolved in 30 s.
+A spine's dead uplink is first paged as the spine, and narrowed 2.4 s later. In one run a border that dropped both ways on one port was paged in 0.4 s, but the link was not named.

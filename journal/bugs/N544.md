@@ -1,10 +1,9 @@
 # N544: A ToR that drops all for its hosts one second in four reads healthy
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_flapping_last_hop.py::test_it_does_not_read_healthy_between_its_spells`; expected to fail: `::test_it_is_alerted`
+- **Test:** `tests/lab/sim/test_flapping_last_hop.py::test_it_does_not_read_healthy_between_its_spells`, `tests/lab/sim/test_same_packets.py::test_a_tor_that_drops_all_for_its_hosts_one_second_in_four_and_a_rack_that_is_off_then`
 - **Found by:** a sweep of new seeds
-- **Known issue:** If a ToR does not number its copies (ERSPAN I), and drops everything for its hosts for a second now and then, it is not alerted; it reads `partial`, with `hosts_not_answering`.
 
 **How it showed.** In `production:7100019`, with ERSPAN I. The ToR lost a quarter of its rack's traffic, had no alert, and read healthy.
 
@@ -21,3 +20,6 @@ the same prober's other racks in the same round, so a prober with only one rack 
 
 **What is left.** It gets no alert. No copy or reply differs from those of a rack whose hosts all fall silent at times, which must never page. Spells
 of much under half a second leave no such round, and were not tried.
+
+**The test was wrong.** It demanded a page in one of two worlds that bring the same bytes, and the other must never page. Now one test shows the same bytes, and both worlds must keep the ToR from reading healthy.
+docs/outcomes.md lists it with the rack that is off for good.

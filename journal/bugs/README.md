@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (48)
+## Open, or partly fixed (45)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -27,7 +27,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
 | [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
 | [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `prober/test_followup.py` |
-| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py`, `lab/sim/test_lone_prober.py` |
+| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py` |
 | [N429](N429.md) | A ToR without a mirror that drops all replies on one uplink gets no notice | late or missed | `lab/sim/test_side_by_side.py` |
 | [N464](N464.md) | A policer of IP-in-IP is taken to allow a third of what it does | late or missed | `localizer/test_policed_mirrors.py` |
 | [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py` |
@@ -37,27 +37,23 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted | late or missed | `lab/sim/test_side_by_side.py` |
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
-| [N544](N544.md) | A ToR that drops all for its hosts one second in four reads healthy (partly fixed) | late or missed | `lab/sim/test_flapping_last_hop.py` |
-| [N558](N558.md) | A ToR that dies while all the ToRs of its pod drop large packets is not paged | late or missed | `lab/sim/test_cut_off_pod.py` |
 | [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `api/notify/test_slow_peer.py` |
 | [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py` |
 | [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `api/notify/test_awkward_receivers.py` |
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
-| [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
 | [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
-| [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
+| [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
-| [OUT11](OUT11.md) | After a restart, a sound ToR is paged for what its policer of IP-in-IP drops | wrong answer | none yet |
 
-## Fixed (611)
+## Fixed (618)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -399,6 +395,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N540](N540.md) | A damaged folder of marks stops the archive, and no cure is named | crash or hang | `ledger/test_damaged_day.py` |
 | [N542](N542.md) | Stalled hosts beside an overflowing capture start a mended leaf's clean spell again | other | `lab/sim/test_overflowing_capture.py` |
 | [N543](N543.md) | The demo without root blames a prober's NIC for what its lab dropped | wrong answer | `lab/network/test_processes.py`, `lab/network/test_gateway.py` |
+| [N544](N544.md) | A ToR that drops all for its hosts one second in four reads healthy | late or missed | `lab/sim/test_flapping_last_hop.py`, `lab/sim/test_same_packets.py` |
 | [N546](N546.md) | After a restart of everything, a few switches read healthy after 2.7 s of probes, not 3 | other | `localizer/test_healthy.py` |
 | [N547](N547.md) | The cluster says `ready` while an analyzer's start still leaves lost probes undecided | other | `analyzer/test_waiting.py`, `api/test_api.py` |
 | [N548](N548.md) | An api node that has just answered `stale` says that it is not, and makes the next request wait again | other | `api/test_lost_ledger.py` |
@@ -411,6 +408,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N555](N555.md) | `ack` and `maintenance start` crash for a user ID without a name | crash or hang | `api/test_terminal.py` |
 | [N556](N556.md) | Short of CPU, a sound spine is paged for its link to a dead leaf | wrong answer | `localizer/test_loud_neighbours.py` |
 | [N557](N557.md) | With one prober, two top switches that die together are not paged | late or missed | `lab/sim/test_dead_twins.py` |
+| [N558](N558.md) | A ToR that dies while all the ToRs of its pod drop large packets is not paged | late or missed | `lab/sim/test_cut_off_pod.py` |
 | [N559](N559.md) | A sound ToR is paged if it stops ending IP-in-IP just as its whole rack is switched off | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N560](N560.md) | An uplink that still loses large packets is resolved once its leaf ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
 | [N561](N561.md) | A bad uplink that is named from its leaf is resolved once that leaf loses IP-in-IP and its mirror | wrong answer | `lab/sim/test_alert_life.py` |
@@ -502,6 +500,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `api/notify/test_kept_pages.py` |
 | [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
 | [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended | other | `api/notify/test_kept_pages.py` |
+| [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
 | [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | `localizer/test_shown_details.py` |
 | [N919](N919.md) | On real interfaces a prober falls behind while it waits for the kernel to hand over replies | late or missed | `prober/test_held_messages.py` |
 | [N920](N920.md) | A moment's gap in the copies leaves a switch `partial` for many seconds | late or missed | `localizer/test_healthy.py` |
@@ -580,6 +579,18 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [O11](O11.md) | An alert on a ToR that polices IP-in-IP was still open 90 s after its fault | wrong answer | `localizer/test_all_clear.py` |
 | [O12](O12.md) | A probe that was read as answered comes again as insufficient_evidence | wrong answer | `api/notify/test_after_a_loss.py` |
 | [O13](O13.md) | `hopsight compile` misses one form of a loop, which a running localizer then compiles | late or missed | `localizer/test_crowding.py` |
+| [OUT1](OUT1.md) | An alert for a link or its switch is put aside by the link alone | wrong answer | `api/repair/test_drains.py` |
+| [OUT2](OUT2.md) | A warning that turns critical in its link's maintenance is held back | wrong answer | `api/repair/test_drains.py` |
+| [OUT3](OUT3.md) | An import gives a ToR's owner to all of its servers | wrong answer | `api/notify/test_repair_desk.py` |
+| [OUT4](OUT4.md) | `between` is clear for a label that has hosts which are not probed | wrong answer | `api/repair/test_between.py` |
+| [OUT5](OUT5.md) | A viewer's query can take any amount of an api machine's memory | other | `api/test_query_memory.py` |
+| [OUT6](OUT6.md) | `verify` fails the sound cable of a bond | wrong answer | `api/repair/test_verdicts.py` |
+| [OUT7](OUT7.md) | A notice is resolved at Alertmanager when its rack is excluded | wrong answer | `api/repair/test_warnings.py` |
+| [OUT8](OUT8.md) | When every localizer restarts, notices are resolved for a few seconds | wrong answer | `api/repair/test_warnings.py` |
+| [OUT9](OUT9.md) | Just after probing resumes, `between` is clear for a host that is off | wrong answer | `api/repair/test_gaps.py` |
+| [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | `api/repair/test_gaps.py` |
+| [OUT11](OUT11.md) | After a restart, a sound ToR is paged for what its policer of IP-in-IP drops | wrong answer | `localizer/test_overrun_policer.py` |
+| [OUT12](OUT12.md) | At 12,000 switches, a drill that cuts nodes off hangs | other | `lab/test_relay.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |
@@ -618,6 +629,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [S22](S22.md) | An api node whose clock jumps ahead deletes the archive | lost data | `ledger/archive/test_retention.py` |
 | [S24](S24.md) | A trial of store failures ends without a verdict | other | `ledger/store/test_failures_in_turn.py` |
 | [S25](S25.md) | A loss of writes can pass unnoticed | lost data | `ledger/test_after_going_back.py` |
+| [TRU1](TRU1.md) | A policed mirror whose copies all come seconds late reads healthy | wrong answer | `localizer/test_healthy.py` |
+| [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
+| [TRU3](TRU3.md) | An all-clear that the ledger refuses begins its clean spell again | late or missed | `localizer/test_rise_to_critical.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
@@ -661,30 +675,14 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X10](X10.md) | Alerts stay open over 60 s after their fault has ended | wrong answer | `localizer/test_all_clear.py` |
 | [X11](X11.md) | A line chip that drops everything one way, with its copies, is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
-| [OUT1](OUT1.md) | An alert for a link or its switch is put aside by the link alone | wrong answer | `api/repair/test_drains.py` |
-| [OUT2](OUT2.md) | A warning that turns critical in its link's maintenance is held back | wrong answer | `api/repair/test_drains.py` |
-| [OUT3](OUT3.md) | An import gives a ToR's owner to all of its servers | wrong answer | `api/notify/test_repair_desk.py` |
-| [OUT4](OUT4.md) | `between` is clear for a label that has hosts which are not probed | wrong answer | `api/repair/test_between.py` |
-| [OUT5](OUT5.md) | A viewer's query can take any amount of an api machine's memory | other | `api/test_query_memory.py` |
-| [OUT6](OUT6.md) | `verify` fails the sound cable of a bond | wrong answer | `api/repair/test_verdicts.py` |
-| [OUT12](OUT12.md) | At 12,000 switches, a drill that cuts nodes off hangs | other | `lab/test_relay.py` |
-| [OUT7](OUT7.md) | A notice is resolved at Alertmanager when its rack is excluded | wrong answer | `api/repair/test_warnings.py` |
-| [OUT8](OUT8.md) | When every localizer restarts, notices are resolved for a few seconds | wrong answer | `api/repair/test_warnings.py` |
-| [OUT9](OUT9.md) | Just after probing resumes, `between` is clear for a host that is off | wrong answer | `api/repair/test_gaps.py` |
-| [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | `api/repair/test_gaps.py` |
 
-## Shown to be no bug (3)
-
-| ID | bug | kind | test |
-| --- | --- | --- | --- |
-| [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | see its file |
-| [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | see its file |
-| [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |
-
-## Gone with the decider by experiments (3)
+## Shown to be no bug (6)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [EXP1](EXP1.md) | By experiments, a black hole or outage on the way up is never paged without IP-in-IP | late or missed | see its file |
 | [EXP2](EXP2.md) | By experiments, sound parts are paged | wrong answer | see its file |
 | [EXP3](EXP3.md) | By experiments, a switch with a faulty link reads healthy | wrong answer | see its file |
+| [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | see its file |
+| [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | see its file |
+| [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |
