@@ -1,6 +1,8 @@
 """From a topology file to a Fabric, refusing one that breaks the rules of `rules.py`."""
 
+import gc
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +15,19 @@ from hopsight.topology.schema import TopologyFile
 from hopsight.topology.watchable import watchable
 
 
+@contextmanager
+def without_collection() -> Iterator[None]:
+    """A topology is millions of lists and has no cycles. Looking for some took a quarter of the time to load it."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@without_collection()
 def load_fabric(path: Path) -> Fabric:
     described = read_model(path, TopologyFile)
     try:
@@ -32,6 +47,7 @@ def build_fabric(described: TopologyFile) -> Fabric:
     return fabric_of(described)
 
 
+@without_collection()
 def fabric_of(described: TopologyFile) -> Fabric:
     """For a topology that is known to keep the rules."""
     part = watchable(described)

@@ -4,7 +4,7 @@ import re
 import socket
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import cycle
+from itertools import chain, cycle
 
 from hopsight.base.mistakes import Mistake, Place, did_you_mean
 from hopsight.topology.schema import Switch, TopologyFile
@@ -38,14 +38,15 @@ def levels_of(described: TopologyFile) -> dict[str, int]:
             linked[top.name] -= {s.name for s in described.switches if not bonded.isdisjoint(s.ports)}
     while layer:
         level |= dict.fromkeys(layer, depth)
-        layer, depth = {peer for name in layer for peer in linked[name] if peer not in level}, depth + 1
+        layer, depth = set().union(*map(linked.__getitem__, layer)).difference(level), depth + 1
     return level
 
 
 def bonded_hosts(described: TopologyFile) -> dict[tuple[str, str], set[str]]:
     """Each host and address of it that is on several switches, with those switches."""
-    wired = Counter(peer for switch in described.switches for peer in switch.ports)
-    shared = {host: cycle(own) for host, own in described.hosts.items() if 0 < len(set(own)) < wired[host]}
+    wired = Counter(chain.from_iterable(switch.ports for switch in described.switches))
+    on_several = {peer: described.hosts.get(peer, []) for peer, ports in wired.items() if ports > 1}
+    shared = {host: cycle(own) for host, own in on_several.items() if 0 < len(set(own)) < wired[host]}
     found = defaultdict[tuple[str, str], set[str]](set)
     for switch in described.switches if shared else ():
         for host in filter(shared.__contains__, switch.ports):
@@ -121,11 +122,13 @@ def _is_address(family: int, text: str) -> bool:
 def _ports(described: TopologyFile) -> Iterator[Mistake]:
     switches = {switch.name: switch for switch in described.switches}
     links = {name: Counter(switch.ports) for name, switch in switches.items()}
-    guesses = GUESSES
+    guesses, ends = GUESSES, described.hosts.keys() | described.probers.keys()
+    macs = Counter(switch.mac.lower() for switch in described.switches)
     for number, switch in enumerate(described.switches):
         yield from _port_details(switch, number)
+        name, has_own_mac = switch.name, macs[switch.mac.lower()] == 1
         for peer, count in Counter(switch.ports).items():
-            if peer in described.hosts or peer in described.probers:
+            if (has_own_mac and peer in links and count <= links[peer][name]) or peer in ends:
                 continue
             place = ("switches", number, "ports", switch.ports.index(peer))
             if peer not in switches:
@@ -155,7 +158,7 @@ def _port_details(switch: Switch, number: int) -> Iterator[Mistake]:
 
 
 def _hosts(described: TopologyFile) -> Iterator[Mistake]:
-    wired = Counter(peer for switch in described.switches for peer in switch.ports)
+    wired = Counter(chain.from_iterable(switch.ports for switch in described.switches))
     if described.hosts and not any(described.hosts.values()) and not wired.keys() & described.hosts.keys():
         yield Mistake(("hosts",), "none has an address", "Give each its NICs' addresses")
     for host, addresses in described.hosts.items():
@@ -199,7 +202,8 @@ def _shape(described: TopologyFile) -> Iterator[Mistake]:
 
 def _reach(described: TopologyFile, level: dict[str, int], racks: set[str], lowest: int) -> Iterator[Mistake]:
     """A copy's hop is told from its switch's level, so every prober must be equally far from every rack."""
-    tops = {name: {s.name for s in described.switches if name in s.ports} for name in described.probers}
+    highest = [switch for switch in described.switches if level.get(switch.name) == 0]
+    tops = {name: {s.name for s in highest if name in s.ports} for name in described.probers}
     if len(set(map(frozenset, tops.values()))) == 1:
         return
     below: dict[str, set[str]] = {name: set() for name in level}

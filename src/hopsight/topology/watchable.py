@@ -3,7 +3,7 @@
 No shortest path from a prober to a host of that Clos crosses the rest, so leaving it out moves no probe.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cache
@@ -85,14 +85,17 @@ def watchable(described: TopologyFile) -> Watchable:
     """For a topology that keeps the rules."""
     level, partners = levels_of(described), partners_in(described)
     kept, tors = _probed(described, level, racks := racks_in(described, partners, level), partners)
-    found, switches, hosts, seen = Watchable(described), [], dict[str, list[str]](), Counter[str]()
+    found, switches, hosts, seen = Watchable(described), [], dict[str, list[str]](), dict[str, int]()
+    depth_of, addresses_of = {name: level[name] for name in kept}.get, described.hosts.get
     bonds = cache(lambda: bonded_hosts(described))
     for switch in described.switches:
         own, is_kept, ports, addresses = level[switch.name], switch.name in kept, [], set[str]()
         for port, peer in enumerate(switch.ports):
-            if peer in described.hosts:
-                address = described.hosts[peer][seen[peer] % len(described.hosts[peer])]
-                seen[peer] += 1
+            if abs(depth_of(peer, own) - own) == 1:
+                ports.append(port)
+            elif listed := addresses_of(peer):
+                seen[peer] = place = seen.get(peer, -1) + 1
+                address = listed[place % len(listed)]
                 if switch.name in tors and address not in addresses:  # a bond is one NIC on each of its ToRs
                     addresses.add(address)
                     hosts.setdefault(peer, []).append(address)
@@ -103,7 +106,7 @@ def watchable(described: TopologyFile) -> Watchable:
                         found.with_unprobed_hosts += [switch.name] * (switch.name not in found.with_unprobed_hosts[-1:])
                     else:
                         found.upper_nics.append(UpperNic(peer, address, switch.name))
-            elif peer in described.probers or (peer in kept and abs(level[peer] - own) == 1):
+            elif peer in described.probers:
                 ports.append(port)
             elif is_kept and peer in kept and switch.name < peer:
                 found.peer_links.append(f"{switch.name} to {peer}")

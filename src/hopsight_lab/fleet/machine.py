@@ -15,10 +15,11 @@ from typing import Any
 import psutil
 from pydantic import BaseModel
 
+from hopsight.cluster import topology_cache
 from hopsight.cluster.supervisor import Supervisor, cpu_seconds, peak_rss_mb
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.topology.load import build_fabric
-from hopsight_lab.cluster.local import CONFIG, TOPOLOGY, NotReady
+from hopsight_lab.cluster.local import CONFIG, NotReady
 from hopsight_lab.drill.runner import TICK_S, cores_between
 from hopsight_lab.fleet.packing import pack
 from hopsight_lab.fleet.plan import KILL_ALL_S, START_ALL_S, DrillClock, FleetPlan
@@ -58,15 +59,14 @@ class Machine:
     def __init__(self, plan: FleetPlan, address: str, state: Path, out: Path) -> None:
         self._plan, self._out, self._own = plan, out, plan.nodes_on(address)
         self._clock, self._part = DrillClock(plan.zero), Part(address=address)
-        config = plan.write_config(state, address)
-        (state / TOPOLOGY).write_text(topology_as_told(plan.scenario).model_dump_json())
+        self._config = config = plan.write_config(state, address)
         if self._clock.second() < 0:  # later, an empty disk is a lost one
             empty = [name for name in config.stores if name in self._own and not (config.state_dir / name).exists()]
             allow_first_start(config, empty)
         self._nodes = Supervisor(state / CONFIG, out / files.LOGS)
         config.probers = {name: prober for name, prober in config.probers.items() if name in self._own}
         self._lab = Lab(plan.scenario, config, state) if config.probers else None
-        self._wire, self._packer = state / files.WIRE, ThreadPoolExecutor(1)
+        self._wire, self._background = state / files.WIRE, ThreadPoolExecutor(1)
         self._written: Future[None] | None = None
         self._failed_at: dict[int, float] = {}
         self._localizers_s: dict[str, float] = {}  # their CPU time at second 0
@@ -74,16 +74,22 @@ class Machine:
     def run(self, linger_s: float) -> None:
         """`linger_s` is how long the nodes stay up for the second reading."""
         with ExitStack() as running:
+            written = running.enter_context(self._background).submit(self._write_topology)
             if self._lab:
                 running.enter_context(self._lab)
                 if (late_s := self._clock.second()) > 0:
                     raise NotReady(f"the lab was up {late_s:.0f} s after second 0")
-            running.enter_context(self._packer)
+            written.result()
             running.enter_context(self._nodes)
             for second, step in sorted(self._timetable(), key=lambda step: step[0]):
                 self._watch_until(second)
                 step()
             self._watch_until(self._plan.first_reading_ends_at + linger_s)
+
+    def _write_topology(self) -> None:
+        """And builds it once for all of the machine's processes: at a million NICs each would take 1.4 GB to do so."""
+        self._config.topology.write_text(topology_as_told(self._plan.scenario).model_dump_json())
+        topology_cache.load(self._config)
 
     def _timetable(self) -> list[Step]:
         plan, start = self._plan, partial(self._nodes.start, *self._own)
@@ -145,7 +151,7 @@ class Machine:
 
     def _write_part(self) -> None:
         """Packing takes many seconds at full size, and the timetable must go on meanwhile."""
-        self._written = self._packer.submit(self._pack_up, self._part.model_dump_json(indent=2))
+        self._written = self._background.submit(self._pack_up, self._part.model_dump_json(indent=2))
 
     def _pack_up(self, part: str) -> None:
         if self._lab:

@@ -5,6 +5,7 @@ import random
 import socket
 
 from hopsight.base.inputs import BadInput
+from hopsight.topology.load import without_collection
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight_lab.scenario.schema import Scenario, Shape
 
@@ -12,6 +13,7 @@ from hopsight_lab.scenario.schema import Scenario, Shape
 FIRST_PROBER, FIRST_SWITCH, FIRST_RACK = 0x0A000001, 0x0A000101, 0x0A020000
 
 
+@without_collection()
 def topology_of(scenario: Scenario) -> TopologyFile:
     shape, chance = scenario.fabric, random.Random(scenario.seed)
     if not isinstance(shape, Shape):
