@@ -12,13 +12,18 @@ from hopsight_lab.network.model import Network
 CHECK_EVERY_S, PATIENCE_S = 0.1, 1.0
 
 
+def nearby_analyzers(config: Config) -> set[str]:
+    """Those on the machine of this share of the lab."""
+    own = {split_address(str(prober.gateway))[0] for prober in config.probers.values() if prober.gateway}
+    return {name for name, analyzer in config.analyzers.items() if split_address(str(analyzer.health))[0] in own}
+
+
 class HealthCheck:
     def __init__(self, network: Network, config: Config, now: float) -> None:
         self._network, self._healthy = network, list(config.analyzers)
         self._heard_at = dict.fromkeys(config.analyzers, now)
         self._addresses = {name: split_address(str(config.analyzers[name].health)) for name in config.analyzers}
-        own = {split_address(str(prober.gateway))[0] for prober in config.probers.values() if prober.gateway}
-        self._nearby = {name for name, (host, _) in self._addresses.items() if host in own}
+        self._nearby = nearby_analyzers(config)
         self._steer()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.setblocking(False)

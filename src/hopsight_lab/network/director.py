@@ -18,7 +18,7 @@ from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.lab_socket import LabError
 from hopsight.topology.load import build_fabric
-from hopsight_lab.network.anycast import CHECK_EVERY_S, HealthCheck
+from hopsight_lab.network.anycast import CHECK_EVERY_S, HealthCheck, nearby_analyzers
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.control import EventReport, Recording
 from hopsight_lab.network.dataplane.tables import TRUTH
@@ -56,7 +56,8 @@ class Director:
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
             self._network.set_cut(elsewhere, True)
         self._network.steer(config.analyzers)
-        self._network.copy_gap_s = COPY_GAP_S * max(1, len(config.analyzers) / 3)  # each one's trains are shorter
+        receivers = len(nearby_analyzers(config) or config.analyzers)
+        self._network.copy_gap_s = COPY_GAP_S * max(1, receivers / 3)  # each one's trains are shorter
         is_busy = nics_each > BUSY_NICS
         self._ports: Ports
         if on_veths:
