@@ -75,9 +75,10 @@ class EvidenceByCell:
         """A NIC that has moved is told of to the cell that should have it. Its new ToR keeps the fleet's number."""
         if len(self._cells) == 1:
             return {0: health}
-        found, copies = {}, health.copies.astype(float)
+        found, heard = {}, np.flatnonzero(health.copies)
+        copies = health.copies[heard].astype(float)
         for cell, folding in enumerate(self._foldings):
-            sums = np.bincount(folding.node_of[: len(copies)], copies).astype(health.copies.dtype)
+            sums = np.bincount(folding.node_of[heard], copies, len(folding.switches)).astype(health.copies.dtype)
             found[cell] = health._replace(copies=sums, moved=[])
         for nic, tor in health.moved:
             cell = int(self._cells.of_switch[self._site.fabric.nic_switch[nic]])

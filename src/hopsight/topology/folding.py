@@ -47,7 +47,8 @@ class Folding:
     @cached_property
     def nics(self) -> np.ndarray:
         """For each NIC here, its number in the fleet."""
-        is_kept = self.owned[self.node_of[self.fleet.nic_switch]]
+        racks = self.node_of[self.fleet.first_tor : len(self.fleet)]
+        is_kept = np.repeat(self.owned[racks], np.diff(self.fleet.rack_start))
         tors = self.switches[self.switches >= self.fleet.first_tor]
         is_kept[self.fleet.rack_start[tors[~self.fleet.is_empty_rack[tors]] - self.fleet.first_tor]] = True
         return np.flatnonzero(is_kept)
@@ -90,9 +91,9 @@ class Folding:
         """Each port's switch, kind, peer, chip and name. The cell's own switches keep all their ports, in order."""
         fleet, node_of = self.fleet, self.node_of
         is_first = self.nodes[node_of] == np.arange(len(node_of))
-        owner = np.repeat(np.arange(len(fleet)), np.diff(fleet.port_start))
-        rows = np.flatnonzero(is_first[owner])
-        owner, kind, peer, chip = owner[rows], fleet.port_kind[rows], fleet.port_peer[rows], fleet.port_chip[rows]
+        rows = np.flatnonzero(np.repeat(is_first[: len(fleet)], ports := np.diff(fleet.port_start)))
+        owner = np.repeat(self.switches, ports[self.switches])
+        kind, peer, chip = fleet.port_kind[rows], fleet.port_peer[rows], fleet.port_chip[rows]
         far_end = np.where(kind == TO_SWITCH, peer, owner)
         nic_of = np.full(len(fleet.nic_switch), NONE, np.int32)
         nic_of[self.nics] = np.arange(len(self.nics))
@@ -120,9 +121,9 @@ def _ranks(fleet: Fabric) -> np.ndarray:
 
 def _kept_apart(fleet: Fabric, graph: Graph, is_own: np.ndarray) -> np.ndarray:
     """For each of the fleet's nodes: whether it stays itself."""
-    links = np.flatnonzero(graph.far_port != NONE)
-    near, far, rank = graph.owner[links], graph.peer[links], _ranks(fleet)
-    is_kept = is_own | (rank < fleet.levels - 2)
+    is_kept = is_own | ((rank := _ranks(fleet)) < fleet.levels - 2)
+    links = np.flatnonzero(np.repeat(is_kept, np.diff(graph.sides[::2])) & (graph.far_port != NONE))
+    near, far = graph.owner[links], graph.peer[links]
     is_kept[far[is_own[near]]] = True
     # A spine's line chip is told from a link to the cell only by another link of that chip, so each needs a second.
     to_leaf = (rank[far] == fleet.levels - 2) & (near < far)
@@ -138,10 +139,10 @@ def _first_alike(fleet: Fabric, graph: Graph, is_kept: np.ndarray) -> np.ndarray
     first, marks = np.arange(len(is_kept)), np.random.default_rng(0).integers(1 << 63, size=len(is_kept))
     for rank in (fleet.levels - 2, fleet.levels - 1):
         is_folded = (_ranks(fleet) == rank) & ~is_kept
-        uplinks = np.flatnonzero(is_folded[graph.owner] & (graph.peer < graph.owner))
+        uplinks = np.flatnonzero(np.repeat(is_folded, np.diff(graph.sides[::2])) & (graph.peer < graph.owner))
         sums, folded = 4 * fleet.erspan.astype(np.int64) + fleet.egress, np.flatnonzero(is_folded)
         sums += 16 * fleet.is_empty_rack
-        np.add.at(sums, graph.owner[uplinks], marks[first[graph.peer[uplinks]]])
+        np.add.at(sums, graph.owner[uplinks], marks[first].take(graph.peer[uplinks]))
         _, firsts, alike = np.unique(sums[folded], return_index=True, return_inverse=True)
         first[folded] = folded[firsts[alike]]
     return first
