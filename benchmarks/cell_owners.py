@@ -1,12 +1,15 @@
 """Prints a scenario in which the machine that owns a cell fails just as a fault begins in that cell.
 
     python benchmarks/cell_owners.py SCENARIO > owners.yaml
+    hopsight drill owners.yaml --out RECORD
+    python benchmarks/cell_owners.py RECORD      # how soon each failure's fault was paged, and the slowest of all
 
 The given scenario keeps its faults and conditions. Its own process failures give way to six, evenly spread: the owner
 of a pod's cell is killed, paused and cut off, and then the owner of a spine's.
 """
 
 import argparse
+import math
 import random
 from itertools import product
 from pathlib import Path
@@ -20,9 +23,12 @@ from hopsight.topology.cells import divide
 from hopsight.topology.graph import build_graph
 from hopsight.topology.load import build_fabric
 from hopsight_lab.network.clos import topology_of
+from hopsight_lab.record import files
+from hopsight_lab.record.reading import read_rows
 from hopsight_lab.scenario.schema import ProcessFailure, Scenario, load_scenario
 
 FIRST_AT_S, FAILURE_LASTS_S, FAULT_LASTS_S = 12, 6, 15
+SLOWEST_SHOWN = 4
 
 
 def with_failing_owners(scenario: Scenario, kinds: list[str]) -> Scenario:
@@ -46,14 +52,33 @@ def with_failing_owners(scenario: Scenario, kinds: list[str]) -> Scenario:
     return Scenario.model_validate(fields | {"name": f"{scenario.name}-owners", "events": events})
 
 
+def print_times(folder: Path) -> None:
+    """The drill's own checks say whether each page was right."""
+    events, took = yaml.safe_load((folder / files.SCENARIO).read_text())["events"], {}
+    pages = [a for a in read_rows(folder / files.ALERTS) if a["severity"] == "critical" and a["state"] != "resolved"]
+    for row in read_rows(folder / files.EVENTS):
+        if (event := events[row["index"]])["kind"] == "loss":
+            own = (a["seen_at"] - row["started_at"] for a in pages if event["switch"] in (a["switch"], a.get("peer")))
+            took[row["index"]] = min((seconds for seconds in own if seconds > 0), default=math.inf)
+    for index, event in enumerate(events):
+        if "process" in event:
+            print(f"{event['kind']} at {event['at']}, {events[index + 1]['switch']}: {took[index + 1]:.1f} s")
+    for index in sorted(took, key=took.__getitem__)[-SLOWEST_SHOWN:]:
+        print(f"{took[index]:.1f} s:", *(f"{name}={value}" for name, value in events[index].items() if name != "kind"))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--kinds", default="kill,pause,cut", help="`hopsight fleet` cannot carry out a cut by itself")
     parser.add_argument("--set", default="{}", help="fields to replace, as YAML: '{probing: {cell_size: 120}}'")
     arguments = parser.parse_args()
+    if arguments.scenario.is_dir():
+        return print_times(arguments.scenario)
     fields = load_scenario(arguments.scenario).model_dump(mode="json", exclude_unset=True)
-    scenario = Scenario.model_validate(fields | yaml.safe_load(arguments.set))
+    fields |= yaml.safe_load(arguments.set)
+    fields["events"] = [event for event in fields["events"] if event["at"] <= fields["duration"] - FAULT_LASTS_S]
+    scenario = Scenario.model_validate(fields)
     print(with_failing_owners(scenario, arguments.kinds.split(",")).as_yaml(), end="")
 
 
