@@ -18,7 +18,9 @@ Ten seconds also let the localizers notice a shut link. That matters: real routi
 
 **Policers.** 10,000 loopbacks a second can overrun a limit on IP-in-IP that the baseline stays under. That would fail a sound link, and take the baseline's probes too. So a stream that loses over 2%
 in a round drops to a fifth, down to 100 a second, and what it lost until then counts only against a pass. In the simulator, under a limit of 5,000: `unknown`, and no alert. A dead link still fails, by 4,953 of 4,953.
-A policer that takes under 2% is taken for loss.
+A policer that took under 2% was at first taken for loss: of 49 limits from 3,000 to 15,000 a second, each with a burst of 200, 7 failed a sound link.
+Now a stream slows by a fifth after about 8 losses, and only later ones count towards a failure. None of the 49 fails. All are `unknown`, since what the policer took still counts against a pass.
+The cost, on four seeds each: links that lose 0.1% and 0.4% still fail, and one that loses 0.003% still passes, but 0.05% is `unknown` in ten seconds, where it failed three times in four.
 
 **A wrong guess.** Any moment in which an end was unobserved first voided a pass. A prober's death makes its racks `not_probed` for a moment, and so turned 0 lost of 56,145 into `unknown`.
 The localizers forget nothing of the links meanwhile, so that reason now counts only at the end.

@@ -21,6 +21,8 @@ from hopsight.prober.tuning import (
     HOST_TIMEOUT_S,
     LEAST_VERIFY_RATE,
     VERIFY_BACK_OFF,
+    VERIFY_EASED,
+    VERIFY_EASES_AFTER,
     VERIFY_SLICES,
 )
 from hopsight.topology.graph import NONE, UPPER, ports_of
@@ -43,6 +45,11 @@ class Job:
     avoided: Avoided
     until: float
     asked: Verification
+    missed: np.ndarray  # probes with no prompt answer, since it last backed off
+
+    @property
+    def is_eased(self) -> np.ndarray:
+        return np.asarray(self.missed * self.senders.clip(1, VERIFY_EASES_AFTER // 2) >= VERIFY_EASES_AFTER)
 
 
 @dataclass(eq=False)
@@ -51,6 +58,7 @@ class Sent:
     round: Round
     streams: np.ndarray  # for each probe
     rates: np.ndarray  # the job's, as it was planned
+    is_eased: np.ndarray  # likewise
     is_glanced_at: bool = False
 
 
@@ -111,7 +119,8 @@ class Verifier:
     def note_sent(self, sent: Round, streams: np.ndarray) -> None:
         streams = np.repeat(streams, sent.plan.counts)
         for job in self._jobs.values():
-            self._sent.append(Sent(job, sent, np.where(streams < len(job.streams), streams, NONE), job.rates.copy()))
+            own = np.where(streams < len(job.streams), streams, NONE)
+            self._sent.append(Sent(job, sent, own, job.rates.copy(), job.is_eased))
             streams = streams - len(job.streams)
 
     def settle(self, was_sound: Callable[[Round], bool], now: float) -> None:
@@ -125,9 +134,15 @@ class Verifier:
                 self._sent.remove(sent)
 
     def _back_off(self, sent: Sent) -> None:
-        """Heavy loss may be a policer's, which would take the baseline's probes too."""
-        slower = np.maximum(sent.rates / VERIFY_BACK_OFF, LEAST_VERIFY_RATE)
-        sent.job.rates = np.minimum(sent.job.rates, np.where(_is_heavy(_count(sent)), slower, math.inf))
+        """Heavy loss may be a policer's, which would take the baseline's probes too. So may light loss, and
+        then it ends at a slightly lower rate, as a link's would not."""
+        job, counts = sent.job, _count(sent)
+        is_heavy, was_eased, is_current = _is_heavy(counts), job.is_eased, sent.rates == job.rates
+        job.missed = np.where(is_heavy, 0, job.missed + (counts[:, LOST] + counts[:, UNANSWERED]) * is_current)
+        slower = np.select(
+            [is_heavy, job.is_eased & ~was_eased], [sent.rates / VERIFY_BACK_OFF, sent.rates * VERIFY_EASED], math.inf
+        )
+        job.rates = np.minimum(job.rates, np.maximum(slower, LEAST_VERIFY_RATE))
 
     def _job_of(self, asked: Verification, now: float) -> Job:
         site, number = self._site, self._site.fabric.number
@@ -140,9 +155,8 @@ class Verifier:
         senders = np.where(is_loopback, reach_of(site.graph).sum(axis=0)[streams["first"] * is_loopback], 1)
         ports = {self._port(lower, upper) for upper, lower in asked.avoided_links} - {NONE}
         avoided = Avoided(tuple(ports), tuple(number[name] for name in asked.avoided_switches if name in number))
-        return Job(
-            streams, rates, senders, np.zeros((len(streams), len(COUNTS)), int), avoided, now + asked.seconds, asked
-        )
+        counts, missed = np.zeros((len(streams), len(COUNTS)), int), np.zeros(len(streams), int)
+        return Job(streams, rates, senders, counts, avoided, now + asked.seconds, asked, missed)
 
     def _stream_of(self, leg: Leg) -> tuple | None:
         fabric = self._site.fabric
@@ -172,7 +186,7 @@ def _count(sent: Sent) -> np.ndarray:
     counts = np.zeros((size, len(COUNTS)), int)
     for column, which in ((SENT, is_own), (LOST, is_lost), (UNANSWERED, is_missing & ~is_lost)):
         counts[:, column] = np.bincount(sent.streams[which & is_own], minlength=size)
-    may_be_policed = _is_heavy(counts) & (sent.rates > LEAST_VERIFY_RATE)
+    may_be_policed = (_is_heavy(counts) | ~sent.is_eased) & (sent.rates > LEAST_VERIFY_RATE)
     counts[may_be_policed, UNANSWERED] += counts[may_be_policed, LOST]
     counts[may_be_policed, LOST] = 0
     return counts

@@ -171,6 +171,12 @@ def test_a_policer_fails_no_link_and_raises_no_alert_and_a_probers_death_only_co
     assert night.verdicts == {LINK: "unknown", "leaf-1-0:tor-1-0": "passed"} and not night.alerts.last
 
 
+@pytest.mark.parametrize("limit", [11_000, 11_500])
+def test_nor_does_a_policer_that_takes_only_a_few_probes_once_they_have_slowed_down(monkeypatch, limit):
+    policer = {"at": 0, "kind": "decap_limit", "switch": "tor-0-1", "per_second": limit, "burst": 200}
+    assert Night(monkeypatch, [(5, {"part": LINK})], duration=19, events=[policer]).verdicts[LINK] != "failed"
+
+
 def test_a_standing_queue_is_named_by_its_port_and_class_and_shows_in_the_racks_below(monkeypatch):
     standing = {"at": 0, "kind": "congestion", "direction": "down", "rate": 1e-9, "drop": 1e-9, "queue_ms": 3}
     events = [
