@@ -40,3 +40,17 @@ are off give one for each pod. On a starved machine, four callers who asked with
 | the same while four callers ask without a pause (50) | 38 ms | 100 ms |
 
 That is one run. In the one before, on a busier machine and before a day's records were added up together, a day took 740 ms, and 1.6 s at worst.
+
+**Under real load,** by `python benchmarks/repair_drill.py drills/larkfield.yaml --seconds 40` at 3827ae51, on 32 cores of which about 23 were busy: 12,000 switches, 8 probers, 104 faults and a real Alertmanager.
+The day's timeline is made up. Four clients each ask again about a second after an answer. Runs with and without them took turns. Every run paged all 104 switches, and no other.
+
+| ms, in each of three runs | median | p90 | worst |
+| --- | --- | --- | --- |
+| `between`, 1,024 scattered hosts over a day (201 in all) | 420, 471, 407 | 726, 1,051, 726 | **1,064, 1,884, 1,282** |
+| `drain-check` (254) | 122, 193, 169 | 336, 460, 314 | 889, **1,212**, 831 |
+| onset to pager, with no questions | 1,894, 1,910, 1,914 | 2,484, 2,860, 2,873 | 3,908, 4,218, 4,245 |
+| the same with them | 1,801, 2,057, 1,823 | 2,547, 2,999, 2,840 | 4,944, 4,368, 4,101 |
+| verdict to pager, with no questions | 95, 128, 116 | 161, 233, 218 | 657, 379, 341 |
+| the same with them | 106, 134, 118 | 237, 273, 205 | 295, 379, 306 |
+
+So pages are no later, within the spread of the runs, but the slowest answers miss their second: [REP1](bugs/REP1.md). At 1,200 switches the worst were 297 and 71 ms.
