@@ -9,7 +9,7 @@ from collections import Counter
 
 import numpy as np
 
-from hopsight.base.jit import hot, signed, step
+from hopsight.base.jit import hot, kernel, signed, step
 from hopsight.base.memory import claim
 from hopsight.cluster.messages import BAD_CHECKSUM, EGRESS, LAYERS, REPLY, WHOLE
 from hopsight.plan.ring import Ring, find_row
@@ -19,6 +19,7 @@ from hopsight.topology.graph import NONE
 from hopsight.topology.renumbering import Renumbering
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.probe import digest_as_sent, flow_check
+from hopsight.wire.streaming import expect_later
 from hopsight.wire.tokens import slot_of
 
 TRACES_HELD = 12 << 20  # only the part in use takes memory
@@ -107,6 +108,7 @@ def _start_traces(graph, is_open, is_usable, segments, first, home, nic_address,
             trace["seen"], trace["changed"], trace["intact"], trace["told"], trace["nic"] = 0, 0, 0, 0, nic
             trace["outward_hops"], trace["hops"], trace["spoilt"] = looped or levels, looped or 2 * levels, 0
             for place in range(row["run"]):
+                expect_trace(traces, index)
                 traces[index] = trace
                 traces[index]["flow"] = flow_check(target, port_of(row, key, place))
                 traces[index]["digest"], index = digest_as_sent(first + index, payload_of(row, layers)), index + 1
@@ -170,6 +172,24 @@ def join_copies(records, slots, rows, traces, level, partner, first_tor, beat, t
             trace["spoilt"] |= (record["digest"] & BAD_CHECKSUM) << hop
         joined += 1
     return joined
+
+
+@step
+def expect_trace(traces, index):
+    """For a loop over a round that has left the cache, and is now at that index: fetches a later trace."""
+    coming = np.uint64(min(index + AHEAD, len(traces) - 1))
+    expect_later(traces, coming)
+    expect_later(traces[coming]["path"], 0)
+
+
+@kernel
+def seen_now(traces):
+    """A copy of that column. NumPy would wait for each trace in turn."""
+    seen = np.empty(len(traces), np.uint32)
+    for index, trace in enumerate(traces):
+        expect_later(traces, index + 2 * AHEAD)
+        seen[index] = trace["seen"]
+    return seen
 
 
 @step

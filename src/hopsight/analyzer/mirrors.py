@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.analyzer.join import BEATS, is_planned, last_point
+from hopsight.analyzer.join import BEATS, expect_trace, is_planned, last_point
 from hopsight.base.jit import hot, signed, step
 from hopsight.plan.rounds import Plan
 from hopsight.topology.fabric import Fabric, mirrors_egress
@@ -119,6 +119,8 @@ def _count(counts, segments, traces, unanswered, egress, first_tor, usual, beat)
     start = 0
     for row in segments:
         for _ in range(row["runs"] if row["marked"] else 0):
+            for index in range(start, start + row["run"]):
+                expect_trace(traces, index)
             trace = traces[start]
             hops, outward = signed(trace["hops"]), signed(trace["outward_hops"])
             if trace["nic"] >= 0 and outward > 1:

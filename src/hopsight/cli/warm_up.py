@@ -13,7 +13,7 @@ from hopsight.analyzer.bonds import Bonds
 from hopsight.analyzer.by_cell import EvidenceByCell
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.evidence import Summarizer
-from hopsight.analyzer.join import Join
+from hopsight.analyzer.join import Join, seen_now
 from hopsight.analyzer.mirrors import Mirrors
 from hopsight.analyzer.verdict import Round, doubt_at_pairs, doubt_in_gaps, judge
 from hopsight.base.config import Probing, Promise
@@ -110,7 +110,7 @@ def warm_up_analyzer() -> None:
     assert traces is not None and PLAN.fits(site.fabric, site.graph)
     join.add(np.zeros(1, COPY))
     heard = messages.Heard(0, np.full(PROBES, LOST, np.uint8), 0.0, False)
-    Summarizer(site).evidence(PLAN, traces, traces["seen"].copy(), heard)
+    Summarizer(site).evidence(PLAN, traces, seen_now(traces), heard)
     divided = _site_of_two_cells()
     deeper = Join(divided, Counter()).expect(0, PLAN)
     assert deeper is not None

@@ -45,17 +45,28 @@ def _divide_small(number, by, inverse):
 
 
 @inner
+def _nic_between(start, end, visit):
+    """As `rounds.nic_of`."""
+    size = signed(end) - signed(start)
+    turn, place = _divide_small(visit, size, 1 / size)
+    drawn = place + (mix(turn) >> 8)
+    drawn = _divide_small(drawn >> LOW_BITS, size, 1 / size)[1] << LOW_BITS | drawn & (1 << LOW_BITS) - 1
+    return start + _divide_small(drawn, size, 1 / size)[1]
+
+
+@inner
 def _aim_at_racks(rack_start, span, key, nics):
-    """As `nic_of`. The probes go to one rack after another, and need `rack_turn` only twice a lap."""
+    """The probes go to one rack, or to one after another, and then need `rack_turn` only twice a lap."""
+    if span == 1:
+        start, end = rack_start[0], rack_start[1]
+        for run in range(len(nics)):
+            nics[run] = _nic_between(start, end, key + run)
+        return
     while len(nics):
         lap, item = rack_turn(key, span)
         count, starts, ends = min(len(nics), span - key % span, span - item), rack_start[item:], rack_start[item + 1 :]
         for run in range(count):
-            size = signed(ends[run]) - signed(starts[run])
-            turn, place = _divide_small(lap + item + run, size, 1 / size)
-            drawn = place + (mix(turn) >> 8)
-            drawn = _divide_small(drawn >> LOW_BITS, size, 1 / size)[1] << LOW_BITS | drawn & (1 << LOW_BITS) - 1
-            nics[run] = starts[run] + _divide_small(drawn, size, 1 / size)[1]
+            nics[run] = _nic_between(starts[run], ends[run], lap + item + run)
         key, nics = key + count, nics[count:]
 
 

@@ -216,7 +216,8 @@ def _admit(segments, rack_start, rack_of, rooms, accounts, now, pieces, charges,
         patience = 2 * (rack_start[first + 1] - rack_start[first]) if is_rack else 1
         while kept[number] < row["runs"] and refused < patience:
             key, run = key_of(row, run), run + 1
-            lap, item = rack_turn(key, signed(row["span"])) if is_rack else divmod(key, signed(row["span"]))
+            span = signed(row["span"])
+            lap, item = (key, 0) if span == 1 else rack_turn(key, span) if is_rack else divmod(key, span)
             nic = nic_of(rack_start, first + item, lap + item) if is_rack else first + item
             if not _charge(accounts[nic], rooms[rack_of[nic]], signed(row["run"]), now, row["purpose"] == REPEAT):
                 refused, is_cut = refused + 1, True

@@ -10,12 +10,14 @@ from hopsight.base.jit import hot
 from hopsight.cluster.messages import LATE, OVERDUE, PROMPT, UNSENT
 from hopsight.plan.rounds import REPEAT, STEP_S, Plan
 from hopsight.prober.tuning import SLICE_STEPS
+from hopsight.wire.streaming import expect_later
 
 SLICE_S = SLICE_STEPS * STEP_S
 # `nic` is NONE for a loopback. `step` counts the prober's steps, modulo STEPS_KEPT. `state` is as in messages.py.
 FLIGHT = np.dtype([("nic", "i4"), ("step", "i4"), ("port", "u2"), ("state", "u1")], align=True)
 SLICES_KEPT = 2048  # longer than any round is kept
 STEPS_KEPT = SLICES_KEPT * SLICE_STEPS
+LISTED_AHEAD = 512  # measured: rows. They have left every cache by the time that their round is reported
 
 
 @dataclass(eq=False)
@@ -81,6 +83,7 @@ def _list_unanswered(rows, missing, late, held_up):
     No host delays a loopback. Where one came late, so did its slice, and the hosts are not to blame."""
     missed = slow = kept = 0
     for index in range(len(rows)):
+        expect_later(rows, index + LISTED_AHEAD)
         if rows[index]["state"] < PROMPT:
             missing[missed], missed = index, missed + 1
         elif rows[index]["state"] == LATE:

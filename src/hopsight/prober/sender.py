@@ -35,7 +35,7 @@ class Sender:
     ) -> None:
         """Each outlet but the first sends from a thread of its own."""
         self._wire, self._flights, self._outlets, self._counters = wire, flights, outlets, counters
-        self._max_rate, self._last_second = max_rate, deque[SentSlice]()
+        self._max_rate, self._last_second, self._probes_in_second = max_rate, deque[SentSlice](), 0
         self._under_way: tuple[Slice, float, Sent, list[Future[Sent]]] | None = None
         self.next_slice, self.due_at = 0, -math.inf
         self._moved_at = self._deaf_at = self._held_at = -math.inf
@@ -79,8 +79,8 @@ class Sender:
 
     def _would_pass_max_rate(self, rounds: list[Round], now: float) -> bool:
         while self._last_second and self._last_second[0].ended_at < now - 1:
-            self._last_second.popleft()
-        gone = sum(sent.probes for sent in self._last_second)
+            self._probes_in_second -= self._last_second.popleft().probes
+        gone = self._probes_in_second
         return bool(rounds) and gone > 0 and gone + sum(sent.most_in_slice for sent in rounds) > self._max_rate
 
     def send_slice(self, rounds: list[Round], now: float) -> float:
@@ -137,6 +137,7 @@ class Sender:
         ended_at = max(work.due_at + SLICE_S, *(part.ended_at for part in parts))
         self._flights.sent_at[work.number % SLICES_KEPT] = ended_at
         self._last_second.append(SentSlice(ended_at, probes, ended_at - SLICE_S - work.due_at))
+        self._probes_in_second += probes
         if probes and work.number > self._flights.newest_step // SLICE_STEPS:
             self._unanswered.append(work.number)
         for sent in work.rounds:

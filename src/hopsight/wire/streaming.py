@@ -20,7 +20,8 @@ def expect_later(_, data, offset):
     def build(context, builder, signature, args):
         shape = ir.FunctionType(ir.VoidType(), [BYTE_POINTER, INT32, INT32, INT32])
         prefetch = cgutils.get_or_insert_function(builder.module, shape, "llvm.prefetch.p0")
-        builder.call(prefetch, [_element(context, builder, signature.args[0], *args), INT32(0), INT32(2), INT32(1)])
+        pointer = builder.bitcast(_element(context, builder, signature.args[0], *args), BYTE_POINTER)
+        builder.call(prefetch, [pointer, INT32(0), INT32(2), INT32(1)])
         return context.get_dummy_value()
 
     return types.void(data, types.int64), build
