@@ -108,3 +108,15 @@ def test_a_successor_knows_the_limit_of_a_policer_that_it_never_met():
     evidence = node.cells[0].decider.watch.evidence
     limited = np.flatnonzero(np.isfinite(evidence.policers.limits[REPLIES]))
     assert node.counters["deciders_replaced"] == 1 and [*map(evidence.site.name_of, limited)] == ["tor-1-1"]
+
+
+@pytest.mark.usefixtures("no_tail")
+def test_racks_that_go_back_to_a_restarted_prober_stay_observed():
+    kills = [{"at": at, "for": 3, "kind": "kill", "process": "prober-0"} for at in (1, 7.1)]
+    unobserved = set[str]()
+
+    def watch(at, picture) -> None:
+        unobserved.update(picture.unobserved if any(3 <= at - kill["at"] <= 6 for kill in kills) else ())
+
+    simulation(14, ONE_CELL, *kills).run(watch)
+    assert not unobserved

@@ -21,6 +21,7 @@ from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, FEW, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.plan.rounds import Avoided
+from hopsight.prober.losses import SENT
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
 OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
@@ -42,6 +43,8 @@ class Surveyor:
         self._were_off: set[int] = set()  # likewise
         self._overrun_at = self._silent_at.copy()
         self._captures, self.upper_hosts = Captures(), UpperHosts(evidence)
+        self._captures = Captures()
+        self._all_probed = set[str](), -np.inf  # by which probers every rack last was, and when
         self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
         self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
         self.far_ends: list[int] = []  # of lossy links that no alert names
@@ -92,6 +95,8 @@ class Surveyor:
         self._lossy_at[is_lossy], self._was_lossy = now, is_lossy
         self.upper_hosts.lay_over(reasons, now)
         notices, port_floors = self.notices.of(reasons, self.blindness(now), now)
+        if (is_handed_over := self._handed_over(now)).any():
+            reasons = self._reasons(odds, clean, is_shown, alerted, maintenance, now, is_handed_over)
         # A ToR that drops all for its hosts now and then looks like hosts that fall silent, whose probes count for
         # nothing. More probes would not tell the two apart, so this comes after the watches are chosen.
         of_tors, was_mute = reasons[site.fabric.first_tor :], now - self._evidence.baselines.muted_at < WINDOW_S
@@ -117,6 +122,20 @@ class Surveyor:
             mirrored=self._evidence.would_show_death()[: len(site.fabric)],
         )
 
+    def _handed_over(self, now: float) -> np.ndarray:
+        """A prober stops telling of a rack when it plans a round without it, up to a second before the rack's next
+        prober first tells of it. Such a rack counts as probed for as long as it would after its prober's death."""
+        baselines = self._evidence.baselines
+        fresh = baselines.fresh(now)
+        is_told = np.zeros(len(baselines.hosts), bool)
+        for told in fresh.values():
+            is_told[told.first_rack :][: len(told.racks)] = True
+        if is_told.all() and baselines.is_probed[: len(self._site.fabric)].all():
+            self._all_probed = set(fresh), now
+        probers, at = self._all_probed
+        at_work = {name for name, told in fresh.items() if told.hosts[:, SENT].any() and not told.deaf}
+        return np.asarray(~baselines.is_probed & (probers <= at_work and now - at < SILENT_S / 2))
+
     def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:
         graph = self._site.graph
         peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
@@ -141,6 +160,7 @@ class Surveyor:
         alerted: list[int],
         maintenance: list[int],
         now: float,
+        is_handed_over: np.ndarray | bool = False,
     ) -> np.ndarray:
         evidence, trials, fabric, graph = self._evidence, self._trials, self._site.fabric, self._site.graph
         is_heard = evidence.mirrors.is_heard(now)
@@ -187,7 +207,7 @@ class Surveyor:
             ),
             (Reason.mirror_lossy, is_lossy | self._captures.are_swamped(now)),
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
-            (Reason.not_probed, ~evidence.baselines.is_probed),
+            (Reason.not_probed, ~(evidence.baselines.is_probed | is_handed_over)),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
             (Reason.out_of_service, self._off(now)),
             (Reason.maintenance, maintenance),
