@@ -63,7 +63,8 @@ def touched_by(old: Parsed, new: Parsed) -> set[str]:
 def excerpt_of(old: Parsed, new: Parsed, fabric: Fabric, touched: set[str]) -> TopologyFile:
     """`fabric` is the old file's."""
     peers = {peer for it in (old, new) for peer in _peers(it, touched) if peer in new.switches}
-    if not (touched | peers).isdisjoint(fabric.left_out) or not touched.isdisjoint(fabric.with_unprobed_hosts):
+    with_odd_hosts = fabric.with_unprobed_hosts + fabric.upper_switches
+    if not (touched | peers).isdisjoint(fabric.left_out) or not touched.isdisjoint(with_odd_hosts):
         raise NotLocal("it is beside a part that is not probed")
     around = _with_ways(fabric, {fabric.number[name] for name in peers - touched}, touched)
     shown, probers = touched | {fabric.names[switch] for switch in around}, new.rest["probers"]

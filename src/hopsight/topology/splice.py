@@ -15,6 +15,7 @@ from hopsight.topology.outline import tops_of
 BY_SWITCH = "names", "tiers", "pods", "level", "address", "mac", "erspan", "egress"
 BY_PORT, BY_NIC = ("port_kind", "port_peer", "port_chip", "port_name"), ("nic_address", "nic_host")
 UNCHANGED = "prober_names", "prober_address", "left_out", "with_unprobed_hosts", "untested"
+UPPER_NICS = "upper_hosts", "upper_addresses", "upper_switches"  # unchanged too
 
 
 def changed_fabric(old: Parsed, fabric: Fabric, new: Parsed) -> Fabric:
@@ -36,7 +37,7 @@ def changed_fabric(old: Parsed, fabric: Fabric, new: Parsed) -> Fabric:
 
 
 def _check_places(fabric: Fabric, part: Fabric) -> None:
-    if part.left_out or part.with_unprobed_hosts:
+    if part.left_out or part.with_unprobed_hosts or part.upper_hosts:
         raise NotLocal("a part of it would not be probed")
     for number, name in enumerate(part.names):
         if (before := fabric.number.get(name)) is None:
@@ -66,8 +67,9 @@ def _in_order(new: Parsed, fabric: Fabric, part: Fabric) -> list[str]:
         level |= zip(each.names, each.level.tolist(), strict=True)
         rack_levels.update(each.level[each.first_tor :].tolist())
     names = sorted((name for name in new.switches if name in level), key=level.__getitem__)
-    racks = sum(level[name] in rack_levels for name in names)
-    if len(rack_levels) > 1 or len({*_tops(fabric)}) > 1 or racks <= len(fabric.left_out + fabric.with_unprobed_hosts):
+    racks = sum(level[name] in rack_levels for name in names) - fabric.is_empty_rack.sum() - part.is_empty_rack.sum()
+    odd = {*fabric.left_out, *fabric.with_unprobed_hosts, *fabric.upper_switches}  # may have hosts at another level
+    if len(rack_levels) > 1 or len({*_tops(fabric)}) > 1 or racks <= len(odd):
         raise NotLocal("the racks or the probers are not all alike")
     return names
 
@@ -96,7 +98,7 @@ def _spliced(fabric: Fabric, part: Fabric, touched: set[str], names: list[str]) 
     columns["port_start"] = np.append(0, np.cumsum(ports)).astype(np.int32)
     columns["nic_switch"] = np.repeat(np.arange(len(names), dtype=np.int32), nics)
     columns["port_peer"][columns["port_kind"] == TO_NIC] = np.arange(nics.sum())
-    others = {field.name for field in fields(Fabric)}.difference(columns, UNCHANGED)
+    others = {field.name for field in fields(Fabric)}.difference(columns, UNCHANGED, UPPER_NICS)
     if any(len(getattr(each, field)) for each in pieces for field in others):
         raise NotLocal("it has tables that cannot be spliced")
     return replace(fabric, **columns)

@@ -43,7 +43,6 @@ class Surveyor:
         self._were_off: set[int] = set()  # likewise
         self._overrun_at = self._silent_at.copy()
         self._captures, self.upper_hosts = Captures(), UpperHosts(evidence)
-        self._captures = Captures()
         self._all_probed = set[str](), -np.inf  # by which probers every rack last was, and when
         self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
         self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
@@ -97,6 +96,7 @@ class Surveyor:
         notices, port_floors = self.notices.of(reasons, self.blindness(now), now)
         if (is_handed_over := self._handed_over(now)).any():
             reasons = self._reasons(odds, clean, is_shown, alerted, maintenance, now, is_handed_over)
+            self.upper_hosts.lay_over(reasons, now)
         # A ToR that drops all for its hosts now and then looks like hosts that fall silent, whose probes count for
         # nothing. More probes would not tell the two apart, so this comes after the watches are chosen.
         of_tors, was_mute = reasons[site.fabric.first_tor :], now - self._evidence.baselines.muted_at < WINDOW_S
