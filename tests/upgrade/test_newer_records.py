@@ -77,6 +77,11 @@ def test_a_plan_whose_rows_have_gained_a_column():
         Plan.decode(msgpack.packb(msgpack.unpackb(plan.encode()) | {"version": 2}))
 
 
+def test_a_plan_keeps_both_row_lengths_that_any_reader_of_its_version_may_take():
+    fields = msgpack.unpackb(Plan.of(0, []).encode())
+    assert (fields["version"], len(fields["row_bytes"])) == (1, 2)
+
+
 def test_a_topology_with_a_new_table(site):
     stored = topologies.encode(site.fabric)
     lists = codec.unpack(stored)["lists"] | {"vlans": ["7"]}

@@ -68,7 +68,7 @@ PROBE = np.dtype(
     ],
     align=True,
 )
-_ROW_BYTES = (SEGMENT.itemsize,)
+_ROW_BYTES = SEGMENT.itemsize, 0  # at this VERSION a plan gives two lengths, though it now has only one table
 # A stored plan from before there were versions is a list of these.
 _LISTED, _LISTED_ROW_BYTES = ("prober", "segments", "steps", "avoided", "round", "topology", "rounds"), (40,)
 
