@@ -30,7 +30,8 @@ Step = float | Callable[[], object]  # a wait, or something to do
 
 def cases(cluster: Cluster) -> dict[str, tuple[list[Step], list[Step]]]:
     """What is done just before the pause is asked for, and what after it is confirmed."""
-    nodes, changed = cluster.nodes, edited(topology_of(cluster.scenario), (Edit("host-0-0-0"),)).model_dump_json().encode()
+    nodes, told = cluster.nodes, topology_of(cluster.scenario)
+    changed = edited(told, (Edit("host-0-0-0"),)).model_dump_json().encode()
 
     def cut() -> None:
         """From the other nodes, but not from the fabric."""
