@@ -12,6 +12,7 @@ from hopsight.prober.tuning import DEAF_S, LONGEST_DEBT_S, SLICE_STEPS, WINDOW_S
 from hopsight.wire.trains import Packets, Refused
 
 EARLY_S, HOLD_S = 0.001, 0.002  # a slice is written this long before it is due; one that is held is tried again
+THREADED_EARLY_S = SLICE_S - EARLY_S  # with threads, the prober begins its work just after the slice before has begun
 WINDOW_SLICES = round(WINDOW_S / SLICE_S)
 NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
@@ -31,13 +32,23 @@ class SentSlice(NamedTuple):
 
 class Sender:
     def __init__(
-        self, wire: Wire, flights: Flights, outlets: list[Outlet], counters: Counter[str], max_rate: float = math.inf
+        self,
+        wire: Wire,
+        flights: Flights,
+        outlets: list[Outlet],
+        counters: Counter[str],
+        max_rate: float = math.inf,
+        is_threaded: bool = False,
     ) -> None:
-        """Each outlet but the first sends from a thread of its own."""
+        """If `is_threaded`, or if there are several, each outlet sends from a thread of its own. The prober then does
+        its other work while a slice leaves, where that work would hold up the next slice and bunch its probes."""
+        self._is_threaded = is_threaded or len(outlets) > 1
+        self._early_s = THREADED_EARLY_S if self._is_threaded else EARLY_S
         self._wire, self._flights, self._outlets, self._counters = wire, flights, outlets, counters
         self._max_rate, self._last_second, self._probes_in_second = max_rate, deque[SentSlice](), 0
-        self._under_way: tuple[Slice, float, Sent, list[Future[Sent]]] | None = None
+        self._under_way: tuple[Slice, float, list[Future[Sent]]] | None = None
         self.next_slice, self.due_at = 0, -math.inf
+        self.free_at = -math.inf  # when it last stopped waiting for its threads; no slice has begun sooner since
         self._moved_at = self._deaf_at = self._held_at = -math.inf
         self._unanswered: list[int] = []  # the slices with any probe, beyond the newest that has had an answer
         self.blind_failures = 0  # sends of which it is not known which probes they lost
@@ -89,11 +100,11 @@ class Sender:
         It waits while probes are queueing on the way out. More would only lengthen the queue, until every reply is
         overdue. A wire that stays silent is cut, not slow, and there is no point in waiting for it.
         """
-        if now < self.due_at - EARLY_S:
-            return self.due_at - EARLY_S
+        if now < self.due_at - self._early_s:
+            return self.due_at - self._early_s
         if self._under_way:
-            self._finish()
-            now = self._wire.now()
+            self.finish_slice()
+            now = self.free_at = self._wire.now()
         self.due_at = max(self.due_at, now - LONGEST_DEBT_S * bool(rounds))
         for sent in rounds:
             if now + SLICE_S > sent.deadline and sent.ended_at == math.inf:
@@ -108,27 +119,26 @@ class Sender:
         if rounds:
             self._send(rounds, now)
         self.next_slice, self.due_at = self.next_slice + 1, self.due_at + SLICE_S
-        return self.due_at - EARLY_S
+        return self.due_at - self._early_s
 
     def _send(self, rounds: list[Round], now: float) -> None:
         """Other threads may still be at this slice until the next is due. Meanwhile none of its replies is late."""
         work = Slice(rounds, self.next_slice, self.due_at)
         self._flights.sent_at[work.number % SLICES_KEPT] = math.inf
+        if not self._is_threaded:
+            self._finish(work, now, [self._outlets[0].send(work)])
+            return
         steady = work._replace(rounds=[sent for sent in rounds if sent.is_baseline])
         others = [outlet.send_in_background(steady) for outlet in self._outlets[1:] if steady.rounds]
-        self._under_way = work, now, self._outlets[0].send(work), others
-        if all(other.done() for other in others):
-            self._finish()
+        self._under_way = work, now, [self._outlets[0].send_in_background(work), *others]
 
     def finish_slice(self) -> None:
         """Waits for any thread that is still sending."""
         if self._under_way:
-            self._finish()
+            (work, began_at, parts), self._under_way = self._under_way, None
+            self._finish(work, began_at, [part.result() for part in parts])
 
-    def _finish(self) -> None:
-        assert self._under_way
-        (work, began_at, own, others), self._under_way = self._under_way, None
-        parts = [own, *(other.result() for other in others)]
+    def _finish(self, work: Slice, began_at: float, parts: list[Sent]) -> None:
         probes = sum(part.probes for part in parts)
         self._counters["probes_sent"] += probes
         self._counters["sends_failed"] += sum(part.failures for part in parts)
