@@ -15,7 +15,7 @@ from typing import Self
 import psutil
 
 from hopsight.base.config import load_config
-from hopsight.cluster.priority import ANALYZERS_LEAD, PROBERS_LEAD, set_nice
+from hopsight.cluster.priority import ANALYZERS_LEAD, NODES_LEAD, set_nice
 
 ROLES = "store", "api", "analyzer", "prober"
 STOP_GRACE_S = 3.0
@@ -237,7 +237,9 @@ class Supervisor:
         if role == "analyzer":
             self._are_analyzers_ahead = set_nice(self._groups[name, command].id, -ANALYZERS_LEAD)
         elif role in ("prober", "localizer"):
-            self.keep_behind_analyzers(self._groups[name, command].id, PROBERS_LEAD * (role == "prober"))
+            self.keep_behind_analyzers(self._groups[name, command].id, NODES_LEAD)
+        elif self.fills_machine:  # without root it stays level with the analyzers
+            set_nice(self._groups[name, command].id, -NODES_LEAD)
 
     def _keys(self, names: Collection[str]) -> list[tuple[str, str]]:
         return [key for key in self._groups if not names or key[0] in names]

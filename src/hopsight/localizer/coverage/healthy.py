@@ -124,9 +124,8 @@ class LossBounds:
         """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
         probes, fabric = self._probes[self._period % PERIODS], self._evidence.site.fabric
         tors = slice(fabric.first_tor, len(fabric))
-        probes[0] += unmarked[..., LARGE]
+        probes[0] += self._telling(unmarked)
         probes[1] += marked[..., 1, LARGE, RUNS]
-        probes[0, tors, UP] += unmarked[tors, UP, :, 0]
         # A probe to a host counts only as far as its loss would have: one that may be a slow host's counts for nothing.
         to_hosts = marked[tors, DOWN, :, 0, :, RUNS] * self._evidence.baselines.telling[:, None, None]
         probes[1, tors, DOWN] += to_hosts[..., LARGE]
@@ -136,6 +135,12 @@ class LossBounds:
         self._period = int(now / RECENT_S)
         self._rows = {period: parts for period, parts in self._rows.items() if period > self._period - REVISED}
         self._kept = sum(len(rows) for parts in self._rows.values() for rows in parts)
+
+    def _telling(self, unmarked: np.ndarray) -> np.ndarray:
+        """Of `Baselines.counts`, by node, way and class: the large probes, and the replies."""
+        probes, fabric = unmarked[..., LARGE].copy(), self._evidence.site.fabric
+        probes[fabric.first_tor : len(fabric), UP] += unmarked[fabric.first_tor : len(fabric), UP, :, 0]
+        return probes
 
     def _note_policers(self) -> None:
         """Until its limit is known it takes the baseline's loopbacks too, and each counts against its whole route. A
@@ -172,8 +177,18 @@ class LossBounds:
                 by_way[where[1:]] -= credit + np.minimum(policed, self._gains[where])
             odds[0] = np.minimum(odds[0], self._by_test(by_way[0]) + math.log(2))
         elif self._evidence.site.rates.is_busy:  # the window may end before one new loss, whose boost is under way
-            odds[0] -= self._unmarked_odds(NEWEST).clip(0, self.odds_of_a_loss)
+            just_sent = self._just_sent()
+            clean[0] += just_sent
+            odds[0] += just_sent - self.excused()
         return odds, clean
+
+    def _just_sent(self) -> np.ndarray:
+        """The odds from the unmarked probes of the present period, whose losses already count."""
+        return self._by_test((self._rates[1] - self._rates[0]) * self._telling(self._evidence.baselines.counts))
+
+    def excused(self) -> np.ndarray:
+        """By switch, class and test: the odds that are left out for now, by ending the window before a new loss."""
+        return np.asarray((self._unmarked_odds(NEWEST) + self._just_sent()).clip(0, self.odds_of_a_loss))
 
     def _unmarked_odds(self, ages: np.ndarray) -> np.ndarray:
         """By switch, class and test, from the periods of those ages."""

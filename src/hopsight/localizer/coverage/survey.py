@@ -26,6 +26,7 @@ from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
 OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
 MOST_WATCHES = 1000
+MOST_SPARED_SHARE = 0.25  # chosen: of a line chip's ports on one side; the others still bring it most of its probes
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
 STOPPED = "hopsight is blind: no prober is sending, and it can alert on nothing. `hopsight status` says why."
 OVERLOADED = "loss that is due only a warning, while a localizer is short of CPU"
@@ -83,7 +84,7 @@ class Surveyor:
         self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], avoided: Avoided, now: float
     ) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
-        odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
+        odds[0, self._with_unreached_chips(avoided.spared)] = np.inf
         may_be_lossy, is_lossy = self._lossy_mirrors(now)
         reasons = self._reasons(odds, clean, may_be_lossy, alerted, maintenance, now)
         self._choose_watched(odds, clean, reasons, now)
@@ -140,6 +141,17 @@ class Surveyor:
         graph = self._site.graph
         peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
         return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
+
+    def _with_unreached_chips(self, spared: tuple[int, ...]) -> list[int]:
+        """The switches with a line chip that the baseline may seldom cross, since it goes round those neighbours."""
+        graph = self._site.graph
+        if not (beside := self._with_chips_beside(spared)):
+            return []
+        ports = np.flatnonzero(np.isin(graph.owner, beside))
+        sides = np.searchsorted(graph.sides, ports, "right")
+        parts = np.unique(sides * (int(graph.chip.max()) + 1) + graph.chip[ports], return_inverse=True)[1]
+        shares = np.bincount(parts, np.isin(graph.peer[ports], spared)) / np.bincount(parts)
+        return list(np.unique(graph.owner[ports[shares[parts] > MOST_SPARED_SHARE]]).tolist())
 
     def _lossy_mirrors(self, now: float) -> tuple[np.ndarray, np.ndarray]:
         """Those whose shares say so, which are watched; and those of them that have not mended since."""

@@ -15,7 +15,7 @@ from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, WATCH_RATE, WINDOW
 from hopsight.plan.rounds import BOOST, RACKS, SEGMENT, SWITCHES, segment
 
 MARGIN = 0.5  # derived: in odds, what one period's probes earn; a test that has just had a loss must do without those
-MOST_SHARE = 0.06  # measured: of the baseline's large probes to racks (journal/top-ups.md)
+MOST_SHARE = 0.12  # measured: of the baseline's large probes to racks (journal/top-ups.md)
 LEAST_TELLING = 0.75  # chosen: of a rack's probes, the share whose loss must be told from a slow or silent host
 KINDS = np.array(
     [
@@ -51,6 +51,7 @@ class TopUps:
         (odds, clean), expiring = (each[:, self._tors] for each in self._bounds.odds()), self._bounds.expiring()
         is_own, expiring = self._site.scope.owned[self._tors], expiring[self._tors]
         odds[0] += np.median(expiring[is_own], axis=0) - expiring
+        odds[0, ..., :2] += self._bounds.excused()[self._tors, :, :2]  # a rack's boost is told of before its loss
         odds, usual = _by_kind(best_of(odds)), -np.median(_by_kind(clean[0, is_own]), axis=(1, 2), keepdims=True)
         spare = (usual - self._bounds.odds_of_a_loss / 2 - HEALTHY_ODDS).clip(MARGIN, self._bounds.odds_of_a_loss)
         ripe = min((now - self._started_at) / WINDOW_S, 1)
