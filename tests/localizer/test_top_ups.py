@@ -7,11 +7,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from hopsight.base.records import Reason
 from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE
 from hopsight.localizer.coverage.healthy import is_bounded
 from hopsight.plan.rates import BUSY_KEPT_SHARE
-from hopsight.plan.rounds import BOOST, NICS, SEGMENT, SWITCHES, Plan, segment
+from hopsight.plan.rounds import BOOST, NICS, SEGMENT, SWITCHES, Avoided, Plan, segment
 from hopsight.prober.boosts import Boosts, crossings_of
 from hopsight.topology.graph import BOUNCE
 
@@ -117,3 +118,24 @@ def test_a_racks_first_boost_makes_up_for_its_lost_probe(new_bench):
     bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boosts.flows)), bench.now)
     list(at_lean_pace(bench, 2))
     assert (bench.watch.bounds.odds()[0][0, bench.number[TOR]] < before + 0.01).all()
+
+
+def test_a_boost_counts_as_soon_as_it_is_told_of_as_its_loss_does(new_bench):
+    bench = new_bench(**BUSY)
+    list(at_lean_pace(bench, 10))
+    bench.lose_unmarked(bench.to_hosts(TOR), 2, large=True)
+    (boosts := Boosts(bench.site, Counter())).add_racks(Plan.of(0, [LOST_TO_HOST] * 2).segments, bench.now)
+    bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boosts.flows)), bench.now)
+    assert passes(bench)
+
+
+@pytest.mark.parametrize(("spared", "is_healthy"), [((0,), True), ((0, 1), True), ((0, 2), False)])
+def test_a_spine_stays_healthy_while_the_baseline_reaches_each_of_its_chips_by_most_borders(
+    new_bench, spared, is_healthy
+):
+    """Each of its two chips has four of the eight borders."""
+    bench = new_bench(borders=8)
+    for _ in bench.rounds(10):
+        bench.report_unmarked(bench.unmarked(2000), np.full((16, bench.site.classes, 2), 2000.0))
+    view = bench.watch.surveyor.report([], [], {}, Avoided(spared=spared), bench.now)
+    assert (view.reasons[bench.number["spine-0-0"]] == Reason.watched) == is_healthy

@@ -165,6 +165,20 @@ def test_probes_that_a_pause_caught_in_another_thread_are_not_called_late(site):
     assert set(sent.rows["state"].tolist()) == {PROMPT} and counters["probes_sent"] == 20 and sent.ended_at == 102
 
 
+def test_a_busy_prober_is_free_for_other_work_while_its_marked_probes_leave(site):
+    flights, sent = round_of(site, [segment(SWITCHES, 0, 20, visits=1)], 1)
+    wire, counters = HeldWire(), Counter()
+    outlet = Outlet(Writer(site, 0), flights.ring.rows, wire.send, wire.now)
+    sender = Sender(wire, flights, [outlet], counters, is_threaded=True)
+    sender.due_at = wire.now()
+    try:
+        assert sender.send_slice([sent], wire.now()) < wire.now() + 0.002 and not wire.home
+    finally:
+        wire.go.set()
+    sender.finish_slice()
+    assert counters["probes_sent"] == len(wire.home) == 20
+
+
 @pytest.mark.parametrize("length", [0, 1, 31, 32, 33, 1452, 1479, 65535])
 def test_the_checksums_sum_is_the_plain_one(length):
     for data in (np.random.default_rng(length).integers(256, size=length + 3), np.full(length + 3, 255)):

@@ -63,6 +63,7 @@ from hopsight.localizer.inference.onward import loss_in_view, may_be_bound_for_b
 from hopsight.localizer.inference.own_end import may_be_its_probers
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM, unit_of
 from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.shared_outages import shares_outages_with_far_end
 from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere, went_past_unseen
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.inference.witnesses import were_loopbacks_copied
@@ -191,6 +192,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         not is_dead and _may_be_few_outages(evidence, fault, rows["sent_by"][is_sure])
     ):
         return Wait.losses  # one burst, or a link in the moment of being shut
+    if not is_dead and shares_outages_with_far_end(evidence, weighing):
+        return Wait.far_end
     if wait := _doubt_about_link(evidence, weighing, now):
         return wait
     rate, events = max((rate, events), loss_in_view(evidence, weighing))

@@ -101,6 +101,7 @@ class Streams:
         if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
             aim, is_large = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side), 0
         aims = [aim, replace(aim, cell=aim.cell | LARGE)] if self._may_be_by_size(trial, aim) else [aim]
+        aims = aims[-1:] if aim.cell & PINNED else aims  # what takes only its loopbacks has spared its small replies
         parts = product(aims, ((1 - short, RUN), (short, SHORT_RUN)))
         each = rate / len(aims)
         streams = [stream for at, (share, run) in parts for stream in self._through(trial.node, at, share * each, run)]

@@ -66,7 +66,8 @@ BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer to
 URGENT_REST_S = 0.2  # derived: in a large fleet, between two weighings of a suspect; orders change no faster
 PAGE_REST_S = 0.08  # chosen: the same for one that is likely to page, which are few; two follow-up rounds
 SWITCHES_PER_WEAK = 300  # chosen: there, for each trial at a time of a weaker suspicion, as of one server's cable
-MOST_IN_AREA = 6  # chosen: there, strong suspects of one pod that are tried at once
+MOST_IN_AREA = 6  # chosen: there, strong suspects of one pod and level that are tried at once
+BURST_EXCESS = 12  # measured: the screen's odds beyond its bar; a boost that meets an outage gives 16 to 26
 WORSE_FOR_LARGE = 3  # chosen: times the loss of small probes; bit errors take 5 to 25 times as many
 NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
 IDLE_REST_S = 0.8  # chosen: there, between two weighings of a lead that lacks losses and has had few more
@@ -93,6 +94,7 @@ class Trials(dict[int, Trial]):
         self._work_left, self._passed_at = PASS_WORK, -math.inf
         self._behind_at = -math.inf
         self.area_of, self.is_crowded = _areas(evidence), self._site.scope.fleet_nodes > LARGE_FLEET
+        self._layer_of = list(zip(self.area_of, self._site.graph.level.tolist(), strict=True))
         self.changes = 0  # of what is known
         self.opens_weak = True  # a large fleet's standbys leave those suspects, and quiet ones, to the owner
         self.in_maintenance: Container[str] = ()
@@ -241,7 +243,7 @@ class Trials(dict[int, Trial]):
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
         unsure = [trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising]
         unsure = [trial for trial in unsure if trial.is_strong or not self.is_crowded]  # the weak have their own places
-        fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
+        fresh, most = Counter(self._layer_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         is_starved = self.is_starved(now)
         most_weak = max(np.count_nonzero(self._site.scope.owned) / SWITCHES_PER_WEAK, 2) * self.opens_weak
         weak = sum(t.stage is Stage.suspect and not (t.may_page or t.is_congested) for t in self.values())
@@ -253,12 +255,12 @@ class Trials(dict[int, Trial]):
                 places = most_weak / (FEW - 1 if node in self._had_queue else 1)
                 weak += weak < places and self._suspect(node, Aim(way, cell), now)
                 continue
-            # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
-            beside = fresh[self.area_of[node]] if self.is_crowded else math.inf
+            # One cause can make suspects of a whole pod, and its ToRs must keep no other switch waiting.
+            beside = fresh[self._layer_of[node]] if self.is_crowded else math.inf
             is_loud = self._screen.tables.suspicions[node, LOUDER]["loss"] > LOUD  # so it needs few probes
             is_loud |= rates.marked < WATCH_RATE and self._screen.is_strong(node)  # so few probes show no other loss
             if not beside or fresh.total() < max(most * (FEW if beside < MOST_IN_AREA else 1), 2 * FEW * is_loud):
-                fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
+                fresh[self._layer_of[node]] += self._suspect(node, Aim(way, cell), now)
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
@@ -432,7 +434,9 @@ class Trials(dict[int, Trial]):
         small, large = on_ways[:, ::2].sum(), on_ways[:, LARGE::2].sum()
         of_large = weighing.shares * (hops["cell"] & LARGE)
         lost_large, lost_small = of_large.sum(), (weighing.shares - of_large).sum()
-        if lost_large > 0.5 and lost_large * small > WORSE_FOR_LARGE * lost_small * large:
+        is_mostly_looped = of_large @ (hops["cell"] & PINNED > 0) > weighing.shares.sum() / 2
+        may_be_thinned = is_mostly_looped and weighing.fault["rate"] < SOUGHT[LOUDER]  # by the small probes so far
+        if lost_large > 0.5 and (may_be_thinned or lost_large * small > WORSE_FOR_LARGE * lost_small * large):
             weighing = weighing._replace(shares=of_large)
         return _aim_at(weighing)
 
@@ -659,6 +663,7 @@ class Trials(dict[int, Trial]):
         is_clear = (odds := _odds(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier])) < -bar
         # However many runs are sent, it takes time to show that outages have stopped: there may be only a few a second.
         is_clear &= tier == QUIETER or now - trial.outage_at > SILENT_S / 2
+        is_clear &= tier == QUIETER or not self._loses_unmarked_bursts(trial, now)
         is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
         if self.is_crowded and self._has_stopped(trial):
             self.count_afresh(trial, now)
@@ -696,6 +701,12 @@ class Trials(dict[int, Trial]):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
+
+    def _loses_unmarked_bursts(self, trial: Trial, now: float) -> bool:
+        """As outages take them. A late prober's marked probes can miss all of those for a second or two."""
+        found = self._screen.tables.suspicions[trial.node, LOUDER]
+        is_recent = now - found["at"] < SILENT_S and now - trial.staged_at < ACTIVE_S
+        return bool(trial.is_strong and not trial.is_congested and is_recent and found["excess"] > BURST_EXCESS)
 
     def _is_due_second_count(self, trial: Trial) -> bool:
         """Both the screen and its own first losses pointed to it. Its count may span a gap between two outages, or one
