@@ -14,7 +14,7 @@ from hopsight.localizer.coverage.healthy import is_bounded
 from hopsight.plan.rates import BUSY_KEPT_SHARE
 from hopsight.plan.rounds import BOOST, NICS, SEGMENT, SWITCHES, Avoided, Plan, segment
 from hopsight.prober.boosts import Boosts, crossings_of
-from hopsight.topology.graph import BOUNCE
+from hopsight.topology.graph import BOUNCE, UPPER, ports_of
 
 BUSY, TOR, ROUND_S = {"pods": 5, "tors_per_pod": 40}, "tor-0-0", 0.125
 LOST_TO_HOST = segment(NICS, 0, 1, marked=False, large=True)
@@ -129,13 +129,16 @@ def test_a_boost_counts_as_soon_as_it_is_told_of_as_its_loss_does(new_bench):
     assert passes(bench)
 
 
-@pytest.mark.parametrize(("spared", "is_healthy"), [((0,), True), ((0, 1), True), ((0, 2), False)])
+@pytest.mark.parametrize(("of_one_chip", "is_healthy"), [(1, True), (2, False)])
 def test_a_spine_stays_healthy_while_the_baseline_reaches_each_of_its_chips_by_most_borders(
-    new_bench, spared, is_healthy
+    new_bench, of_one_chip, is_healthy
 ):
     """Each of its two chips has four of the eight borders."""
     bench = new_bench(borders=8)
     for _ in bench.rounds(10):
         bench.report_unmarked(bench.unmarked(2000), np.full((16, bench.site.classes, 2), 2000.0))
+    graph = bench.site.graph
+    ports = [port for port in ports_of(graph, bench.number["spine-0-0"], UPPER) if graph.chip[port] == 0]
+    spared = tuple(graph.peer[ports[:of_one_chip]].tolist())
     view = bench.watch.surveyor.report([], [], {}, Avoided(spared=spared), bench.now)
     assert (view.reasons[bench.number["spine-0-0"]] == Reason.watched) == is_healthy

@@ -179,6 +179,17 @@ def test_a_busy_prober_is_free_for_other_work_while_its_marked_probes_leave(site
     assert counters["probes_sent"] == len(wire.home) == 20
 
 
+def test_a_slice_that_is_late_is_still_spread_out_so_that_it_meets_outages(site):
+    flights, sent = round_of(site, [segment(RACKS, 0, 400, every=1)], 1)
+    times: list[float] = []
+    outlet = Outlet(
+        Writer(site, 0), flights.ring.rows, lambda lot: not times.extend(lot.trains["arrived_at"]), lambda: 100.25
+    )
+    outlet.send_in_background(Slice([sent], 0, 100.0)).result()
+    assert min(times) == 100.25 and 0.006 < np.ptp(times) < 0.008
+    assert outlet.late_steps[0] == 1000 > outlet.late_steps[-1]
+
+
 @pytest.mark.parametrize("length", [0, 1, 31, 32, 33, 1452, 1479, 65535])
 def test_the_checksums_sum_is_the_plain_one(length):
     for data in (np.random.default_rng(length).integers(256, size=length + 3), np.full(length + 3, 255)):

@@ -22,7 +22,7 @@ from hopsight.localizer.fence import CellLedgerClient, Tenure
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
 from hopsight.localizer.seat import LEARNING_S, Seat, SeatLedgerClient
-from hopsight.localizer.tuning import PASS_S, PUBLISH_S
+from hopsight.localizer.tuning import PASS_S, PUBLISH_S, STANDBY_PASS_S
 from hopsight.plan.site import Site
 
 FIRST_REST_S, LONGEST_REST_S = 0.05, 5.0  # from the sixth error in a row, long enough for a standby to take over
@@ -80,7 +80,7 @@ class LocalizerNode:
         self._holders = Holders(peers, len(site.cells))
         self._share = Share(peers, self._holders, len(site.cells))
         self._gather_s = PASS_S * site.batching * (len(site.cells) > 1)  # a cell's messages wait so long for company
-        self._standby_gather_s = self._gather_s * site.batching
+        self._standby_gather_s = STANDBY_PASS_S[-1] if site.batching > 1 else self._gather_s
         self._now = -math.inf
         self.counters: Counter[str] = Counter()
         self.cells: dict[int, HeldCell] = {}

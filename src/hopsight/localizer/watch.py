@@ -47,7 +47,7 @@ class Watch:
         if self._period != int(now / RECENT_S):
             self._period = int(now / RECENT_S)
             self._sum_up(now)
-        if is_review := now - self._reviewed_at >= REVIEW_S:
+        if is_review := now - self._reviewed_at >= REVIEW_S * self._site.batching:
             self._reviewed_at = now
             self.evidence.review(now)
         self.trials.advance(now, is_review)

@@ -33,6 +33,7 @@ LOOPBACK_HEADROOM = 1.4  # chosen: at most, since switches may police loopbacks;
 KEPT_LARGE_SHARE = 0.75  # derived: a switch is healthy with two thirds of its large probes, and some hosts are off
 LEAST_LARGE_SHARE = 0.25  # chosen: with so many, bit errors at a ToR still drop one in 3 s on average
 BUSY_KEPT_SHARE = 0.7  # derived: the same from a busy prober, whose top-ups make up for those hosts
+LEAST_BUSY_SHARE = 0.67  # measured: with fewer, a slow second leaves its ToRs `partial`
 
 
 @dataclass(frozen=True)
@@ -163,6 +164,13 @@ def kept_at(rates: Rates, small: float, large: float, pace: float) -> tuple[floa
         return shed(small, large, rates.needed, pace)
     kept = pace * (small + large)
     return max(kept - large, 0.0), min(kept, large)
+
+
+def short_zigzags_kept(large_share: float) -> float:
+    """In a large fleet that keeps that share of its large probes: how much of the same share of its short zigzags.
+    Each costs as much as three probes to a rack, and no test for `healthy` lacks them. So most go before ToRs turn
+    `partial`."""
+    return float(np.interp(large_share, (LEAST_BUSY_SHARE, BUSY_KEPT_SHARE), (LEAST_LARGE_SHARE, 1)))
 
 
 def shed(small: float, large: float, needed: float, pace: float) -> tuple[float, float]:

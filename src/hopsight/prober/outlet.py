@@ -9,7 +9,7 @@ import numpy as np
 from hopsight.base.jit import hot
 from hopsight.plan.rounds import STEP_S
 from hopsight.prober.rows import Round
-from hopsight.prober.tuning import SLICE_STEPS
+from hopsight.prober.tuning import LEAST_SPREAD, SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.wire.rings import Room
 from hopsight.wire.trains import Packets, Refused
@@ -46,13 +46,17 @@ class Outlet:
         self._thread: ThreadPoolExecutor | None = None
         self.late_steps = np.zeros(SLICE_STEPS, np.uint16)  # by how many steps each step of the last slice left late
 
-    def send(self, work: Slice) -> Sent:
+    def send(self, work: Slice, least_spread: float = 0.0) -> Sent:
+        """However late the slice is, it takes the share `least_spread` of its time."""
+        began_at = self._now() if least_spread else -np.inf
         deadline, sent, failures, blind = min(each.deadline for each in work.rounds), 0, 0, 0
         self.late_steps[:] = 0
         for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at):
             if (now := self._now()) > deadline:  # it was paused
                 return Sent(sent, failures, False, self._now(), blind)
             due = packets.trains["arrived_at"].copy()
+            if began_at > work.due_at:
+                packets.trains["arrived_at"] = np.maximum(due, began_at + least_spread * (due - work.due_at))
             taken = self._send(Packets(packets.data, packets.trains, deadline))
             _note_lateness(packets.trains, due, float(work.due_at), float(now), self.late_steps)
             sent, failures, blind = sent + probes, failures + (not taken), blind + (taken is False)
@@ -62,7 +66,7 @@ class Outlet:
 
     def send_in_background(self, work: Slice) -> Future[Sent]:
         self._thread = self._thread or ThreadPoolExecutor(1, "sender")
-        return self._thread.submit(self.send, work)
+        return self._thread.submit(self.send, work, LEAST_SPREAD)
 
 
 @hot

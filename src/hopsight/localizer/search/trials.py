@@ -62,7 +62,7 @@ from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, WAYS, 
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 MASKED_ODDS = RARE_COST + 1.5  # chosen: sound gear that fits just as well as a fault already wins by RARE_COST
-BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, even as a standby
+BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, if in charge
 URGENT_REST_S = 0.2  # derived: in a large fleet, between two weighings of a suspect; orders change no faster
 PAGE_REST_S = 0.08  # chosen: the same for one that is likely to page, which are few; two follow-up rounds
 SWITCHES_PER_WEAK = 300  # chosen: there, for each trial at a time of a weaker suspicion, as of one server's cable
@@ -113,6 +113,7 @@ class Trials(dict[int, Trial]):
             order.sort(key=lambda trial: is_crowded or not _is_lapsing(trial, by_news[trial.node], now))
             order.sort(key=lambda trial: is_crowded and not trial.may_page and now - trial.weighed_at < ACTIVE_S)
         self._is_short, self._was_late = self._was_late, False
+        is_short_of_cpu = self.is_overloaded(now) or self.is_starved(now)
         for trial in order:
             if self.get(trial.node) is not trial:
                 continue
@@ -128,7 +129,7 @@ class Trials(dict[int, Trial]):
             rest_s = PAGE_REST_S if trial.may_page and trial.is_promising else rest_s
             if news < min(NEAR_PROOF, 2 * trial.weighed) and trial.is_promising:
                 rest_s = max(rest_s, IDLE_REST_S)
-            if now - self._behind_at < ACTIVE_S and news < ENOUGH and _has_paged(trial):
+            if is_short_of_cpu and news < ENOUGH and _has_paged(trial):
                 rest_s = ACTIVE_S / 2
             if is_crowded and news > trial.weighed and now - trial.weighed_at < rest_s:
                 continue  # nor is it cleared, by probes whose losses have not been weighed
