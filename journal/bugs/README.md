@@ -48,7 +48,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
-| [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
@@ -662,6 +661,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [W27](W27.md) | The checker forbade `down` for a black hole that takes everything | other | `lab/checks/test_checks.py` |
 | [W29](W29.md) | The checker demanded an all-clear for a part that no probe can cross | other | `lab/checks/test_checks.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
+| [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE3](WIRE3.md) | Near a prober's own switches, an alert may name a link for a whole switch, or the reverse | wrong answer | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE4](WIRE4.md) | A dead member of a bundle is paged as a slight black hole, or a full queue | wrong answer | `lab/sim/test_fabric_files.py` |
 | [X1](X1.md) | The localizer takes a minute for one second's work | crash or hang | `localizer/test_bounded_work.py` |

@@ -9,4 +9,6 @@
 
 **Cause.** Such a flow is last seen at the leaf, which may have hashed it to either ToR. The analyzer then takes it for no evidence, since a guess would name the sound one half of the time.
 
-**What a fix needs.** Repeats of that flow that are pinned to each ToR in turn.
+**What a fix needs.** Repeats of that flow that are pinned to each ToR in turn. A plan cannot pin a probe to a host.
+
+**Not built:** going by the share of flows that each ToR copies, as for [a bundle's member](WIRE1.md). A hole for a tenth of one ToR's flows would take about 10,000 runs at each analyzer, and one for 1% a million.

@@ -34,12 +34,16 @@ def _lab(folder: Path) -> Iterator["LabClient"]:
         raise BadInput(str(error)) from error
 
 
+NAMING_FIELDS = "switch", "peer", "rack", "host"  # a name is any text, such as 0102 or [a]
+
+
 def _field(text: str) -> tuple[str, object]:
     name, equals, value = text.partition("=")
     if not equals:
         raise BadInput(f"{text}: expected FIELD=VALUE")
     try:
-        return name, yaml.safe_load(value)
+        is_name = name in NAMING_FIELDS and not value.startswith(("'", '"'))
+        return name, value if is_name else yaml.safe_load(value)
     except (yaml.YAMLError, ValueError, LookupError, AttributeError):
         return name, value  # a glob, say
 

@@ -7,11 +7,11 @@ and only the routed probes that come down it tell the link's loss from what the 
 
 import numpy as np
 
-from hopsight.cluster.messages import PINNED, SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.cluster.messages import LARGE, PINNED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, ENTERING, LEAVING, RUNS, WAY
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, ENTERING, LEAVING, PROBES, RUNS, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, RANDOM
 from hopsight.localizer.tuning import ENOUGH, FEW, KNOWN_MARGIN, RIVAL_ODDS
@@ -45,6 +45,22 @@ def only_looped_uplink(known: Known, node: int) -> int:
     entering = places.of_port[ports, 0] + ENTERING
     routed = places.rates(entering, float(places.updated_at[entering].max()))[:, is_routed, RUNS].sum(axis=1)
     return int(ports[is_open][0]) if routed[~is_open].sum() > routed[is_open].sum() / FEW else NONE
+
+
+def spares_loopbacks(known: Known, fault: np.void, hops: np.ndarray, rows: np.ndarray) -> bool:
+    """For probes to a ToR's hosts that it seems to have eaten at those `hops`, all as they came down one link: whether
+    loopbacks like them come down that link too, and are spared. The link and the leaf would take both alike. `rows`
+    are all the losses since the first of them."""
+    places, port, cell = known.places, int(hops["ports"][-1, ENTERING]), int(hops["cell"][-1]) | PINNED
+    is_like = (fault["slot"], fault["mode"], fault["pattern"]) == (BY_WAY, EATEN, RANDOM)
+    if not is_like or not _is_tor(places.graph, int(fault["node"])) or port == NONE or places.is_bundle[port]:
+        return False
+    cells = [*{cell | LARGE, cell | int((hops["cell"] & LARGE).all())}]
+    looped = places.total[places.of_port[port, 0] + ENTERING, cells, PROBES].sum()
+    last = rows["path"][np.arange(len(rows)), rows["seen_at"]]
+    is_there = (last["ports"][:, LEAVING] == places.graph.far_port[port]) & np.isin(last["cell"], cells)
+    lost, is_on_one = rows["loss"]["events"] @ is_there, (hops["ports"][:, ENTERING] == port).all()
+    return bool(is_on_one and len(hops) >= 2 * FEW and looped * fault["rate"] > 2 * RIVAL_ODDS + 2 * FEW * lost)
 
 
 def spares_routed_probes(known: Known, fault: np.void, rows: np.ndarray) -> bool:

@@ -49,6 +49,7 @@ from hopsight.localizer.inference.last_uplink import (
     loses_alike_at_hosts,
     on_uplink,
     only_looped_uplink,
+    spares_loopbacks,
     spares_routed_probes,
 )
 from hopsight.localizer.inference.neighbours import (
@@ -350,6 +351,7 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     is_located &= (
         ~on_one
         | _are_replies_alone(evidence, weighing, own, events * on_one)
+        | _are_probes_alone(evidence, weighing, own, events * on_one)
         | _is_on_both_sides(evidence, weighing, events * on_one)
         | _were_eaten_as_they_turned(evidence, weighing, events * on_one)
     )
@@ -488,6 +490,15 @@ def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, 
     hop, since, logged = own[are_so][-1], rows["at"][are_so][0], evidence.log.since(0)
     shares = evidence.mirrors.shares
     return are_so & is_link_clear(evidence.known, shares, fault, hop, events[are_so].sum(), logged, since)
+
+
+def _are_probes_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, events: np.ndarray) -> np.ndarray:
+    """The same for the probes to its hosts that a ToR drops with their copies, where only one uplink carries them."""
+    rows, logged = weighing.rows, evidence.log.since(0)
+    if not (are_so := (events > 0) & (rows["loss"]["nic"] >= 0) & (own["way"] == DOWN)).any():
+        return np.asarray(are_so)
+    lately = logged[np.searchsorted(logged["at"], rows["at"][0] - RECENT_S) :]
+    return np.asarray(are_so & spares_loopbacks(evidence.known, weighing.fault, own[are_so], lately))
 
 
 def _is_on_both_sides(evidence: Evidence, weighing: Weighing, events: np.ndarray) -> bool:
