@@ -14,7 +14,7 @@ class Naming:
         """`ancestors` is from `graph.ancestry`."""
         self._site, self._ancestors = site, ancestors
         self._ports: dict[tuple, int] = {}  # by node and `Part.place`
-        self._servers: dict[tuple[int, ...], int] = {}
+        self._servers: dict[tuple[int, ...], int | None] = {}
 
     def of_link(self, node: int, port: int) -> dict[str, Any]:
         """The fields of a `Part` for that port's link, or for the whole switch if the port is NONE."""
@@ -51,7 +51,7 @@ class Naming:
             self._ports[key] = next(iter(self.ports_named(node, part)), NONE) if part.peer else NONE
         return self._ports[key]
 
-    def servers_of(self, node: int, parts: list[Part]) -> int:
+    def servers_of(self, node: int, parts: list[Part]) -> int | None:
         """Those whose traffic can cross any of them, each counted once."""
         graph, ports = self._site.graph, [self.port_of(node, part) for part in parts]
         lower_ends = {int(graph.peer[port]) if port != NONE and side_of(graph, port) else node for port in ports}
@@ -65,18 +65,18 @@ class Naming:
             return f"probing.classes no longer has DSCP {gone[0]}, which it was losing, and the other classes are clean"
         return None
 
-    def servers_below(self, *ends: int) -> int:
+    def servers_below(self, *ends: int) -> int | None:
         if ends not in self._servers:
             self._servers[ends] = self._count_servers(*ends)
         return self._servers[ends]
 
-    def _count_servers(self, *ends: int) -> int:
-        """Each end is a switch, or a NIC as in `Graph.peer`."""
+    def _count_servers(self, *ends: int) -> int | None:
+        """Each end is a switch, or a NIC as in `Graph.peer`. None if no probed host is below them."""
         site, folding = self._site, self._site.scope.folding
         fleet = folding.fleet if folding else site.fabric
-        tors, hosts = folding.node_of[fleet.nic_switch] if folding else fleet.nic_switch, fleet.nic_host
+        tors, hosts = folding.node_of[fleet.target_switch] if folding else fleet.target_switch, fleet.target_host
         is_below = np.isin(tors, ends)
         for end in (end for end in ends if end < site.fabric.first_tor):
             is_below |= np.unpackbits(self._ancestors[end].view(np.uint8), bitorder="little")[tors] > 0
         own = {site.name_of(end) for end in ends if end >= site.nodes}
-        return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or 1
+        return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or None

@@ -50,6 +50,13 @@ def test_quiet_loss_at_an_empty_racks_tor_is_paged() -> None:
     assert {(alert.switch, alert.severity) for alert in record.claims} == {("leaf5", "critical")}
 
 
+def test_a_black_hole_that_takes_the_copies_is_named_at_a_spine_below_a_probers_tor() -> None:
+    hole = {"at": 1, "kind": "blackhole", "switch": "spine1", "rate": 0.1, "direction": "down", "stage": "egress"}
+    assert {alert.switch for alert in run_on("prober-under-leaf", 4, hole | {"eats_mirror": True}, seed=2).alerts} == {
+        "spine1"
+    }
+
+
 def test_an_empty_rack_that_is_switched_off_pages_nobody_and_holds_up_no_other_page() -> None:
     link = {"at": 4, "kind": "loss", "switch": "spine1", "peer": "leaf2", "rate": 0.01}
     record = run_on("empty-rack", 8, {"at": 1, "kind": "switch_off", "switch": "leaf5"}, link)

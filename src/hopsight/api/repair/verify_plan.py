@@ -126,7 +126,7 @@ def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int]
             controls=controls,
             excused=excused if fabric.bond_mate[nic] == nic else 1.0,  # its other cable may have lost them all
         )
-    if is_switch and not nics:
+    if is_switch and fabric.number[places[0].switch] < fabric.first_tor:
         switch = places[0].switch
         add("across", switch, name=f"east-west through {switch}", controls=[add("bounce", switch)])
     return [*legs]

@@ -48,19 +48,31 @@ def only_looped_uplink(known: Known, node: int) -> int:
 
 
 def spares_loopbacks(known: Known, fault: np.void, hops: np.ndarray, rows: np.ndarray) -> bool:
-    """For probes to a ToR's hosts that it seems to have eaten at those `hops`, all as they came down one link: whether
-    loopbacks like them come down that link too, and are spared. The link and the leaf would take both alike. `rows`
-    are all the losses since the first of them."""
-    places, port, cell = known.places, int(hops["ports"][-1, ENTERING]), int(hops["cell"][-1]) | PINNED
-    is_like = (fault["slot"], fault["mode"], fault["pattern"]) == (BY_WAY, EATEN, RANDOM)
-    if not is_like or not _is_tor(places.graph, int(fault["node"])) or port == NONE or places.is_bundle[port]:
+    """For probes that a switch seems to have eaten on their way down at those `hops`, all as they came by one link:
+    whether loopbacks like them that come by that link and turn at the switch are spared. The link and its far end would
+    take both alike. `rows` are all the losses since the first of them."""
+    places, node, port = known.places, int(fault["node"]), int(hops["ports"][-1, ENTERING])
+    is_like, is_tor = (
+        (fault["slot"], fault["mode"], fault["pattern"]) == (BY_WAY, EATEN, RANDOM),
+        _is_tor(places.graph, node),
+    )
+    if (
+        not is_like
+        or port == NONE
+        or places.is_bundle[port]
+        or not (is_tor or len(ports_of(places.graph, node, UPPER)) == 1)
+    ):
         return False
-    cells = [*{cell | LARGE, cell | int((hops["cell"] & LARGE).all())}]
-    looped = places.total[places.of_port[port, 0] + ENTERING, cells, PROBES].sum()
-    last = rows["path"][np.arange(len(rows)), rows["seen_at"]]
-    is_there = (last["ports"][:, LEAVING] == places.graph.far_port[port]) & np.isin(last["cell"], cells)
-    lost, is_on_one = rows["loss"]["events"] @ is_there, (hops["ports"][:, ENTERING] == port).all()
-    return bool(is_on_one and len(hops) >= 2 * FEW and looped * fault["rate"] > 2 * RIVAL_ODDS + 2 * FEW * lost)
+    cell = int(hops["cell"][-1]) | PINNED
+    cells, place = (
+        [*{cell, cell | LARGE}],
+        places.of_port[port, 0] + ENTERING if is_tor else places.first[node] + WAY + BOUNCE,
+    )
+    ahead = rows["path"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
+    is_there = (ahead["ports"][:, ENTERING] == port) & (ahead["way"] == BOUNCE) & np.isin(ahead["cell"], cells)
+    expected, lost = places.total[place, cells, PROBES].sum() * fault["rate"], rows["loss"]["probes"] @ is_there
+    is_on_one = len(hops) >= 2 * FEW and (hops["ports"][:, ENTERING] == port).all()
+    return bool(is_on_one and expected > 2 * RIVAL_ODDS + 2 * FEW * lost)
 
 
 def spares_routed_probes(known: Known, fault: np.void, rows: np.ndarray) -> bool:

@@ -493,9 +493,9 @@ def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, 
 
 
 def _are_probes_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, events: np.ndarray) -> np.ndarray:
-    """The same for the probes to its hosts that a ToR drops with their copies, where only one uplink carries them."""
+    """The same for the probes that a switch drops on their way down with their copies, where one uplink brings all."""
     rows, logged = weighing.rows, evidence.log.since(0)
-    if not (are_so := (events > 0) & (rows["loss"]["nic"] >= 0) & (own["way"] == DOWN)).any():
+    if not (are_so := (events > 0) & (own["way"] == DOWN)).any():
         return np.asarray(are_so)
     lately = logged[np.searchsorted(logged["at"], rows["at"][0] - RECENT_S) :]
     return np.asarray(are_so & spares_loopbacks(evidence.known, weighing.fault, own[are_so], lately))
