@@ -41,10 +41,8 @@ class OrderBook:
         """Whether they may change what this prober does. Orders that do not fit the fabric are ignored."""
         before = self._standing.get(cell)
         is_news = before is None or before.has_lapsed or _differ(before.orders, orders)
-        if self._site.rates.is_busy:  # journal/bugs/SCALE1.md
-            orders = orders._replace(
-                boosts=pick(orders.boosts, np.argsort(orders.boosts["marked"] == 0, kind="stable"))
-            )
+        marked_first = np.argsort(orders.boosts["marked"] == 0, kind="stable")  # as in any plan
+        orders = orders._replace(boosts=pick(orders.boosts, marked_first))
         plans = Plan(0, orders.streams, avoided=orders.avoided), Plan(0, orders.boosts)
         if is_news and not all(plan.fits(self._site.fabric, self._site.graph) for plan in plans):
             return False
