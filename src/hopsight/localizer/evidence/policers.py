@@ -27,7 +27,7 @@ from hopsight.cluster.messages import (
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY, RUN_END, Mirrors
-from hopsight.localizer.evidence.places import PROBES, WAY, Places
+from hopsight.localizer.evidence.places import PROBES, RUNS, WAY, Places
 from hopsight.localizer.tuning import (
     FEW,
     LEAST_LIMITS,
@@ -45,6 +45,8 @@ from hopsight.topology.graph import BOUNCE, UP
 # What is policed: the loopbacks through a switch, its copies, and the replies of a ToR's hosts.
 LOOPBACKS, COPIES, REPLIES = range(3)
 TAILS, OTHERS = range(2)  # runs that lost their ends, and those that lost other probes
+LEAST_TAILS = 1.5  # chosen: with more between two reviews, a known policer is being overrun
+MOST_ECHO = 0.5  # chosen: what one cut run counts against a policer at the hop before
 
 
 class Policers:
@@ -64,6 +66,10 @@ class Policers:
         self._copies: dict[str, np.ndarray] = {}  # in each analyzer's last report
         self.met_at = np.full((3, site.nodes), -np.inf)  # when each policer was first met
         self._kept_up_at = np.full(site.nodes, now)  # when its mirror last missed few copies
+        self.dropping_at = np.full((3, site.nodes), -np.inf)  # when each known policer last cut runs short
+        self.are_any_known = False  # at switches, by the runs that they cut short: an outage takes whole ones too
+        self._takes_whole = np.zeros((3, site.nodes), bool)  # as noted, until that has set a limit
+        self._tails_before, self._looped_before = np.zeros((3, site.nodes)), np.zeros(site.nodes)  # at the last review
         self.overrun_at = -math.inf  # when the mirror of a switch that seems to lose much last was
 
     def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
@@ -81,10 +87,12 @@ class Policers:
     def note_policing(self, switch: int) -> None:
         """It takes whole runs, as one does that is far overrun."""
         self._lost[LOOPBACKS, switch, TAILS] = FEW + 2 * self._lost[LOOPBACKS, switch, OTHERS]
+        self._tails_before[LOOPBACKS, switch] = self._lost[LOOPBACKS, switch, TAILS]
+        self._takes_whole[LOOPBACKS, switch] = True
 
     def note_overrun(self, switch: int, now: float) -> None:
-        """For one that seems to lose much. The repeats of what it loses can so overrun its mirror that no run shows a
-        tail. If it passes many copies and misses more, it is taken to be policed: loud loss needs few probes anyway."""
+        """For a suspect. Its mirror can be so overrun, as by the repeats of what it loses, that no run shows a tail.
+        If it passes many copies and misses more, it is taken to be policed."""
         if self._mirrors.shares[switch, :, ANY_COPY].min() < 1 / 2:
             return
         if (passing := self._passing(np.array([switch]), now)[COPIES, 0]) <= LEAST_LIMITS[COPIES]:
@@ -117,12 +125,19 @@ class Policers:
         tallies[:, [DUE, MISSED, FOR_LARGE + DUE, FOR_LARGE + MISSED]] = 0
         self.limits[now - self.policed_at > LIMIT_S] = np.inf
         lost[COPIES, now - self.met_at[COPIES] < 2 * RECENT_S, TAILS] = 0  # these were sent before its limit was known
+        is_cutting = lost[..., TAILS] - self._tails_before > LEAST_TAILS
         is_policing = (lost[..., TAILS] > FEW - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
         is_policing[:, len(self._site.fabric) :] = False  # a run that left no copy was not policed by its prober
         self.met_at[is_policing & np.isinf(self.limits)] = now
         if is_policing.any() or np.isfinite(self.limits).any():
             self._adjust(is_policing, seconds, now)
             lost[is_policing, TAILS] = 0
+        is_cutting &= np.isfinite(self.limits)
+        may_be_outage = self._takes_whole & (self.dropping_at < now - LIMIT_S)
+        self.dropping_at[is_cutting | (is_policing & ~may_be_outage)] = now
+        self._takes_whole &= ~is_policing
+        self.are_any_known = bool((np.isfinite(self.limits) & np.isfinite(self.dropping_at))[:REPLIES].any())
+        self._bound_loopbacks(np.flatnonzero(is_cutting[LOOPBACKS]), max(seconds, RECENT_S / FEW))
         # It is first met long before the analyzers next report their copies, and is overrun until new orders are sent.
         copied, is_new = (due - missed) / max(seconds, RECENT_S / FEW), now - self.met_at[COPIES] < RECENT_S
         self.limits[COPIES, is_new] = np.maximum(self.limits[COPIES], LIMIT_SHARE * copied)[is_new]
@@ -134,6 +149,14 @@ class Policers:
             self.limits[COPIES, full] = np.minimum(self.limits[COPIES, full], passing)
         lost *= math.exp(-seconds / SILENT_S)
         tallies[:, LOOPED] *= math.exp(-seconds / RECENT_S)
+        self._tails_before[:], self._looped_before[:] = lost[..., TAILS], tallies[:, LOOPED]
+
+    def _bound_loopbacks(self, overrun: np.ndarray, seconds: float) -> None:
+        """Those switches pass no more than the marked loopbacks that they just did, and all of the baseline's."""
+        marked = (self._mirrors.tallies[overrun, LOOPED] - self._looped_before[overrun]) / seconds
+        most = np.maximum(marked + self._baselines.looped[overrun], LEAST_LIMITS[LOOPBACKS] / LIMIT_SHARE)
+        self._most[LOOPBACKS, overrun] = np.minimum(self._most[LOOPBACKS, overrun], most)
+        self.limits[LOOPBACKS, overrun] = np.minimum(self.limits[LOOPBACKS, overrun], LIMIT_SHARE * most)
 
     def _adjust(self, is_policing: np.ndarray, seconds: float, now: float) -> None:
         """The most that has passed is a bound from below. A limit grows only as far as a little over that."""
@@ -155,9 +178,10 @@ class Policers:
     def _passing(self, nodes: np.ndarray, now: float) -> np.ndarray:
         site, places, passing = self._site, self._places, np.zeros((len(self.limits), len(nodes)))
         is_pinned = np.arange(SORTS * site.classes) & PINNED > 0
-        looped = places.rates(places.first[nodes], now)[:, is_pinned, PROBES].sum(axis=1)
+        runs = places.rates(places.first[nodes], now)[:, is_pinned, RUNS].sum(axis=1)
         passed = self._mirrors.tallies[nodes, LOOPED] / RECENT_S
-        passing[LOOPBACKS] = passed + self._baselines.looped[nodes] * passed / (looped + 1)
+        # The baseline's come singly, so each has as good a chance as the first of a run.
+        passing[LOOPBACKS] = passed + self._baselines.looped[nodes] * np.minimum(passed / (runs + 1), 1)
         is_switch = nodes < len(site.fabric)
         passing[COPIES, is_switch] = sum(copies[nodes[is_switch]] for copies in self._copies.values()) / HEALTH_S
         passing[REPLIES] = places.rates(places.first[nodes] + WAY + UP, now)[:, ~is_pinned, PROBES].sum(axis=1)
@@ -184,3 +208,7 @@ def _count(lost, shares, rows):
         # loopback turns for home a limit does good anyway: whichever switch polices it gets fewer.
         counts[TAILS] += loss["flags"] & TAIL != 0 and (is_told or last["way"] == BOUNCE)
         counts[OTHERS] += loss["flags"] & SCATTERED != 0
+        if loss["flags"] & TAIL and loss["nic"] < 0 and row["seen_at"] > 1:
+            # Some of so many lack their last copy, and seem to have been cut short a hop sooner.
+            unseen = loss["probes"] * shares[last["node"], 0, ANY_COPY]
+            lost[LOOPBACKS, row["path"][row["seen_at"] - 1]["node"], OTHERS] += min(unseen, MOST_ECHO)

@@ -8,13 +8,13 @@ from collections.abc import Iterator
 import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
-from hopsight.cluster.messages import SCATTERED
+from hopsight.cluster.messages import CORRUPTED, SCATTERED
 from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.evidence.links import State, may_be_shut_out, worst_link
 from hopsight.localizer.evidence.losses import NEAR_HOPS, heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS
-from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, STRAY_SHAPE
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, RECENT_S, STRAY_SHAPE
 from hopsight.topology.graph import NONE, width
 
 FEWER_OF_A_KIND = 20, 10, 5, 2, 1
@@ -24,13 +24,14 @@ LEAST_RIVAL_SHARE = 0.25  # chosen: a far rival that could have had fewer of a s
 
 def rows_near(known: Known, node: int, logged: np.ndarray) -> np.ndarray:
     """At most ENOUGH of each kind from each switch; each then stands for several."""
-    return [*samples_near(known, node, logged)][-1]
+    return [*samples_near(known, node, logged, np.full(len(known.faults), -np.inf))][-1]
 
 
-def samples_near(known: Known, node: int, logged: np.ndarray) -> Iterator[np.ndarray]:
+def samples_near(known: Known, node: int, logged: np.ndarray, overrun_at: np.ndarray) -> Iterator[np.ndarray]:
     """Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
-    enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last."""
-    picked, kinds, is_beside = _pick(known, node, logged)
+    enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last.
+    `overrun_at` is when each node's policer of IP-in-IP last was."""
+    picked, kinds, is_beside = _pick(known, node, logged, overrun_at)
     # In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those.
     most = np.where(kinds & 2, ENOUGH, 2 if len(known.faults) > LARGE_FLEET else ENOUGH)
     sample = _sample(picked, kinds, most)
@@ -111,8 +112,20 @@ def _rival_places(places, node, rows):
     return near
 
 
+@inner
+def _may_be_policed(row, overrun_at):
+    """Loopbacks that were on their way through a policer while it was overrun are no evidence against any switch.
+    They would outnumber a quiet fault's losses, and take most of the work."""
+    if row["loss"]["nic"] >= 0 or row["loss"]["flags"] & (SCATTERED | CORRUPTED):
+        return False
+    is_so = False
+    for hop in row["path"][row["seen_at"] : row["hops"]]:
+        is_so |= row["sent_by"] < overrun_at[hop["node"]] + RECENT_S / 2
+    return is_so
+
+
 @kernel
-def _pick(known, node, rows):
+def _pick(known, node, rows, overrun_at):
     places, numbers, kinds, is_beside = known.places, [0][:0], [0][:0], [0][:0]
     near = _rival_places(places, node, rows)
     # A large fleet has many known faults at once. Their losses support no rival, and would be most of the work.
@@ -124,7 +137,7 @@ def _pick(known, node, rows):
                 is_wanted |= place in near
         if not is_wanted or known_rate(known, row, node) > (LOUD if may_be_at(row, node) else most_known):
             continue
-        if last["node"] == node and _may_have_gone_to_dead(known, row):
+        if (last["node"] == node and _may_have_gone_to_dead(known, row)) or _may_be_policed(row, overrun_at):
             continue
         row["is_deniable"] = may_be_shut_out(known.links, row)
         row["is_on_dead_link"] = (

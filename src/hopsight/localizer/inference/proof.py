@@ -606,11 +606,20 @@ def _is_like_a_policer(losses: np.ndarray) -> bool:
 
 
 def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
-    """At the switches that last copied those losses, or at its own; or, if only loopbacks are lost, at its
-    neighbours."""
-    if weighing.fault["mode"] == EATEN and _drops_copied_ones_too(evidence, weighing):
+    """Policers below a switch cannot have taken what it ate from above, so enough of those losses may do alone."""
+    is_eaten, is_sure = weighing.fault["mode"] == EATEN, weighing.shares > SURE
+    if is_eaten and _drops_copied_ones_too(evidence, weighing):
         return True
-    rows = take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
+    samples = [take(weighing.rows, is_sure)]
+    if is_eaten and evidence.policers.are_any_known:
+        ways = weighing.rows["path"]["way"][np.arange(len(is_sure)), weighing.hops]
+        from_above = take(weighing.rows, is_sure & (ways >> 1 == UPPER))
+        samples += [from_above] * bool(from_above["loss"]["events"].sum() > ENOUGH)
+    return all(_may_be_policed_at(evidence, weighing, rows, now) for rows in samples)
+
+
+def _may_be_policed_at(evidence: Evidence, weighing: Weighing, rows: np.ndarray, now: float) -> bool:
+    """At the switches that last copied those losses; or, if only loopbacks are lost, at its neighbours."""
     nodes, events = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]], rows["loss"]["events"]
     is_limited = np.isfinite(evidence.policers.limits[LOOPBACKS])
     graph = evidence.site.graph

@@ -17,10 +17,19 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
-from hopsight.localizer.inference.patterns import QUEUE
-from hopsight.localizer.search.room import LEAST_LOOPED, ZIGZAG_VISITS, Room
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
+from hopsight.localizer.search.room import LEAST_LOOPED, Room
 from hopsight.localizer.search.screen import Screen
-from hopsight.localizer.search.streams import CROSSING, DETOUR, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
+from hopsight.localizer.search.streams import (
+    CROSSING,
+    DETOUR,
+    ROUTED,
+    SHORT_RUN,
+    ZIGZAG,
+    ZIGZAG_VISITS,
+    Stream,
+    Streams,
+)
 from hopsight.localizer.search.top_ups import TopUps
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
@@ -31,6 +40,7 @@ from hopsight.topology.graph import DOWN, NONE, ports_of
 from hopsight.topology.routes import DETOUR_VISITS
 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
+NEAR_PAGE_SHARE = 0.8  # chosen: of what is then left there, for the suspects that have lost marked probes
 # In a large fleet the trials that are likely to page are served first, and apart from all other needs.
 NEW_PAGE_RATE = 1.5 * FULL_RATE  # measured: for each; more would mostly arrive after its proof
 MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
@@ -75,6 +85,10 @@ class Dispatcher:
         watched = self._top_ups.others(watched)
         watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
         given = self._give(watches, STEADY_SHARE / 2, self._left / FEW)
+        if self._evidence.policers.are_any_known:
+            first = [stream for node in [*urgent] if _is_near_page(self._trials[node]) for stream in urgent.pop(node)]
+            others = [stream for each in urgent.values() for stream in each]
+            self._give(first, NEAR_PAGE_SHARE, NEAR_PAGE_SHARE * self._left, others)
         self._give_by_need(urgent, fade)
         self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
         rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
@@ -221,6 +235,12 @@ class Dispatcher:
                 (nodes if rate > LOUD else spared).add(node)
         self.avoided = Avoided(*(tuple(sorted(numbers)) for numbers in (ports, nodes, spared - nodes)))
         return self.avoided
+
+
+def _is_near_page(trial: Trial) -> bool:
+    """Any switch beside a loud fault seems to have outages, so those earn no place in front."""
+    is_losing = trial.lead is not None and trial.is_promising and trial.lead["pattern"] != OUTAGE
+    return bool(is_losing and trial.may_page and not trial.is_explained)
 
 
 def _claim(trial: Trial) -> float:

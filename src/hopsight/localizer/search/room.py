@@ -8,12 +8,11 @@ import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
-from hopsight.localizer.search.streams import CROSSING, ROUTED, ZIGZAG, Stream
+from hopsight.localizer.search.streams import CROSSING, ROUTED, ZIGZAG, ZIGZAG_VISITS, Stream
 from hopsight.localizer.tuning import LIMIT_SHARE, WATCH_RATE
-from hopsight.topology.fabric import EGRESS_ALL
+from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.topology.graph import LOWER, UPPER, ports_of
 
-ZIGZAG_VISITS = 4
 LEAST_LOOPED = WATCH_RATE / 2  # chosen: loopbacks go round a switch that lets fewer through, and leave its limit alone
 GUEST_SHARE = 0.15  # chosen: few cells have trials that cross one switch at a time
 ROUNDS = 3  # in each, what one stream cannot use goes to the others
@@ -25,7 +24,8 @@ class Room:
     def __init__(self, evidence: Evidence) -> None:
         site, self._evidence, self._graph = evidence.site, evidence, evidence.site.graph
         self._copies = np.append(1 + (site.fabric.egress == EGRESS_ALL), np.ones(site.nodes - len(site.fabric)))
-        self._copies[site.fabric.first_tor :] = 1.5
+        self._copies_to_hosts, tors = np.zeros(site.nodes), slice(site.fabric.first_tor, len(site.fabric))
+        self._copies_to_hosts[tors] = site.fabric.egress[tors] == EGRESS_EDGE  # one more, of a routed probe
         own = weakref.proxy(self)  # a cycle would keep the evidence long after it was dropped
         self._above = lru_cache(4096)(partial(Room._spread_up, own))
         self._visits = lru_cache(4096)(partial(Room._count_visits, own))
@@ -85,8 +85,8 @@ class Room:
         nodes, visits, size = nodes[self._is_limited[nodes]], visits[self._is_limited[nodes]], len(self._is_limited)
         levels = self._graph.level
         is_near = (abs(levels[nodes] - levels[node]) <= (kind != ROUTED)) & (levels[node] >= 0)
-        matters = is_near | self._is_suspect[nodes]
-        slots, loads = [COPIES * size + nodes[matters]], [visits[matters]]
+        matters, copies = is_near | self._is_suspect[nodes], visits + self._copies_to_hosts[nodes] * (kind == ROUTED)
+        slots, loads = [COPIES * size + nodes[matters]], [copies[matters]]
         slots.append(np.array([REPLIES * size + node]) if kind == ROUTED else LOOPBACKS * size + nodes)
         loads.append(np.ones(1) if kind == ROUTED else visits)
         is_finite = np.isfinite(self._left.ravel()[all_slots := np.concatenate(slots)])

@@ -10,12 +10,13 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel, signed
-from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
+from hopsight.cluster.messages import CORRUPTED, HELD, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, TAIL, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.links import worst_link
-from hopsight.localizer.evidence.losses import is_placed, weight_of
+from hopsight.localizer.evidence.losses import HOST, is_placed, weight_of
 from hopsight.localizer.evidence.places import PROBES
+from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.tuning import (
     BACKGROUND,
@@ -47,6 +48,7 @@ MOST_TOR_NOISE = SOUGHT[LOUDER] / FEW
 LONGER_MEMORY = 6  # measured: a large fleet has many noisy racks, so it measures noise over this many times the losses
 BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
 LONGEST_BATCH_S = 0.6  # derived: after a longer tick a localizer counts as stalled
+POLICED_S = 1.0  # derived: two baseline rounds; an unmarked loss is told of up to so long after it was sent
 # A test of small probes is for either size. `at_probes` is how many there had been at its last loss; its `lost` and
 # `probed` are of the latest that may be noise: unmarked ones, and those that a full queue dropped. `gap` is the probes
 # between its last two losses. `spread` are the first odds again, with little for a loss at a port that keeps losing.
@@ -67,6 +69,7 @@ class Tables(NamedTuple):
     is_crowded: bool  # the fleet is large
     at_nics: np.ndarray  # for each NIC, its unmarked losses, fading with those of its rack
     is_tor: np.ndarray  # for each node
+    are_probes_scarce: bool = False  # as in `Screen`
 
 
 class Screen:
@@ -81,6 +84,11 @@ class Screen:
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
         self._read_at, self._batch_s = now, BATCH_S
+
+    @property
+    def are_probes_scarce(self) -> bool:
+        """Whether a needless suspect keeps another waiting: in a large fleet, and behind policers."""
+        return self.tables.is_crowded or self._evidence.policers.are_any_known
 
     def add(self, rows: np.ndarray, now: float) -> np.ndarray:
         """Returns which rows count against `healthy`. What a route's boost loses would make a suspect of every switch
@@ -103,7 +111,10 @@ class Screen:
             self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
         seconds = now - self._reviewed_at
         counted = is_steady & ~is_same_run & ~self._were_bound_for_unreachable(rows)
-        _add(self._evidence.known, self.tables, rows, counted, priors, seconds, self._batch_s, now, is_lead)
+        if self._evidence.policers.are_any_known:
+            counted &= ~self._may_be_policed(rows, now)
+        tables = self.tables._replace(are_probes_scarce=self.are_probes_scarce)
+        _add(self._evidence.known, tables, rows, counted, priors, seconds, self._batch_s, now, is_lead)
         for number in np.flatnonzero(is_lead)[: max(most_leads - len(self.leads), 0)].tolist():
             self.leads.append((losses[number].copy(), False))
             self._boosted[int(losses["key"][number])] = 0
@@ -120,6 +131,15 @@ class Screen:
         is_ahead = (rows["seen_at"][:, None] < hops) & (hops < rows["hops"][:, None])
         is_bound = (np.isin(rows["path"]["node"], self._evidence.unreachable) & is_ahead).any(axis=1)
         return np.asarray(is_bound & (rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED == 0))
+
+    def _may_be_policed(self, rows: np.ndarray, now: float) -> np.ndarray:
+        """The losses that a policer may have had while it was overrun. They would make suspects of all on their way."""
+        losses, path, is_looped = rows["loss"], rows["path"], rows["loss"]["nic"][:, None] < 0
+        is_unplaced = (losses["flags"] & UNMARKED > 0)[:, None] & (np.arange(path.shape[1]) < rows["hops"][:, None])
+        weights = np.where(is_looped, path["weights"].max(axis=2), path["weights"][..., HOST])
+        dropping_at = self._evidence.policers.dropping_at[np.where(is_looped, LOOPBACKS, REPLIES), path["node"]]
+        is_there = (dropping_at > now - POLICED_S) & (is_unplaced | (weights > 0.5))
+        return np.asarray((losses["flags"] & (SCATTERED | CORRUPTED) == 0) & is_there.any(axis=1))
 
     def _odds_of_routes(self, losses: np.ndarray) -> np.ndarray:
         """For each loss. A marked boost's shows where a route loses what its unmarked boost did, so that evidence is
@@ -253,9 +273,9 @@ def _weight_at(row, node):
 @inner
 def _suspected(known, tables, node):
     """The loss that it may turn out to have. A fault is proved on the way and class that were tried, and often takes
-    others too. In a large fleet what it takes there would make suspects of its whole pod, for as long as it lasts."""
+    others too. What it takes there would make suspects of its whole pod, for as long as it lasts."""
     fault = known.faults[node]
-    may_be_wider = tables.is_crowded and fault["port"] == NONE and fault["pattern"] != QUEUE
+    may_be_wider = tables.are_probes_scarce and fault["port"] == NONE and fault["pattern"] != QUEUE
     return max(tables.suspected[node], min(fault["rate"], SOUGHT[LOUDER]) * may_be_wider)
 
 
@@ -333,7 +353,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                         test, others = tables.tests[node, way, traffic, size], noise + causes
                         if not turn:
                             its_loss = _suspected(known, tables, node)
-                            own = _weight_at(row, node) if tables.is_crowded and its_loss else weight
+                            own = _weight_at(row, node) if tables.are_probes_scarce and its_loss else weight
                             others += max(suspected - own * its_loss, 0)
                             share = _share(test, gap) if known.places.graph.level[node] < lowest else 1.0
                             test["odds"][tier] += share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)

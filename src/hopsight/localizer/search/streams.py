@@ -13,7 +13,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.places import BY_WAY
+from hopsight.localizer.evidence.places import BY_WAY, PROBES, WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.elsewhere import ports_of_part
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
@@ -43,6 +43,7 @@ from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER
 # it by way of a switch above, over that one's port.
 ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR = range(5)
 FIRST_DOSE_S = 0.45  # derived: at the full rate, the probes that clear a strong suspect or all but prove its fault
+ZIGZAG_VISITS = 4
 SHORT_RUN = 2  # an outage takes a run of any length as one, so it is found by many short ones
 
 
@@ -170,8 +171,11 @@ class Streams:
 
     def _may_be_at_top(self, trial: Trial) -> bool:
         """Loss on one way through a switch may be at its ports towards the probers. Loopbacks that turn there show
-        that with a third of the copies."""
+        that with a third of the copies, and are sent until they would have."""
         if trial.lead is None or not trial.is_promising or not self._is_policed(trial.node):
+            return False
+        turned = self._evidence.places.own(trial.node)[WAY + BOUNCE, trial.aim.cell | PINNED | LARGE, PROBES]
+        if turned * trial.lead["rate"] > CLEAR_ODDS:
             return False
         return trial.lead["slot"] == BY_WAY and trial.aim.way in (DOWN, UP) and self._can_loop(trial.node)
 
@@ -289,7 +293,10 @@ class Streams:
             streams.append(self._aimed(rival, Aim(BOUNCE, aim.cell | PINNED), rate, run))
         if aim.side != NONE and aim.port == NONE:
             lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
-            if self._is_policed(node) and (beside := self._round(node, lower, aim.cell, rate, run)):
+            # Once it has lost enough, only controls add to its odds. A zigzag is as good as several of these.
+            has_enough = trial.wait is Wait.rival and trial.lead is not None and trial.lead["events"] > ENOUGH / 2
+            round_rate = rate * (ZIGZAG_VISITS if has_enough else 1)
+            if self._is_policed(node) and (beside := self._round(node, lower, aim.cell, round_rate, run)):
                 streams += beside
             elif lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))

@@ -15,8 +15,8 @@ from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
-from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
-from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
+from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_PORT, BY_SIDE, LEAVING, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.dead_twin import weigh_as_dead
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
@@ -150,8 +150,10 @@ class Trials(dict[int, Trial]):
         if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
             self._drop_bystanders(NONE)
         self._blocked = blocked
-        if is_crowded and is_review:
+        if is_review and self._screen.are_probes_scarce:
             self._forget_blocked_links()
+            if (self._evidence.policers.met_at[[LOOPBACKS, REPLIES]] == now).any():
+                self._drop_bystanders(NONE)
         self._open_new(now)
 
     def _forget_blocked_links(self) -> None:
@@ -312,7 +314,7 @@ class Trials(dict[int, Trial]):
         work -= PER_WEIGHING + PER_LOGGED * len(logged := evidence.log.since(trial.first_row))
         if trial.worked_on is not None and not self._leads_to_work(trial.worked_on):
             trial.worked_on = None
-        for rows in samples_near(evidence.known, node, logged):
+        for rows in samples_near(evidence.known, node, logged, evidence.policers.dropping_at[LOOPBACKS]):
             if trial.worked_on is not None:  # or they would keep its own fault's alert open
                 rows = take(rows, np.flatnonzero(~could_lose(evidence.places, trial.worked_on, rows)))
             if trial.aside is not None:
@@ -323,12 +325,13 @@ class Trials(dict[int, Trial]):
             weighing = weigh_as_dead(evidence, node, rows, work) or self._fault_or_congestion(trial, rows, work)
             if not weighing or weighing.margin <= 0:
                 break
-        if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
+        if weighing and self._shows_policer(weighing):
             evidence.policers.note_policing(weighing.rival)
         if weighing and trial.fault is None and (_is_past_burst(weighing, now) or trial.has_fallen(weighing.fault)):
             self._aim_afresh(trial, now)
             return
-        if weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2:
+        is_loud = weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2
+        if is_loud or (weighing and evidence.policers.are_any_known and is_promising(weighing.fault)):
             evidence.policers.note_overrun(node, now)
         may_be_links = False
         if weighing and weighing.margin > 0 and node not in evidence.lifeless:
@@ -385,6 +388,14 @@ class Trials(dict[int, Trial]):
             and not NONE != second.fault["port"] == trial.fault["port"]
         ):
             self._pursue(trial, second, now)
+
+    def _shows_policer(self, weighing: Weighing) -> bool:
+        """One takes loopbacks whichever port they are to leave by. Beside other limits, one that is supposed for a
+        bad link would leave too few probes to prove that link."""
+        fault = weighing.fault
+        is_one_link = fault["slot"] == BY_PORT + LEAVING and fault["precise"] > PRECISE_ODDS
+        is_likeliest = weighing.is_policer and weighing.margin < 0 and fault["events"] > ENOUGH / 2
+        return bool(is_likeliest and not (is_one_link and self._evidence.policers.are_any_known))
 
     def _leads_to_work(self, fault: np.void) -> bool:
         graph = self._site.graph
@@ -569,7 +580,8 @@ class Trials(dict[int, Trial]):
         if is_new:
             self._evidence.flows.count_afresh(trial.node, now)
             self._reopen_links_beside(trial.node, now)
-        if is_new and self.is_crowded and fault["pattern"] != QUEUE and fault["rate"] > SOUGHT[LOUDER] / 2:
+        has_made_suspects = is_new and fault["pattern"] != QUEUE and fault["rate"] > SOUGHT[LOUDER] / 2
+        if has_made_suspects and self._screen.are_probes_scarce:
             self._withdraw_suspects_beside(trial.node)
         self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
         is_settled = is_sure and is_precise and may_rest
@@ -629,8 +641,8 @@ class Trials(dict[int, Trial]):
                 trial.move(Stage.proved, now)
 
     def _withdraw_suspects_beside(self, node: int) -> None:
-        """Until its fault was proved, its losses counted against its pod's leaves, and the ToRs on its loopbacks. In a
-        large fleet their trials would take the probes of new faults. One that is faulty too is soon suspected again."""
+        """Until its fault was proved, its losses counted against its pod's leaves, and the ToRs on its loopbacks.
+        Their trials would take the scarce probes of new faults. One that is faulty too is soon suspected again."""
         area = np.flatnonzero(np.equal(self.area_of[: len(self._site.fabric)], self.area_of[node]))
         losing = [other for other, trial in self.items() if trial.is_promising or trial.fault is not None]
         self._screen.forget_loopbacks(np.setdiff1d(area, losing))
@@ -666,10 +678,11 @@ class Trials(dict[int, Trial]):
         is_clear &= tier == QUIETER or now - trial.outage_at > SILENT_S / 2
         is_clear &= tier == QUIETER or not self._loses_unmarked_bursts(trial, now)
         is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
-        if self.is_crowded and self._has_stopped(trial):
+        if self._screen.are_probes_scarce and self._has_stopped(trial):
             self.count_afresh(trial, now)
             return
         is_again = now - self._cleared_at[node, tier] < 2 * ACTIVE_S and tier == LOUDER
+        may_lack_probes = trial.is_strong if self.is_crowded else self._screen.are_probes_scarce
         if trial.stage is Stage.lingering and now - trial.staged_at > ACTIVE_S:
             self._cleared_at[node, tier] = -math.inf
             self.end(node)
@@ -684,7 +697,7 @@ class Trials(dict[int, Trial]):
             self._cleared_at[node, QUIETER] = now + QUIET_S
             self._had_queue.add(node)
             self.end(node)
-        elif is_stale and trial.is_strong and tier == LOUDER and not (odds < -CLEAR_ODDS or trial.is_promising):
+        elif is_stale and may_lack_probes and tier == LOUDER and not (odds < -CLEAR_ODDS or trial.is_promising):
             self.end(node)  # it has had too few probes to be cleared, so the screen keeps its odds
         elif is_clear or (is_stale and not trial.is_doubted):
             self._screen.clear(node, tier)
@@ -732,11 +745,14 @@ class Trials(dict[int, Trial]):
             trial.aim = Aim(*likeliest)
 
     def _is_withdrawn(self, trial: Trial) -> bool:
-        """A link that is shut makes suspects of a dozen switches, until it is known. In a large fleet they would keep
-        others waiting for seconds. None is cleared by this, so the screen may suspect it again at once."""
+        """A link that is shut makes suspects of a dozen switches, until it is known. Where probes are scarce they
+        would keep others waiting for seconds. None is cleared by this, so the screen may suspect it again at once."""
         is_idle = trial.stage is Stage.suspect and not trial.is_promising and not trial.is_screened
         is_idle &= trial.aim.port == NONE and not self._evidence.is_missed[trial.node]
-        return self.is_crowded and is_idle and trial.was_screened and self._screen.has_withdrawn(trial.node)
+        if not self.is_crowded:  # behind a policer, the losses that it has counted would take seconds to find again
+            has_lost = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] == RANDOM
+            is_idle &= self._screen.are_probes_scarce and not has_lost
+        return is_idle and trial.was_screened and self._screen.has_withdrawn(trial.node)
 
     def _is_everyday_congestion(self, trial: Trial) -> bool:
         """A large fleet has a hundred racks whose full queues are due no alert, and they would take all its marked
