@@ -19,6 +19,7 @@ REVIEW_S = 0.05  # chosen: a change of version takes three of these
 KEPT_S = 10.0  # derived: after a prober has left a version, its last round is looked at for 8 s
 LEAST_REST_S, LONGEST_REST_S = 0.5, 10.0  # chosen: between one change and the choice of the next
 REST_PER_PREPARING = 4  # chosen: so that preparing takes at most a fifth of any node's time
+LONGEST_WAIT_S = 5.0  # chosen: after its start, for the others to fetch a prober's version. It then probes anyway
 ROLES = PROBER, ANALYZER, LOCALIZER
 
 log = structlog.get_logger()
@@ -33,7 +34,7 @@ class Rollout:
         self._needed_at: dict[int, float] = {}
         self._announced: object = None
         self._reviewed_at = self._announced_at = self._chosen_at = self._rests_until = -math.inf
-        self._preparing_s, self._awaited = 0.0, list[str]()
+        self._preparing_s, self._awaited, self._began_at = 0.0, list[str](), math.inf
 
     def tick(self, received: list[tuple[str, tuple]], applied: int, now: float) -> None:
         """`applied` is the fingerprint of the version that the cluster is to run; 0 if that is not of this base."""
@@ -53,7 +54,7 @@ class Rollout:
         versions.is_settled = len(probers) == len(live) and all(said.current in versions.held for said in probers)
         followed = versions.held.get(first.current, versions.current) if first else versions.current
         if self._role == PROBER:
-            versions.agreed = self._agreed(now) or followed
+            versions.agreed, versions.is_ahead = self._agreed(now) or followed, self._is_ahead(now)
         else:
             versions.current = followed
         self._announce(now)
@@ -78,11 +79,10 @@ class Rollout:
             versions.drop(fingerprint)
 
     def _agreed(self, now: float) -> Version | None:
-        versions, own = self._versions, (self._role, self._peers.name)
+        versions = self._versions
         if self.wanted == versions.current.fingerprint:
             return versions.current
-        others = ((role, name) for role in ROLES for name in self._peers.live(role) if (role, name) != own)
-        lacking = ["/".join(it) for it in others if it not in self._said or self.wanted not in self._said[it].held]
+        lacking = ["/".join(node) for node in self._lacking(self.wanted)]
         if self.wanted in versions.held and not lacking:
             return versions.held[self.wanted]
         self._preparing_s = now - self._chosen_at
@@ -90,6 +90,17 @@ class Rollout:
             self._awaited = lacking
             log.warning("keeping the old topology until more nodes have fetched the new one", waiting_for=lacking)
         return None
+
+    def _lacking(self, fingerprint: int) -> list[tuple[str, str]]:
+        """The other live nodes that have not said that they hold it."""
+        others = {(role, name) for role in ROLES for name in self._peers.live(role)} - {(self._role, self._peers.name)}
+        return sorted(node for node in others if node not in self._said or fingerprint not in self._said[node].held)
+
+    def _is_ahead(self, now: float) -> bool:
+        """A node that has said nothing yet is taken to hold the base, as all do where nothing was ever applied."""
+        self._began_at, current = min(self._began_at, now), self._versions.current
+        is_new = now < self._began_at + LONGEST_WAIT_S
+        return is_new and any(current.tag or node in self._said for node in self._lacking(current.fingerprint))
 
     def _announce(self, now: float) -> None:
         """Probers tell all, and the others tell the probers: at once if there is news or a node has come."""

@@ -33,6 +33,7 @@ class Versions:
         self.agreed = self.current  # for a prober: the one that it is to change to
         self.held = {self.current.fingerprint: self.current}
         self.is_settled = True  # whether a switch that every held version lacks has surely been removed
+        self.is_ahead = False  # for a prober that has just started: other nodes are still fetching its version
         self.prepare: Callable[[Version], object] = lambda version: None  # a role's slow work. Any thread may call it
         self._renumberings: dict[tuple[int, int, int | None], Renumbering] = {}
 

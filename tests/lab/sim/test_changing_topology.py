@@ -120,3 +120,15 @@ def test_racks_that_go_back_to_a_restarted_prober_stay_observed():
 
     simulation(14, ONE_CELL, *kills).run(watch)
     assert not unobserved
+
+
+@pytest.mark.usefixtures("no_tail")
+def test_a_prober_that_starts_on_a_newer_topology_leaves_its_racks_to_the_others_until_all_have_that(monkeypatch):
+    monkeypatch.setattr("hopsight_lab.sim.topologies.PREPARING_S", 3.0)
+    monkeypatch.setattr("hopsight_lab.sim.failures.START_UP_S", (1.0, 1.0))
+    run = simulation(10, ONE_CELL, {"at": 0.5, "for": 2, "kind": "kill", "process": "prober-0"})
+    run.change_topology(3.4, Edit(gone="host-1-1-0"))
+    wire = run.run().wire
+    nodes = run.ledger.read_coverage()[0].view.nodes
+    assert nodes["prober-0"]["probes_sent"] and not any(told.get("batches_not_traced") for told in nodes.values())
+    assert np.diff(np.sort(wire.sent_at[(wire.nic >= 0) & (wire.nic < 12) & (wire.sent_at > 3)])).max() < 0.6
