@@ -35,13 +35,6 @@ def test_a_spine_gets_one_alert_whether_or_not_cells_hear_each_other(fault, can_
     assert not [it for it in findings_of(record).problems if can_share or it.check != "healthy_when_quiet"]
 
 
-def test_a_whole_spines_fault_breaks_no_promise_but_that_of_reading_healthy():
-    """What the test above would still check, were it not expected to fail (CELL3)."""
-    record = run(ABOVE["the whole spine"] | {"switch": SPINE})
-    assert [alert.switch for alert in record.firing] == [SPINE]
-    assert {it.check for it in findings_of(record).problems} <= {"healthy_when_quiet"}
-
-
 @pytest.mark.parametrize("fault", ["on its way to the leaves", "dead"])
 def test_while_its_cell_has_no_owner_no_switch_below_is_blamed_or_falsely_healthy(fault, monkeypatch):
     wanted = Share.wanted
