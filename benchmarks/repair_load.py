@@ -32,7 +32,7 @@ from playwright.sync_api import sync_playwright
 
 from hopsight.api.client import Client
 from hopsight.api.repair.client import RepairClient
-from hopsight.api.repair.happenings import of_notice
+from hopsight.api.repair.happenings import of_notices
 from hopsight.api.repair.schema import LabelRequest
 from hopsight.base.records import Notice, Reason
 from hopsight.base.repairs import DelayReport
@@ -68,7 +68,7 @@ def write_a_day(desk, standing: list[Notice], chance: random.Random) -> int:
                 host_off(fabric, nic)
                 for nic in chance.sample(range(len(fabric.nic_host)), NOTICES_A_MINUTE * width // 60)
             ]
-            found = [of_notice(notice, start, end) for notice in standing + brief]
+            found = [*of_notices(standing + brief, start, end)]
             for name in chance.sample(fabric.names, ALERTS_A_MINUTE * width // 60):
                 said = "critical", f"{name} drops 1% of packets", [[start, start + 40]], [(name, None, None, 0.01)]
                 found.append(Happening("alert", name, str(start), *said))

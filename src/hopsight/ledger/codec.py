@@ -5,8 +5,7 @@ items in order.
 """
 
 import json
-from collections.abc import Iterator
-from contextlib import suppress
+from functools import lru_cache
 from typing import Any, TypeVar
 
 import msgpack
@@ -22,6 +21,7 @@ Model = TypeVar("Model", bound=BaseModel)
 
 _ZSTD_LEVEL = 1
 _JSON_HEAD = b'{"version":%d,' % VERSION
+NOTICES_CACHED = 2**14  # chosen: five times as many as stand at 12,000 switches
 _LISTED_VIEW = (
     "reasons floors notices nodes rechecks peers topology after_revision after_s clean_s suspects untested "
     "mirrored unused standing gaps off cell_size port_floors"
@@ -169,7 +169,7 @@ def decode_coverage(data: bytes) -> Coverage:
         port_floors=np.frombuffer(fields.get("port_floors", b""), "<f2").astype(np.float32),
         mirrored=np.frombuffer(fields.get("mirrored", b""), bool),
         is_off=np.frombuffer(fields.get("is_off", b""), bool),
-        notices=list(_known_notices(fields["notices"])),
+        notices=[*filter(None, map(_known_notice, map(msgpack.Packer().pack, fields["notices"])))],
         suspects=[Suspect(**suspect) for suspect in fields["suspects"]],
         rechecks={switch: Tally(*counts[:2]) for switch, counts in fields["rechecks"].items()},
         peers=Tally(*fields["peers"][:2]),
@@ -180,7 +180,10 @@ def decode_coverage(data: bytes) -> Coverage:
     )
 
 
-def _known_notices(stored: list[dict[str, Any]]) -> Iterator[Notice]:
-    for fields in stored:
-        with suppress(ValidationError):  # of a kind that only a newer node has
-            yield Notice(**fields)
+@lru_cache(NOTICES_CACHED)
+def _known_notice(packed: bytes) -> Notice | None:
+    """None if it is of a kind that only a newer node has. Most stand unchanged in view after view."""
+    try:
+        return Notice(**msgpack.unpackb(packed))
+    except ValidationError:
+        return None

@@ -22,3 +22,21 @@ def test_many_topologies_take_one_record_which_vouches_for_no_switch_before_it_w
     (kept,) = store.stretches(START, START + 60, START + 60)
     assert kept.seen == [[START + 1, START + 11]] and len([*store.stretches(START, START + 3600, START + 60)]) == 1
     assert kept.switches[["gaps", "reasons"]].tolist() == [(0, 0), (4, 0), (0b1111111110, REWIRED)]
+
+
+@pytest.mark.cluster
+def test_a_second_question_decodes_only_the_stretch_that_has_changed(desk, monkeypatch):
+    store, start, decoded, decode = TimelineStore(desk.ledger.etcd), START + 7200, [], Stretch.decode
+
+    def add(minute: int, second: int) -> None:
+        seen = [[start + 60 * minute + second, start + 60 * minute + second + 1]]
+        store.add(Stretch(start + 60 * minute, 60, 1, np.zeros(1, SWITCH), seen), np.array([7], "<u8"))
+
+    add(0, 0), add(1, 0)
+    for stretch in store.stretches(start, start + 120, start + 120):
+        stretch.renumber(None, np.arange(5, dtype="<u8"))  # which must not reach the next reader
+    add(1, 1)
+    monkeypatch.setattr(Stretch, "decode", lambda stored: decoded.append(decode(stored)) or decoded[-1])
+    first, second = store.stretches(start, start + 120, start + 120)
+    assert (len(first.switches), second.seen) == (1, [[start + 60, start + 62]])
+    assert [stretch.start for stretch in decoded] == [start + 60]

@@ -3,8 +3,10 @@
 As in CorrOpt, a rack must keep a share of its paths to the top of the fabric. See journal/drains.md.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import cached_property
+from itertools import chain
 
 import numpy as np
 
@@ -28,19 +30,30 @@ UNTESTED = [
 class Remains:
     """What is left of the fabric without some of its parts. A ToR's own absence costs it no path, only its hosts."""
 
-    def __init__(self, wiring: Wiring, without: Iterable[Place]) -> None:
+    def __init__(self, wiring: Wiring, without: Iterable[Place], *also: list[int]) -> None:
+        """`also` has the `Wiring.positions` of more parts."""
         self._wiring, fabric = wiring, wiring.fabric
         is_there = np.ones(len(fabric) + len(wiring.lower) + len(fabric.nic_host), bool)
-        is_there[[at for place in without for at in wiring.positions(place)]] = False
-        has_switch, self._has_link, has_nic = np.split(is_there, [len(fabric), len(fabric) + len(wiring.lower)])
+        is_there[np.fromiter(chain(*map(wiring.positions, without), *also), int)] = False
+        has_switch, self._has_link, self._has_nic = np.split(is_there, [len(fabric), len(fabric) + len(wiring.lower)])
         self.paths = (has_switch & (fabric.level == 0)).astype(float)  # from each switch to the top
         self._has_link &= has_switch[wiring.upper]
         for links in wiring.layers:
             over = self.paths[wiring.upper[links]] * wiring.cables[links] * self._has_link[links]
             self.paths += np.bincount(wiring.lower[links], over, len(fabric))
-        self.uplinks = np.bincount(wiring.lower, self._has_link & (self.paths[wiring.upper] > 0), len(fabric))
-        has_nic &= (has_switch & (self.paths > 0))[fabric.nic_switch]
-        self.ports = np.bincount(wiring.host_of_nic, has_nic)  # of each host
+        self._is_reached = has_switch & (self.paths > 0)
+
+    @cached_property
+    def uplinks(self) -> np.ndarray:
+        """How many each switch has that lead to the top."""
+        wiring = self._wiring
+        return np.bincount(wiring.lower, self._has_link & (self.paths[wiring.upper] > 0), len(self.paths))
+
+    @cached_property
+    def ports(self) -> np.ndarray:
+        """How many each host has that lead to the top."""
+        wiring = self._wiring
+        return np.bincount(wiring.host_of_nic, self._has_nic & self._is_reached[wiring.fabric.nic_switch])
 
     @cached_property
     def tops(self) -> np.ndarray:
@@ -83,13 +96,16 @@ class DrainCheck:
         )
         self._is_unmeasured = (np.arange(len(fabric)) >= fabric.first_tor) & (picture.floors()[1] >= 1)  # its ports
         unseen = [*map(Place, self._names(np.flatnonzero(self._is_unseen | self._is_unmeasured)))]
+        out = defaultdict[str, list[int]](list)
+        for place, why in self._absent.items():
+            out[why] += wiring.positions(place)
         self._whole = Remains(wiring, [])
-        self._before = Remains(wiring, (place for place, why in self._absent.items() if why in ("shut", "down")))
-        self._left = Remains(wiring, [*asked, *(place for place, why in absent.items() if why != "faulty")])
-        self._sound = Remains(wiring, [*asked, *absent])
-        self._seen = Remains(wiring, [*asked, *absent, *unseen])
+        self._before = Remains(wiring, [], out["shut"], out["down"])
+        self._left = Remains(wiring, asked, out["shut"], out["down"], out["maintenance"])
+        self._sound = Remains(wiring, asked, *out.values())
+        self._seen = Remains(wiring, [*asked, *unseen], *out.values())
         # A part in maintenance may still be in use, so it does not hide whom this drain touches.
-        after = Remains(wiring, [*asked, *(place for place, why in absent.items() if why in ("shut", "down"))])
+        after = Remains(wiring, asked, out["shut"], out["down"])
         is_touched, self._loses_uplink = after.paths < self._before.paths, after.uplinks < self._before.uplinks
         is_touched[: fabric.first_tor] = is_touched[[fabric.number[p.switch] for p in asked if not p.peer]] = False
         racks = np.flatnonzero(is_touched)

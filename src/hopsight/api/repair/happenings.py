@@ -1,7 +1,8 @@
 """Alerts, notices, maintenance and rules in one form, so that the present and the past are asked alike. No I/O."""
 
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from functools import lru_cache
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from hopsight.api.wording import describe_harm, describe_rule
 from hopsight.base.records import AlertEvent, Notice, Reason
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import Alert
+from hopsight.ledger.codec import NOTICES_CACHED
 from hopsight.ledger.repairs.happening import Happening
 from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.topology.fabric import Fabric
@@ -93,16 +95,22 @@ def _places_of(claim: AlertEvent, wiring: Wiring) -> Iterator[tuple]:
         yield claim.switch, part.peer, address, part.share_lost if part.claims_loss else None
 
 
-def of_notice(notice: Notice, since: float, now: float) -> Happening:
-    places = [(notice.switch, host, address, None) for address, host in notice.ports.items()]
-    tag = f"{notice.kind}/{notice.peer or ''}/{zlib.crc32(' '.join(notice.ports).encode()):x}"
-    whole = [(notice.switch, notice.peer, None, None)]
-    return Happening("notice", notice.switch, tag, notice.kind, notice.text, [[since, now]], places or whole)
+def of_notices(notices: Iterable[Notice], since: float, now: float) -> Iterator[Happening]:
+    spans = [[since, now]]
+    for each in notices:
+        tag, places = _tag_and_places(each.kind, each.switch, each.peer, *each.ports.items())
+        yield Happening("notice", each.switch, tag, each.kind, each.text, spans, places)
+
+
+@lru_cache(NOTICES_CACHED)
+def _tag_and_places(kind: str, switch: str, peer: str | None, *ports: tuple[str, str]) -> tuple[str, Sequence[tuple]]:
+    tag = f"{kind}/{peer or ''}/{zlib.crc32(' '.join(dict(ports)).encode()):x}"
+    return tag, [(switch, host, address, None) for address, host in ports] or [(switch, peer, None, None)]
 
 
 def of_picture(picture: Picture, works: Iterable[Work], since: float, now: float) -> Iterator[Happening]:
     """The notices, the maintenance, and the rules that hold probes back from single hosts."""
-    yield from (of_notice(notice, since, now) for notice in picture.notices if notice.kind != "maintenance")
+    yield from of_notices((notice for notice in picture.notices if notice.kind != "maintenance"), since, now)
     for work in works:
         text = f"{work.part} is in maintenance, by {work.by}" + (f": {work.note}" * bool(work.note))
         span, place = [min(work.at, now), now], (work.switch, work.peer, None, None)

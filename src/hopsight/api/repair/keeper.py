@@ -33,6 +33,7 @@ from hopsight.topology.fabric import Fabric
 
 NOTE_S, FOLLOW_S, DELAYS_S, EXPIRE_S = 1.0, 1.0, 2.0, 600.0
 LAST_COUNTS_S = 3.5  # derived: a prober hears of a verification, waits for its last replies, and tells of them
+READ_AHEAD_S = 60.0  # derived: the timeline gains a stretch each minute
 SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
 
 log = structlog.get_logger()
@@ -54,10 +55,17 @@ class RepairKeeper:
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
     def start(self) -> None:
-        chores = {self._follow: FOLLOW_S, self.note: NOTE_S, self.recorder.save: SAVE_S, self._expire: EXPIRE_S}
-        chores |= {self._conclude: FOLLOW_S, self._read_delays: DELAYS_S}
-        for chore, every_s in chores.items():
-            threading.Thread(target=self._repeat, args=(chore, every_s), name=chore.__name__, daemon=True).start()
+        for chore, first_s, every_s in (
+            (self._follow, 0, FOLLOW_S),
+            (self.note, 0, NOTE_S),
+            (self._conclude, 0, FOLLOW_S),
+            (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
+            (self._read_delays, DELAYS_S, DELAYS_S),
+            (self.recorder.save, SAVE_S, SAVE_S),
+            (self._expire, EXPIRE_S, EXPIRE_S),
+        ):
+            how = chore, first_s, every_s
+            threading.Thread(target=self._repeat, args=how, name=chore.__name__, daemon=True).start()
 
     def stop(self) -> None:
         self._stopped.set()
@@ -137,6 +145,11 @@ class RepairKeeper:
         asked_at = time.monotonic()
         self.delays.take(delays.read(self._etcd), asked_at)
 
+    def _read_ahead(self) -> None:
+        """What a question about the last day needs. Questions are rare, so most would otherwise find nothing ready."""
+        now, _ = time.time(), self.wiring(self._tracker.fabric).hosts
+        list(self._timeline.stretches(now - SECONDS_PER_DAY, now, now))
+
     def _conclude(self) -> None:
         """Gives each verification whose time is over its result."""
         for due in verifications.under_way(self._etcd)[0]:
@@ -155,8 +168,7 @@ class RepairKeeper:
         self.label_store.expire(now)
         verifications.expire(self._etcd, id_at(now - retention_s))
 
-    def _repeat(self, chore: Callable[[], object], every_s: float) -> None:
-        wait_s = every_s * (every_s > FOLLOW_S)
+    def _repeat(self, chore: Callable[[], object], wait_s: float, every_s: float) -> None:
         while not self._stopped.wait(wait_s):
             wait_s = every_s
             try:

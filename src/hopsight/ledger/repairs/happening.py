@@ -51,10 +51,13 @@ def seconds_within(spans: Spans, since: float, until: float) -> float:
 
 def add_happenings(known: dict[tuple[str, str, str], Happening], more: Iterable[Happening]) -> None:
     """The words are those of whichever record goes further."""
+    parts, spans = None, list[list[float]]()
     for new in more:
-        if (old := known.setdefault(new.key, new)) is not new:
+        if (old := known.setdefault(key := new.key, new)) is not new:
+            if parts != (old.spans, new.spans):  # most notices stand all the while, and so have the same
+                parts, spans = (old.spans, new.spans), joined([*old.spans, *new.spans])
             later = new if new.spans[-1][1] >= old.spans[-1][1] else old
-            known[new.key] = later._replace(spans=joined([*old.spans, *new.spans]))
+            known[key] = Happening(*key, later.kind, later.text, spans, later.places)
 
 
 def hashes_of(names: Iterable[str]) -> np.ndarray:

@@ -3,19 +3,22 @@
 A day is read as whole hours and the shorter stretches at its ends, so it takes some fifty records at any size.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from itertools import chain
 
 import numpy as np
 
 from hopsight.ledger import codec, keys
 from hopsight.ledger.archive.index import as_read
-from hopsight.ledger.etcd.calls import Etcd, delete, delete_range, get, get_under, put
+from hopsight.ledger.etcd.calls import Etcd, Message, delete, delete_range, get, get_under, put
 from hopsight.ledger.repairs.stretch import Stretch
 
 WIDTHS = 3600, 600, 60
 KEPT_S = {600: 2 * 86_400, 60: 3 * 3600}  # chosen: hours stay for the archive's retention
 EXPIRY_SLACK_S = 600  # chosen: what a reader counts on must not expire by another node's clock
 READ_AT_ONCE = 12
+KEPT_DECODED = 64  # derived: a day's stretches, which take about 1 MB each at 12,000 switches
 
 
 class TimelineStore:
@@ -23,6 +26,7 @@ class TimelineStore:
 
     def __init__(self, etcd: Etcd) -> None:
         self._etcd = etcd
+        self._decoded: dict[tuple[bytes, int], Stretch] = {}  # by key and revision; replaced, never changed
 
     def add(self, minute: Stretch, identities: np.ndarray) -> None:
         """`identities` tell a reader which of its switches are those of another topology. What was stored of the same
@@ -47,11 +51,21 @@ class TimelineStore:
         for width, start, end in _tiles(since, until, now, [width for width in WIDTHS if width <= widest]):
             first = _key(width, start)
             while True:
-                (stored,) = self._etcd.read(get(first, range_end=_key(width, end), limit=READ_AT_ONCE))
-                yield from (Stretch.decode(entry.value) for entry in stored)
+                (stored,) = self._etcd.read(get(first, range_end=_key(width, end), limit=READ_AT_ONCE, keys_only=True))
+                yield from self._as_listed(stored)
                 if len(stored) < READ_AT_ONCE:
                     break
                 first = stored[-1].key + b"\0"
+
+    def _as_listed(self, listed: Sequence[Message]) -> list[Stretch]:
+        """Reads only those that have changed since a recent question. Callers share the arrays."""
+        found = {entry.key: self._decoded.get((entry.key, entry.mod_revision)) for entry in listed}
+        if missing := [key for key, stretch in found.items() if stretch is None]:
+            decoded = {version: stretch for version, stretch in self._decoded.items() if version[0] not in missing}
+            for entry in chain.from_iterable(self._etcd.read(*map(get, missing))):
+                found[entry.key] = decoded[entry.key, entry.mod_revision] = Stretch.decode(entry.value)
+            self._decoded = dict([*decoded.items()][-KEPT_DECODED:])
+        return [replace(stretch) for stretch in found.values() if stretch]
 
     def identities(self, topology: int) -> np.ndarray | None:
         (stored,) = self._etcd.read(get(keys.numbered(keys.TIMELINE_SWITCHES, topology)))
