@@ -8,6 +8,6 @@
 
 **Cause.** For 6 s after a control ends, a prober calls none of its NICs unheard. The localizer counted them as answering, and gave their ports a bound. The same followed a rule for one host.
 
-**Fix.** The api node gives a rack's ports no bound for 10 s after any such control. One that starts within those seconds does not know of it.
+**Fix.** The api node gives a rack's ports no bound for 10 s after any such control. For one that starts within those seconds, see [OUT13](OUT13.md).
 
 **A wrong guess.** That the counts from before the gap were the cause. Making each NIC be heard anew for 3 s changed nothing, and restarts never showed the bug.

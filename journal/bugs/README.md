@@ -53,7 +53,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | none yet |
 
-## Fixed (618)
+## Fixed (619)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -591,6 +591,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT10](OUT10.md) | An alert stays mitigated for 19 s after its link is up, if its rack is excluded | wrong answer | `api/repair/test_gaps.py` |
 | [OUT11](OUT11.md) | After a restart, a sound ToR is paged for what its policer of IP-in-IP drops | wrong answer | `localizer/test_overrun_policer.py` |
 | [OUT12](OUT12.md) | At 12,000 switches, a drill that cuts nodes off hangs | other | `lab/test_relay.py` |
+| [OUT13](OUT13.md) | At an api node that starts just after probing resumes, `between` is clear for a host that is off | wrong answer | `api/repair/test_gaps.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |

@@ -4,18 +4,19 @@ The localizers are not told of the controls. They only see probes stop and start
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 
-from hopsight.base.controls import Controls, Rule
+from hopsight.base.controls import Change, Controls, Rule
 from hopsight.base.records import Reason
 from hopsight.plan.restriction import Restriction
 from hopsight.topology.fabric import Fabric
 
 RESUMING_S = 10.0  # measured: a view may call a mirror silent for about 8 s after its switch is probed again
+RECENT_S = 60.0  # chosen: that, and ample room for the clock of the api node that dated a change
 _AFTER_A_GAP = Reason.not_probed, Reason.mirror_silent, Reason.blind
 
 
@@ -46,6 +47,17 @@ class Restricted:
             untried_until[fabric.nic_switch[last.restriction.is_apart & ~restriction.is_apart]] = now + RESUMING_S
         until = np.where(restriction.is_excluded | restriction.is_idle, math.inf, until)
         return cls(fabric, restriction, until, untried_until, now)
+
+    @classmethod
+    def after_unseen(
+        cls, changes: Iterable[Change], fabric: Fabric, controls: Controls, now: float, unix_now: float
+    ) -> "Restricted | None":
+        """For a node that has missed some of these. If one has just ended a control, that may have been a pause."""
+        if not any(each.action in ("resume", "lift", "only") and each.at > unix_now - RECENT_S for each in changes):
+            return None
+        restriction, until = Restriction.of(fabric, controls), np.full(len(fabric), now + RESUMING_S)
+        is_unprobed = restriction.is_excluded | restriction.is_idle
+        return cls(fabric, restriction, np.where(is_unprobed, math.inf, until), until, now)
 
     @cached_property
     def _resumed_by(self) -> float:

@@ -18,6 +18,7 @@ from hopsight.api.fabrics import Fabrics
 from hopsight.api.mixed_views import MixedViews
 from hopsight.api.restricted import Restricted
 from hopsight.base.config import Config
+from hopsight.base.controls import Controls
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import LostWrites, Publication
 from hopsight.ledger.alerts.state import Alert, AlertState
@@ -60,6 +61,7 @@ class Tracker:
         self._config, self.fabric, self._ledger, self._history = config, fabric, ledger, history
         self._has_quorum, self._generation = True, 0
         self._restricted: Restricted | None = None
+        self._changes_seen = 0  # of the controls
         self._lost: dict[str, LostAlert] = {}
         self._advice: str | None = None  # what a person should do about the stores
         self._reading, self._pictures, self._confirmed_pictures = Reading(), Pictures(), Pictures()
@@ -209,6 +211,14 @@ class Tracker:
             return other, self._reading.followed_by(found, now, other)
         return fabric, reading
 
+    def _restricted_by(self, controls: Controls, fabric: Fabric, now: float) -> Restricted | None:
+        found, missed = None, controls.changes - self._changes_seen
+        if missed > 1 and now - self._read_at > UNREAD_S:
+            unseen = self._ledger.controls.last_changes(controls)[:missed]
+            found = Restricted.after_unseen(unseen, fabric, controls, now, time.time())
+        self._changes_seen = controls.changes
+        return found or Restricted.following(self._restricted, fabric, controls, now)
+
     def _look(self) -> None:
         """Alerts come first, so that no view is shown without the alerts that were open before it."""
         due_at = self._read_at + COVERAGE_POLL_S
@@ -227,7 +237,7 @@ class Tracker:
             elif last_alert > self.alerts.cursor:
                 self._catch_up()
             fabric, reading = self._read(found, now)
-            restricted = Restricted.following(self._restricted, fabric, controls, now)
+            restricted = self._restricted_by(controls, fabric, now)
             with self._changing:
                 self.fabric, self._restricted, self._reading, self._read_at = fabric, restricted, reading, now
             is_blind = bool(self.picture().blindness)  # even if only to one cell

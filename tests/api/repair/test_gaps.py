@@ -1,10 +1,12 @@
 """Nothing is said from evidence older than a gap in probing. The real probers and localizers run in virtual time."""
 
 from collections.abc import Callable
+from types import SimpleNamespace
 
 import pytest
 
-from hopsight.api.coverage import Picture
+from hopsight.api import tracker
+from hopsight.api.coverage import Picture, Reading
 from hopsight.api.repair import between, happenings
 from hopsight.api.repair.absences import mitigations
 from hopsight.api.repair.labels import Labels
@@ -12,7 +14,7 @@ from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.wiring import Wiring
 from hopsight.api.schema import ProbingRequest
-from hopsight.base.controls import Change
+from hopsight.base.controls import Change, Controls
 from hopsight.ledger.alerts.state import AlertState
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
@@ -61,6 +63,20 @@ def test_between_is_never_clear_for_a_host_that_stays_off_through_a_gap(requests
     said = answers(verdict, 25, requests, events)
     assert said[8] == said[25] == "hosts"
     assert not [at for at in said if at > 8 and said[at] == "clear"]
+
+
+@pytest.mark.parametrize(("age_s", "at_first"), [(2, "unknown"), (3600, "clear")])
+def test_nor_at_an_api_node_that_starts_just_after_a_pause(scene, monkeypatch, age_s, at_first):
+    now, view = 0.0, scene.picture._view
+    changes = [Change(action=action, by="ada", at=-age_s) for action in ("resume", "pause")]
+    ledger = SimpleNamespace(controls=SimpleNamespace(last_changes=lambda _: changes))
+    monkeypatch.setattr(tracker, "time", SimpleNamespace(time=lambda: now))
+    node, said = tracker.Tracker(None, scene.fabric, ledger, None), []
+    for now in (0.0, 9.0, 11.0):
+        node._restricted = node._restricted_by(Controls(changes=2, stamp="a"), scene.fabric, now)
+        picture = Picture(scene.fabric, Reading(view, now), frozenset(), now, restricted=node._restricted)
+        said.append(verdict(picture, AlertState()))
+    assert said == [at_first, at_first, "clear"]
 
 
 def test_between_is_clear_again_soon_after_a_pause():
