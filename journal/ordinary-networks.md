@@ -31,7 +31,8 @@ For generated fabrics, `benchmarks/lab_throughput.py core` gave a median of 298 
 where runs of the same code ranged from 256 to 605. No file of more than a dozen switches has been run.
 
 Running the samples showed one place where the lab is too kind. Its prober picks a top-level switch that has a shortest path to the host,
-and a real one picks any. That matters if a rack lacks a link to one of them, so `check` warns. It is not mended.
+and a real one picked any. If a rack lacked a link to one of them, its probes went by way of another rack, and on the Linux Clos `preflight` took its hosts for bonded.
+The sender now has a list of the hosts that are not below each uplink.
 
 ## Measured
 

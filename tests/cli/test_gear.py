@@ -166,10 +166,8 @@ def test_the_containerlab_example_imports(tmp_path: Path) -> None:
     assert (fabric.names, fabric.nic_host) == (["spine", "leaf1", "leaf2"], ["client1", "client2"])
 
 
-def test_check_says_what_is_not_probed_and_warns_of_a_top_switch_that_lacks_a_rack() -> None:
+def test_check_says_what_is_not_probed() -> None:
     examples = Path(__file__).parents[2] / "drills" / "topologies"
-    assert "warning: some racks are not below spine1," in hopsight("check", examples / "one-uplink-missing.yaml")
-    assert "warning" not in hopsight("check", examples / "probers-in-racks.yaml")
     said = hopsight("check", examples / "two-ips-peer-link.yaml")
     assert "of one level: leaf1 to leaf2" in said and "warning" not in said
 

@@ -102,6 +102,24 @@ def test_a_server_with_one_address_on_two_tors_needs_no_change_if_the_file_says_
     on_the_site(tmp_path, test, SITE.model_copy(update={"hosts": HOSTS | {"both": ["10.2.1.1"]}}))
 
 
+def test_no_probe_is_sent_to_a_spine_that_has_no_link_to_its_rack(tmp_path: Path) -> None:
+    """It would go by way of another rack, and its host would seem to be under that ToR too."""
+    uneven = SITE.model_copy(deep=True)
+    spine_a, spine_b, home, *_, far = uneven.switches
+    spine_a.ports, spine_b.ports = [PROBER, "home", "left", "right"], [PROBER, *RACKS]
+    home.ports.remove(PROBER), far.ports.remove("spine-a")
+
+    def test(_: LinuxSite) -> None:
+        for host in RACKS["far"]:
+            shell("spine-a", [f"ip route add {HOSTS[host][0]} via {home.address} dev home onlink"])
+            shell("home", [f"ip route add {HOSTS[host][0]} via {spine_b.address} dev spine-b onlink"])
+        shell("spine-a", [f"ip route add default via {home.address} dev home onlink"])
+        shell("home", [f"ip route add {far.address} via {spine_b.address} dev spine-b onlink"])
+        assert preflight(tmp_path) == (0, {})
+
+    on_the_site(tmp_path, test, uneven)
+
+
 def test_copies_may_come_through_a_pipe(tmp_path: Path) -> None:
     """As from `tcpdump` on an analyzer's machine."""
     capture = (

@@ -58,10 +58,6 @@ def check(
         print(f"  ToRs without egress copies, whose loss towards hosts cannot be told from the hosts' own: {tors}")
     for sentence in outline.untested:
         print(f"  not tested: {sentence}")
-    if tops := ", ".join(outline.tops_without_every_rack):
-        print(
-            f"  warning: some racks are not below {tops}, yet a prober on real interfaces sends their probes there too"
-        )
 
 
 @app.command("import-containerlab", rich_help_panel=PANEL)

@@ -10,7 +10,7 @@ from pathlib import Path
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput, blaming
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.outline import uplinks_of
+from hopsight.topology.outline import hosts_not_below, uplinks_of
 from hopsight.wire.pcap import read_pcap
 from hopsight.wire.tap import ONLY_GRE, Tap, interface_index, only_tcp_port
 from hopsight.wire.trains import pack, unpack
@@ -25,6 +25,7 @@ class Interfaces:
         """Without `interface` or `pipes`, it listens for copies on every interface."""
         with blaming(f"probers.{prober}.uplinks"):
             self._sender = UplinkSender(uplinks_of(config, prober, fabric))
+            self._sender.keep_off(hosts_not_below(fabric, prober))
             self._answers = Tap(None, only_tcp_port(config.probing.port), ring_bytes=RING_BYTES)
         self._copies, self._piped = None, queue.SimpleQueue[bytes | BadInput]()
         if interface or not pipes:

@@ -1,11 +1,13 @@
 """A topology in a few figures, and whether a configuration suits it."""
 
+from itertools import product
+
 import numpy as np
 from pydantic import BaseModel
 
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
-from hopsight.topology.fabric import EGRESS_NONE, TO_PROBER, Fabric
+from hopsight.topology.fabric import EGRESS_NONE, TO_PROBER, TO_SWITCH, Fabric
 from hopsight.wire.uplinks import Uplink
 
 
@@ -18,7 +20,7 @@ class Outline(BaseModel):
     unmirrored: list[str]
     tors_without_egress_mirror: int
     untested: list[str] = []
-    tops_without_every_rack: list[str] = []
+    tops_without_every_rack: list[str] = []  # no probe for such a rack is sent to them
 
     @classmethod
     def of(cls, fabric: Fabric) -> "Outline":
@@ -36,14 +38,28 @@ class Outline(BaseModel):
 
 
 def _tops_without_every_rack(fabric: Fabric) -> list[str]:
-    """The top-level switches that have no way down to a rack which another switch of their prober has."""
-    tops: list[frozenset[int]] = []
-    for switch, above in enumerate(fabric.above):
-        tops.append(frozenset().union(*(tops[upper] for upper in above)) or frozenset([switch]))
-    of_racks = {tops[tor] for tor in np.unique(fabric.nic_switch).tolist()}
-    linked = (frozenset(tops_of(fabric, prober)) for prober in fabric.prober_names)
-    lacking = {top for own in linked for above in of_racks if own & above for top in own - above}
-    return [fabric.names[top] for top in sorted(lacking)]
+    """The top-level switches from which some rack cannot be reached by going only down."""
+    pairs = (zip(tops_of(fabric, name), hosts_not_below(fabric, name), strict=True) for name in fabric.prober_names)
+    tops = {top for own in pairs for top, hosts in own if np.isin(hosts, fabric.nic_address).any()}
+    return [fabric.names[top] for top in sorted(tops)]
+
+
+def hosts_not_below(fabric: Fabric, prober: str) -> list[np.ndarray]:
+    """For each of its uplinks, the addresses of the hosts that are not straight down from there. Their probes would go
+    by way of another rack, and seem to end in it."""
+    tops = tops_of(fabric, prober)
+    is_below = np.equal.outer(np.arange(len(fabric)), tops)
+    is_link, owner = fabric.port_kind == TO_SWITCH, np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start))
+    is_down = is_link & (owner < fabric.port_peer)
+    upper, lower, bits = owner[is_down], fabric.port_peer[is_down], np.packbits(is_below, axis=1)
+    for level, column in product(range(fabric.levels - 1), bits.T):
+        links = fabric.level[upper] == level
+        np.bitwise_or.at(column, lower[links], column[upper[links]])
+    if (bits[fabric.target_switch] == np.packbits(np.ones(len(tops), bool))).all():
+        return [fabric.target_address[:0]] * len(tops)
+    of_nics = np.unpackbits(bits[fabric.target_switch], axis=1, count=len(tops)).T
+    of_nics[:, : len(fabric.bond_mate)] |= of_nics[:, fabric.bond_mate]
+    return [fabric.target_address[reached == 0] for reached in of_nics]
 
 
 def tops_of(fabric: Fabric, prober: str) -> list[int]:

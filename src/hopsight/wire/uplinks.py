@@ -23,6 +23,7 @@ from hopsight.wire.trains import SEND_BATCH, TRAIN, Packets, Refused, message_ta
 
 SIOCGIFFLAGS, IFF_RUNNING = 0x8913, 0x40
 LINK_CHECK_S, BUCKETS = 0.25, 4096
+REDRAWS = 3  # chosen: so that a barred uplink's flows are spread over the others, before each is tried in turn
 SOCKADDR_LL = struct.Struct("=H2siHBB8s")
 
 
@@ -33,9 +34,20 @@ class Uplink(NamedTuple):
 
 
 @step
-def choose_uplink(data, at, neighbours, by_bucket):
+def _is_barred(barred, destination, uplink):
+    key = destination * BUCKETS + uplink
+    return barred[min(np.searchsorted(barred, key), len(barred) - 1)] == key
+
+
+@step
+def choose_uplink(data, at, neighbours, by_bucket, barred):
     destination, layered = get32(data, at + 16), get8(data, at + 9) == IP_IN_IP
-    uplink = by_bucket[mix(destination << 31 ^ (0 if layered else get32(data, at + 20))) % len(by_bucket)]
+    bucket = mix(destination << 31 ^ (0 if layered else get32(data, at + 20))) % len(by_bucket)
+    for attempt in range(REDRAWS + len(neighbours) if len(barred) and not layered else 0):
+        if not _is_barred(barred, destination, by_bucket[bucket]):
+            break
+        bucket = (mix(bucket + attempt) if attempt < REDRAWS else bucket + 1) % len(by_bucket)
+    uplink = by_bucket[bucket]
     for candidate in range(len(neighbours) if layered else 0):
         if neighbours[candidate] == destination:
             uplink = candidate
@@ -43,7 +55,9 @@ def choose_uplink(data, at, neighbours, by_bucket):
 
 
 @hot
-def _address(data, trains, train, done, base, neighbours, by_bucket, link_addresses, messages, vectors, of_train):
+def _address(
+    data, trains, train, done, base, neighbours, by_bucket, barred, link_addresses, messages, vectors, of_train
+):
     """Fills a message for each packet from number `done` of `train` on. Returns how many, and where to go on."""
     filled = 0
     while train < len(trains) and filled < len(messages):
@@ -52,7 +66,7 @@ def _address(data, trains, train, done, base, neighbours, by_bucket, link_addres
             continue
         size = signed(trains[train]["size"])
         at = trains[train]["offset"] + done * size
-        uplink = choose_uplink(data, at, neighbours, by_bucket)
+        uplink = choose_uplink(data, at, neighbours, by_bucket, barred)
         messages[filled, 0], vectors[filled, 0], vectors[filled, 1] = link_addresses[uplink], base + at, size
         of_train[filled], filled, done = train, filled + 1, done + 1
     return filled, train, done
@@ -64,7 +78,7 @@ class UplinkSender:
     def __init__(self, uplinks: list[Uplink]) -> None:
         self.socket = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, 0)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
-        self._uplinks, self._checked_at = uplinks, -math.inf
+        self._uplinks, self._checked_at, self._barred = uplinks, -math.inf, np.zeros(0, np.int64)
         self._links = bytearray(b"".join(map(_link_address, uplinks)))
         self._link_addresses = np.frombuffer(self._links, np.uint8).ctypes.data + SOCKADDR_LL.size * np.arange(
             len(uplinks)
@@ -91,11 +105,16 @@ class UplinkSender:
                 sent += 1
         return Refused(refused) if refused else True
 
-    def choices(self) -> tuple[np.ndarray, np.ndarray]:
+    def keep_off(self, addresses: list[np.ndarray]) -> None:
+        """For each uplink, the hosts whose probes take it only if no other is up."""
+        keys = [own.astype(np.int64) * BUCKETS + uplink for uplink, own in enumerate(addresses)]
+        self._barred = np.sort(np.concatenate(keys))
+
+    def choices(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """For `choose_uplink`."""
         if time.monotonic() - self._checked_at > LINK_CHECK_S:
             self._check_links()
-        return self._neighbours, self._by_bucket
+        return self._neighbours, self._by_bucket, self._barred
 
     def _check_links(self) -> None:
         """Only the flows of a link that went down move."""
@@ -129,5 +148,16 @@ def warm_up() -> None:
     """Compiles this file's loop."""
     none, (messages, vectors, _) = np.zeros(0, np.int64), message_table(1)
     _address(
-        np.zeros(0, np.uint8), np.zeros(0, TRAIN), 0, 0, 0, none, none, none, messages, vectors, np.zeros(1, np.int64)
+        np.zeros(0, np.uint8),
+        np.zeros(0, TRAIN),
+        0,
+        0,
+        0,
+        none,
+        none,
+        none,
+        none,
+        messages,
+        vectors,
+        np.zeros(1, np.int64),
     )

@@ -36,4 +36,4 @@ def warm_up() -> None:
     numbers, trains, data = np.zeros(0, np.int64), np.zeros(0, TRAIN), np.zeros(0, np.uint8)
     rx, fill = (port.parts_of(np.zeros((2, 64), np.uint8), kind, (0, 4, 8), 2) for kind in (port.RX, port.FILL))
     port.list_frames(*rx, *fill, data, numbers, numbers, np.zeros(2, np.int64), trains)
-    sender.describe_all(data, trains, numbers, numbers, numbers, np.zeros((0, 2), np.int64), 0, rx[0], rx[2])
+    sender.describe_all(data, trains, numbers, numbers, numbers, numbers, np.zeros((0, 2), np.int64), 0, rx[0], rx[2])

@@ -38,7 +38,7 @@ class XdpSender:
         self._sent, self._finished = np.zeros((2, len(names)), np.int64)
         pool = range(thread * POOL_BYTES, (thread + 1) * POOL_BYTES)
         self._lots: Lots | None = Lots(port.data, pool, len(names))
-        self._tails_at = pool.start
+        self._tails_at, self.keep_off = pool.start, self._plain.keep_off
         self._reopen()
 
     def _open(self, ring: int) -> None:
@@ -142,13 +142,13 @@ def _mac_of(interface: str) -> int:
 
 
 @hot
-def describe_all(data, trains, neighbours, by_bucket, ring_of, macs, tails_at, producers, slots):
+def describe_all(data, trains, neighbours, by_bucket, barred, ring_of, macs, tails_at, producers, slots):
     """The rings are empty, and each has room for a whole lot."""
     for train in trains:
         tail = signed(train["tail"])
         for packet in range(train["count"]):
             at = train["offset"] + packet * stride_of(train)
-            uplink = choose_uplink(data, at, neighbours, by_bucket)
+            uplink = choose_uplink(data, at, neighbours, by_bucket, barred)
             ring, ends = ring_of[uplink], (macs[uplink, 0], macs[uplink, 1])
             index = describe(
                 slots[ring], signed(producers[ring, 0]), data, at, train["size"] - tail, tail, tails_at, ends, 0
