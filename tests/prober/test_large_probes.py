@@ -186,7 +186,7 @@ def test_a_slice_that_is_late_is_still_spread_out_so_that_it_meets_outages(site)
         Writer(site, 0), flights.ring.rows, lambda lot: not times.extend(lot.trains["arrived_at"]), lambda: 100.25
     )
     outlet.send_in_background(Slice([sent], 0, 100.0)).result()
-    assert min(times) == 100.25 and 0.006 < np.ptp(times) < 0.008
+    assert min(times) == 100.25 and 0.004 < np.ptp(times) < 0.005
     assert outlet.late_steps[0] == 1000 > outlet.late_steps[-1]
 
 

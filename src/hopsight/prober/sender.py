@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol
 from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet, Sent, Slice
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, Round
-from hopsight.prober.tuning import DEAF_S, LONGEST_DEBT_S, SLICE_STEPS, WINDOW_S
+from hopsight.prober.tuning import DEAF_S, LONGEST_DEBT_S, SLICE_STEPS, THREADED_WINDOW_S, WINDOW_S
 from hopsight.wire.trains import Packets, Refused
 
 EARLY_S, HOLD_S = 0.001, 0.002  # a slice is written this long before it is due; one that is held is tried again
@@ -43,6 +43,7 @@ class Sender:
         """If `is_threaded`, or if there are several, each outlet sends from a thread of its own. The prober then does
         its other work while a slice leaves, where that work would hold up the next slice and bunch its probes."""
         self._is_threaded = is_threaded or len(outlets) > 1
+        self._window_slices = round(THREADED_WINDOW_S / SLICE_S) if self._is_threaded else WINDOW_SLICES
         self._early_s = THREADED_EARLY_S if self._is_threaded else EARLY_S
         self._wire, self._flights, self._outlets, self._counters = wire, flights, outlets, counters
         self._max_rate, self._last_second, self._probes_in_second = max_rate, deque[SentSlice](), 0
@@ -110,7 +111,7 @@ class Sender:
             if now + SLICE_S > sent.deadline and sent.ended_at == math.inf:
                 self._cut_short(sent, now)
         rounds = [sent for sent in rounds if sent.ended_at == math.inf]
-        if rounds and len(self._unanswered) >= WINDOW_SLICES and not self.is_deaf():
+        if rounds and len(self._unanswered) >= self._window_slices and not self.is_deaf():
             self._held_at = now
             self._counters["sends_held"] += 1
             return now + HOLD_S

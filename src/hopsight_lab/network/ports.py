@@ -23,7 +23,7 @@ from hopsight_lab.network.gateway import with_shared_room
 
 TRAINS_AT_ONCE, FRAMES_AT_ONCE = 48, 8192  # measured: about a millisecond of a worker's time
 SOCKET_BYTES = 512 << 20  # more than the large probes that a busy prober may have unanswered
-PROBES = Shape(SENDING_RINGS, 1 << 20, 128 << 20)  # derived: over twice what a prober may have unanswered
+PROBES = Shape(SENDING_RINGS, 1 << 20, 128 << 20)  # derived: more than a prober may have unanswered
 # Derived: frames for one prober or analyzer, from all the workers that send to it. Some send twice their share.
 # An analyzer's last for a second's pause. A pool takes memory only as far as it is used; slots take 16 bytes each.
 REPLY_SLOTS, COPY_SLOTS, MOST_IN_A_RING, BYTES_PER_SLOT = 1 << 20, 1 << 23, 1 << 19, 512
