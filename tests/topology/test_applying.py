@@ -14,6 +14,7 @@ import yaml
 
 from hopsight.api.client import ApiUnavailable, Refused
 from hopsight.cluster.supervisor import Supervisor
+from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import TopologyFile
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.network.clos import topology_of
@@ -160,3 +161,11 @@ def test_a_changed_file_restarts_nothing_nor_does_its_rollback_and_one_old_file_
         machine.start("prober-0")
         await_watched(cluster, "filed")
         assert client.topology().applied == applied and not cluster.nodes.crashed()
+
+
+def test_a_file_that_changed_just_before_an_apply_is_superseded_by_it(cluster: Cluster):
+    cluster.nodes.kill("prober-0")  # or it might apply the file first
+    cluster.client.apply_topology(variant("first").model_dump_json().encode(), True, "ada")  # the next is quick
+    cluster.config.topology.write_text(variant("filed").model_dump_json())
+    applied = cluster.client.apply_topology(variant("applied").model_dump_json().encode(), True, "ada").applied
+    assert applied.in_place_of(build_fabric(variant("filed")).fingerprint) == applied.fingerprint

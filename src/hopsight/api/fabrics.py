@@ -29,6 +29,9 @@ class Fabrics:
         """The fingerprint of this node's file."""
         return self._watch.filed
 
+    def await_check(self) -> None:
+        self._watch.await_check()
+
     def in_use(self, fingerprint: int) -> Fabric | None:
         """It never waits for the archive."""
         if fingerprint == self._watch.fabric.fingerprint:

@@ -77,7 +77,7 @@ def _built(node: ApiNode, text: bytes, suffix: str) -> Fabric:
 
 
 def _apply(node: ApiNode, new: Fabric, signed: Signed, allow_removals: bool, as_of: int) -> TopologyReport:
-    running, filed = node.fabric, node.tracker.filed
+    filed, running = node.tracker.filed, node.fabric
     if not allow_removals:
         _refuse_large_removals(running, new)
     since, replaced = node.ledger.revision_at(as_of), [running.fingerprint, filed]

@@ -114,8 +114,11 @@ class Tracker:
 
     @property
     def filed(self) -> int:
-        """The fingerprint of this node's own topology file."""
-        return self._fabrics.filed if self._fabrics else self.fabric.fingerprint
+        """The fingerprint of this node's own topology file. If that has just changed, it waits for its check."""
+        if not self._fabrics:
+            return self.fabric.fingerprint
+        self._fabrics.await_check()
+        return self._fabrics.filed
 
     @property
     def saw_at(self) -> float:

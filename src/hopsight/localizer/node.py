@@ -129,6 +129,8 @@ class LocalizerNode:
         """Whether it now has all that it should. Setting up a cell takes a while, so a tick takes on only one."""
         warm = {number for number, cell in self.cells.items() if cell.decider and cell.decider.is_warm}
         wanted = self._share.wanted(self.cells, warm.union(self.owned()), now)
+        for number in self.cells.keys() - wanted:
+            self.cells[number].seated = []
         self.cells = {number: self.cells[number] for number in wanted if number in self.cells}
         if missing := [number for number in wanted if number not in self.cells]:
             self.cells[missing[0]] = HeldCell(Tenure(missing[0], len(self._site.cells), self._peers.name))
@@ -162,7 +164,8 @@ class LocalizerNode:
         """Seats a decider on the version that the fleet runs: as the successor, if the cell has a decider."""
 
         def deliver(answer: Callable[[], None]) -> None:
-            if (seat, decider) in cell.seated and self.cells.get(cell.number) is cell:
+            # It must not name the decider, which holds it: a full collection, to free such a cycle, may never come.
+            if seat in dict(cell.seated) and self.cells.get(cell.number) is cell:
                 self._guarded(cell, answer)
 
         seat, site = Seat(self._versions, cell.number, now), self._versions.current.site

@@ -20,6 +20,7 @@ from hopsight.topology.load import load_fabric
 from hopsight.topology.outline import Outline
 
 POLL_S, RETRY_S = 1.0, 10.0
+LONGEST_CHECK_S = 30.0  # chosen: five times what a file of 12,000 switches takes
 
 log = structlog.get_logger()
 
@@ -48,6 +49,12 @@ class TopologyWatch:
         found, loaded = self._found, self.fabric.fingerprint
         return found if found and found != loaded and self._stamp() == self._checked else loaded
 
+    def await_check(self) -> None:
+        """Until `filed` tells of a file that has only just changed."""
+        deadline = time.monotonic() + LONGEST_CHECK_S
+        while self._stamp() != self._checked and time.monotonic() < deadline:
+            time.sleep(POLL_S / 10)
+
     def _stamp(self) -> list[tuple[int, int, int]]:
         """The configuration is read again too, so it has to be as sound as the topology."""
         try:
@@ -72,8 +79,7 @@ class TopologyWatch:
         command = [sys.executable, "-m", "hopsight", "check", "--json", "--running", "--config", str(self._config.path)]
         check = subprocess.run(["nice", *command], capture_output=True, text=True)
         if check.returncode == 0:
-            outline, self._checked = Outline.model_validate_json(check.stdout), stamp
-            self._found = outline.fingerprint
+            self._found, self._checked = Outline.model_validate_json(check.stdout).fingerprint, stamp
         else:
             log.error("keeping the old topology", reason=check.stderr.strip().rpartition("\n")[2])
             if check.returncode == 2:

@@ -1,5 +1,7 @@
 """The topology changes while the system runs: see journal/live-topology.md."""
 
+import gc
+import weakref
 from collections import Counter
 
 import numpy as np
@@ -94,20 +96,24 @@ def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is
 
 
 @pytest.mark.usefixtures("no_tail")
-def test_a_successor_knows_the_limit_of_a_policer_that_it_never_met():
+def test_a_successor_knows_a_policer_that_it_never_met_and_its_forerunner_is_freed_with_no_collection(request):
     run = simulation(16, ONE_CELL)
     run.change_topology(1, Edit(gone="tor-0-0"))
-    node = run.localizers["analyzer-0"]
+    node, forerunner = run.localizers["analyzer-0"], list[weakref.ref]()
+    request.addfinalizer(gc.enable)
+    gc.disable()
 
     def watch(at, picture) -> None:
         if at == 0:
             policers, tor = node.cells[0].decider.watch.evidence.policers, run.site.fabric.number["tor-1-1"]
             policers.limits[REPLIES, tor], policers.policed_at[REPLIES, tor] = 5000, ZERO
+            forerunner.extend(map(weakref.ref, (*node.cells[0].seated[0], node.cells[0].decider.watch.evidence)))
 
     run.run(watch)
     evidence = node.cells[0].decider.watch.evidence
     limited = np.flatnonzero(np.isfinite(evidence.policers.limits[REPLIES]))
     assert node.counters["deciders_replaced"] == 1 and [*map(evidence.site.name_of, limited)] == ["tor-1-1"]
+    assert [part() for part in forerunner] == [None] * 3
 
 
 @pytest.mark.usefixtures("no_tail")

@@ -2,8 +2,9 @@
 
 import fnmatch
 import hashlib
+import weakref
 from collections.abc import Iterable
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -47,7 +48,7 @@ class Wiring:
         self.uplinks = np.searchsorted(self.lower, np.arange(size + 1))  # switch s has links uplinks[s]:uplinks[s + 1]
         levels = fabric.level[self.lower]
         self.layers = [np.flatnonzero(levels == level) for level in np.unique(levels)]  # of links, from the top down
-        self.positions = lru_cache(PLACES_CACHED)(self._positions)
+        self.positions = lru_cache(PLACES_CACHED)(partial(Wiring._positions, weakref.proxy(self)))  # with no cycle
 
     @cached_property
     def _numbered_hosts(self) -> tuple[dict[str, int], np.ndarray]:
