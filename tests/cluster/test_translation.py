@@ -1,5 +1,9 @@
 """A message that is put into another version's numbers must name the same switches, ports and hosts."""
 
+import gc
+import weakref
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -11,6 +15,7 @@ from hopsight.ledger.applied import STEPS_KEPT, _descent
 from hopsight.localizer.cell import site_of
 from hopsight.plan.rounds import NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.plan.site import Site
+from hopsight.prober.prober import Prober
 from hopsight.topology.graph import NONE, WAYS
 from hopsight.topology.load import build_fabric
 from hopsight.topology.renumbering import carry
@@ -97,6 +102,19 @@ def test_orders_for_what_has_gone_are_left_out():
     rows, *rules = orders_in(OLD.site, ["tor-0-0", "tor-2-1"], ["host-0-1-0", "host-1-1-1"], links)
     heard = VERSIONS.translate(Orders(np.array(rows, SEGMENT), *rules), OLD, NEW)
     assert (heard.streams.tolist(), *heard[1:3]) == orders_in(NEW.site, ["tor-2-1"], ["host-1-1-1"], links[1:])
+
+
+def test_a_version_that_a_prober_has_left_is_freed_with_no_collection(request):
+    request.addfinalizer(gc.enable)
+    gc.disable()
+    idle, versions = SimpleNamespace(now=float, send=print, name="prober-0"), Versions(site_with())
+    prober = Prober(versions.current.site, 0, idle, idle, idle, versions=versions)
+    fabric, ports = weakref.ref(versions.current.site.fabric), weakref.ref(versions.current.site.graph.peer)
+    versions.agreed = versions.build(site_with(*EDITS))
+    prober._change_if_due(0.0)
+    prober._look_over(0.0)
+    versions.drop(versions.base)
+    assert fabric() is None and ports() is None
 
 
 def test_entries_are_carried_to_their_places():

@@ -1,9 +1,8 @@
 """Which racks each prober probes. Each has one stretch of them, and the stretches are as even as their reach allows."""
 
-from functools import lru_cache
-
 import numpy as np
 
+from hopsight.base.caches import cached_method
 from hopsight.plan.site import Site
 from hopsight.topology.reach import reach_of
 
@@ -19,7 +18,7 @@ class RackShares:
     def __init__(self, site: Site) -> None:
         fabric = site.fabric
         self._names, self.reached = fabric.prober_names, reach_of(site.graph)[:, fabric.first_tor : len(fabric)]
-        self._ends = lru_cache(maxsize=4)(self._find_ends)
+        self._ends = cached_method(self._find_ends, 4)
 
     def of(self, probers: list[str], position: int) -> range:
         """`probers` are those at work, in order of name."""

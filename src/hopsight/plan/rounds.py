@@ -1,13 +1,14 @@
 """A round's plan: a few rows from which any machine can work out every probe in it."""
 
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import cached_property
 from itertools import accumulate
 from typing import NamedTuple
 
 import msgpack
 import numpy as np
 
+from hopsight.base.caches import cached_method
 from hopsight.base.jit import hot, signed, step
 from hopsight.base.versions import VERSION, fields_of, read_rows
 from hopsight.topology.fabric import Fabric
@@ -105,7 +106,7 @@ class Routing:
 
     def __init__(self, graph: Graph) -> None:
         self.graph = graph
-        self.left = lru_cache(maxsize=8)(self._left)
+        self.left = cached_method(self._left, 8)
         self._is_whole = bool(reach_of(graph).all())
 
     def _left(self, avoided: Avoided) -> tuple[np.ndarray, np.ndarray]:

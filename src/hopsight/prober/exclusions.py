@@ -1,9 +1,8 @@
 """Keeps loopbacks out of the switches that operators have excluded, whatever the localizers order."""
 
-from functools import lru_cache
-
 import numpy as np
 
+from hopsight.base.caches import cached_method
 from hopsight.cluster.messages import Orders
 from hopsight.plan.restriction import Restriction
 from hopsight.plan.rounds import SWITCHES, Avoided, pick
@@ -16,7 +15,7 @@ class Exclusions:
         self._site, self._restriction = site, restriction
         self._is_excluded = np.zeros(site.nodes + 1, bool)  # the last stands for any NIC
         self._is_excluded[: len(site.fabric)] = restriction.is_excluded
-        self._counts = lru_cache(maxsize=2)(self._count_targets)
+        self._counts = cached_method(self._count_targets, 2)
 
     def orders(self, orders: Orders) -> Orders:
         if not (gates := self._restriction.gates):

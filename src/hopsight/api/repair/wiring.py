@@ -2,13 +2,13 @@
 
 import fnmatch
 import hashlib
-import weakref
 from collections.abc import Iterable
-from functools import cached_property, lru_cache, partial
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.caches import cached_method
 from hopsight.topology import hostlist
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, number_hosts
@@ -48,7 +48,7 @@ class Wiring:
         self.uplinks = np.searchsorted(self.lower, np.arange(size + 1))  # switch s has links uplinks[s]:uplinks[s + 1]
         levels = fabric.level[self.lower]
         self.layers = [np.flatnonzero(levels == level) for level in np.unique(levels)]  # of links, from the top down
-        self.positions = lru_cache(PLACES_CACHED)(partial(Wiring._positions, weakref.proxy(self)))  # with no cycle
+        self.positions = cached_method(self._positions, PLACES_CACHED)
 
     @cached_property
     def _numbered_hosts(self) -> tuple[dict[str, int], np.ndarray]:

@@ -8,10 +8,10 @@ lost, then those were sent its way. If each passes its share, they were lost in 
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
 
+from hopsight.base.caches import cached_method
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, PINNED, SORTS, UNMARKED
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
 from hopsight.localizer.evidence.uplinks import count_at
@@ -43,7 +43,7 @@ class Members:
     def __init__(self, site: Site, places: Places, in_view: np.ndarray, ancestors: np.ndarray) -> None:
         self._site, self._places, self._in_view, self._ancestors = site, places, in_view, ancestors
         self._has_bundles, self._choices = bool(places.is_bundle.any()), dict[Key, Choice]()
-        self._ports_for = lru_cache(maxsize=4096)(self._find_ports)
+        self._ports_for = cached_method(self._find_ports, 4096)
 
     def name(self, losses: np.ndarray, now: float) -> np.ndarray:
         """The same losses, with the far end of such a bundle as their next hop."""
