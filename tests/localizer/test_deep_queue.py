@@ -1,6 +1,9 @@
 """A queue that drops nine packets in ten takes most short runs whole, as an outage does."""
 
+from hopsight.localizer.inference.controls import outage_odds
 from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.inference.weigh import best_weighing
+from hopsight.localizer.tuning import RIVAL_ODDS
 
 TOR = "tor-0-0"
 
@@ -23,3 +26,14 @@ def test_the_runs_that_it_spoiled_in_part_count_after_a_new_count_has_begun(benc
 
 def test_an_outage_spoils_none(bench):
     assert is_named(bench, 0)
+
+
+def test_every_run_that_one_outage_takes_speaks_against_a_queue(bench):
+    for _ in bench.rounds(2):
+        bench.drop(TOR, 1, ahead="host")
+        bench.send(bench.to_hosts(TOR)[:1], 200, run=2)  # so close together that they are one event
+        bench.drops.clear()
+        bench.send(bench.to_hosts(TOR), 3000, run=2)
+    known, logged = bench.evidence.known, bench.evidence.log.since(0)
+    fault = best_weighing(known, bench.number[TOR], bench.rows_near(TOR)).fault
+    assert outage_odds(known, fault, logged, 0.0, 0.01) > RIVAL_ODDS

@@ -149,7 +149,10 @@ def outage_odds(known, fault, logged, since, missing):
     part. It reads past the start of the trial's count, or a queue that lasts would get chance after chance.
 
     Half of the short runs that a queue spoils in part lose their end, and at a ToR so do those that a host cuts, if its
-    egress copies are `missing`. Those count as far as they are more than the hosts' share."""
+    egress copies are `missing`. Those count as far as they are more than the hosts' share.
+
+    A queue has a new chance to spare each run, even in one moment, so each counts. But where many copies are missing,
+    those that it spoils in part may go unseen, and the runs of one moment count as one."""
     odds = by_ends = ends = by_hosts = 0.0
     for row in logged:
         loss, hop = row["loss"], row["path"][row["seen_at"]]
@@ -160,10 +163,11 @@ def outage_odds(known, fault, logged, since, missing):
         if hop["weights"][SHOWN] < 0.5 or known_rate(known, row, fault["node"]):
             continue
         whole = DEEPEST_DROP ** loss["arrived"] / (1 - (1 - DEEPEST_DROP) ** loss["arrived"])
+        runs = loss["probes"] / loss["together"] if missing < 1 / FEW else loss["events"]
         if loss["together"] == loss["arrived"]:
-            odds -= loss["events"] * math.log(whole)
+            odds -= runs * math.log(whole)
         elif 2 * loss["together"] >= loss["arrived"] and (loss["nic"] >= 0 or loss["flags"] & SCATTERED):
-            against = loss["events"] * math.log(STRAY_SHAPE / (1 + STRAY_SHAPE - whole))
+            against = runs * math.log(STRAY_SHAPE / (1 + STRAY_SHAPE - whole))
             odds, by_ends = odds + against * (not may_be_hosts), by_ends + against * may_be_hosts
             ends += loss["events"] * may_be_hosts
     return odds + (by_ends * max(1 - FEW * missing * by_hosts / ends, 0.0) if ends and missing < 1 / FEW else 0.0)

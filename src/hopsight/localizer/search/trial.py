@@ -200,7 +200,7 @@ class Trial:
 
     def has_stood(self, now: float) -> bool:
         """Whether its fault has for some seconds been on the same port, with no sign of loss all over the switch."""
-        return self.is_active(now) and now - max(self.placed_at, self.spread_at) > SILENT_S
+        return self.is_active(now) and not self.needs_proof and now - max(self.placed_at, self.spread_at) > SILENT_S
 
     def resume_spell(self, culprit: int, now: float) -> None:
         """The losses that ended its clean spell have turned out to be that neighbour's. Some may have been its own, so

@@ -473,7 +473,12 @@ class Trials(dict[int, Trial]):
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
     def _is_masked(self, trial: Trial, weighing: Weighing, now: float) -> bool:
-        """Whether its losses are better put on a cause that is known to be there. Hosts do not count as one."""
+        """Whether its losses are better put on a cause that is known to be there. Hosts do not count as one. After a
+        long clean spell it is enough that its link or chip could have lost hardly any of them."""
+        if trial.needs_proof and trial.fault is not None and is_narrow(trial.fault):
+            own = weighing.shares @ could_lose(self._evidence.places, trial.fault, weighing.rows)
+            if own < weighing.shares.sum() / FEW**2:
+                return True
         has_long_runs = bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
         if weighing.has_queue_too and has_long_runs:
             trial.queue_shown_at = now
@@ -564,7 +569,7 @@ class Trials(dict[int, Trial]):
         ):
             self._put_by(trial, now)
         trial.links.pop(int(fault["port"]), None)
-        trial.placed_at = now if is_news or trial.fault is None else trial.placed_at
+        trial.placed_at = now if is_news or trial.fault is None or trial.needs_proof else trial.placed_at
         takes_small = proof.extent.lost[..., 0].sum() >= FEW / 2 and not fault["sort"] & LARGE
         trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
