@@ -18,3 +18,7 @@ And strays from every way through the switch were set against the probes of one 
 On that day both late alerts now resolve in time, 33 and 42 s after their faults. Only the second shows this fix: the first had other draws.
 
 **What is left.** It has not been shown to be enough at full size, where two to five alerts of 300 stayed open too long.
+
+**On real processes, at 1,200 switches.** In `tenth-production`, seed 9000101, a leaf's link resolved 72 s after its fault: 30 s after a fault was proved at another of its spines. The leaf had dropped no marked probe meanwhile.
+Losses that only crossed the link, in either direction, had ended its clean spell; that is inferred from the times. Now, after 10 clean seconds, unproved losses that its link or chip could not have had count only as a gap.
+[TRU3](TRU3.md) and [TRU6](TRU6.md) are two more causes. The audit's case, a leaf above policed ToRs, did not show in four small simulations.

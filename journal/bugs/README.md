@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (46)
+## Open, or partly fixed (45)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -45,15 +45,15 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
+| [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | none yet |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
-| [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | none yet |
 
-## Fixed (619)
+## Fixed (623)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -633,6 +633,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [TRU1](TRU1.md) | A policed mirror whose copies all come seconds late reads healthy | wrong answer | `localizer/test_healthy.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU3](TRU3.md) | An all-clear that the ledger refuses begins its clean spell again | late or missed | `localizer/test_rise_to_critical.py` |
+| [TRU4](TRU4.md) | Outages that take 1% are paged after 6 to 15 s | late or missed | `localizer/test_deep_queue.py` |
+| [TRU5](TRU5.md) | A switch whose alert named one link, and was long clean, is told as two bad links | wrong answer | `localizer/test_all_clear.py` |
+| [TRU6](TRU6.md) | A mirror that stops after losing a few copies holds its alert open | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
@@ -662,9 +665,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [W27](W27.md) | The checker forbade `down` for a black hole that takes everything | other | `lab/checks/test_checks.py` |
 | [W29](W29.md) | The checker demanded an all-clear for a part that no probe can cross | other | `lab/checks/test_checks.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
-| [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE3](WIRE3.md) | Near a prober's own switches, an alert may name a link for a whole switch, or the reverse | wrong answer | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE4](WIRE4.md) | A dead member of a bundle is paged as a slight black hole, or a full queue | wrong answer | `lab/sim/test_fabric_files.py` |
+| [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
 | [X1](X1.md) | The localizer takes a minute for one second's work | crash or hang | `localizer/test_bounded_work.py` |
 | [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [X3](X3.md) | Stalled hosts and a lossy mirror page a sound ToR | wrong answer | `localizer/test_stalled_rack_lossy_mirror.py`, `lab/sim/test_sound_switches.py` |

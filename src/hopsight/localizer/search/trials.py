@@ -834,7 +834,10 @@ class Trials(dict[int, Trial]):
         is_silent = evidence.has_silent_host(int(fault["port"]), now)  # it may be off, and then carries nothing
         count = probed_at_port if is_silent else probed_by
         looped["sort"] |= PINNED
-        probed, loopbacks = count(evidence.places, fault), count(evidence.places, looped)
+        every, mirrors = np.array([fault])[0], evidence.mirrors
+        if not mirrors.is_heard(now, trial.node) and mirrors.in_view[trial.node].max() < 1:
+            every["mode"] = looped["mode"] = EATEN  # one that was a little lossy before it stopped reads as policed
+        probed, loopbacks = count(evidence.places, every), count(evidence.places, looped)
         if (trial.fault_aim or trial.aim).way != UP and evidence.needs_replies(fault):
             routed, (before, told) = probed - loopbacks, trial.routed
             if abs(routed - before) > 1 / FEW:  # and not by rounding
