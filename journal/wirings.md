@@ -109,6 +109,9 @@ The servers on a prober's own ToR were not probed, so that ToR was always `parti
 The test has the odds of every other. A NIC counts in a round only if it was slow neither then nor in the round before. Each NIC that misses several probes in a row counts as one loss, so an outage of
 the ports takes `healthy` away; only lone losses count for the notice, so a rack that powers off gets none. A bonded server there is still not probed, since no unmarked probe shows which ToR its reply took.
 
+Those probes also settle a tie. What such a ToR drops as it sends to the spines looks just like every spine eating it, and got only `ambiguous_loss`. Only the ToR would take its own hosts' probes too,
+so their odds are added to its margin, up to the cost of a second fault. Before, none of three runs was paged; after, 0.1% was in 3.2 and 6.8 s, and 5% in one run of two. Two spines that ate 0.2% each paged nothing.
+
 ## Copies that cross the fabric
 
 `in_band_copies` routes each copy to the top, as one flow for each switch, when the fresh copies are handed over. So it costs nothing while it is off. Copies meet faults and full queues, but not background loss, and are not delayed.

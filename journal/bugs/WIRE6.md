@@ -10,3 +10,4 @@
 
 **Fix.** Loopbacks that come down the same link, and are spared, clear that link and the leaf, as they already did for replies (`last_uplink.spares_loopbacks`). It is now paged in 1.0 s.
 In the same state the link's own loss was still put on the link, and the leaf's on the leaf; and hosts that lost 5% under a mirror that lost 30% got no page. One run each.
+The same test names a black hole at any switch that has one uplink, as each spine has below a prober's ToR.

@@ -41,7 +41,7 @@ class Watch:
                 self.surveyor.hear(sender, message, now)
             case messages.Baseline() if sender in fabric.prober_names:
                 evidence.baselines.hear(sender, message, now)
-                self.surveyor.upper_hosts.hear(message.upper_hosts, now)
+                evidence.upper_hosts.hear(message.upper_hosts, now)
 
     def advance(self, now: float) -> None:
         if self._period != int(now / RECENT_S):

@@ -1,7 +1,7 @@
 """Plans and counts the probes for hosts that are above the racks, such as the servers on a prober's own ToR.
 
-They are large and unmarked, and have rounds of their own. Their counts go to `localizer/coverage/upper_hosts.py`, and
-are evidence for no alert. See journal/wirings.md.
+They are large and unmarked, and have rounds of their own. Their counts go to `localizer/evidence/upper_hosts.py`.
+See journal/wirings.md.
 """
 
 from collections.abc import Callable

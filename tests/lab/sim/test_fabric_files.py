@@ -73,6 +73,11 @@ def test_loss_towards_the_servers_beside_a_prober_takes_healthy_from_its_tor_and
     assert any("between it and its hosts" in caveat for caveat in after.caveats)
 
 
+def test_the_servers_beside_a_prober_tell_its_tors_loss_from_that_of_every_spine() -> None:
+    loss = {"at": 1, "kind": "loss", "switch": "leaf1", "rate": 0.003, "direction": "down", "stage": "egress"}
+    assert {alert.switch for alert in run_on("prober-under-leaf", 7, loss).alerts} == {"leaf1"}
+
+
 def test_loss_at_the_port_of_a_server_beside_a_prober_is_paged() -> None:
     loss = {"at": 1, "kind": "loss", "switch": "leaf1", "peer": "srv1-1", "rate": 0.05, "stage": "egress"}
     assert {alert.switch for alert in run_on("prober-under-leaf", 4, loss).alerts} == {"leaf1"}

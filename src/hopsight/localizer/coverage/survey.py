@@ -11,7 +11,7 @@ from hopsight.localizer.coverage.captures import Captures
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
 from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.notices.notices import Notices
-from hopsight.localizer.coverage.upper_hosts import UpperHosts
+from hopsight.localizer.coverage.upper_hosts import UpperHostTest
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
@@ -43,7 +43,7 @@ class Surveyor:
         self._was_lossy = np.zeros(self._site.nodes, bool)  # in the last view
         self._were_off: set[int] = set()  # likewise
         self._overrun_at = self._silent_at.copy()
-        self._captures, self.upper_hosts = Captures(), UpperHosts(evidence)
+        self._captures, self._upper_hosts = Captures(), UpperHostTest(evidence)
         self._all_probed = set[str](), -np.inf  # by which probers every rack last was, and when
         self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
         self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
@@ -93,11 +93,11 @@ class Surveyor:
         if (is_shown != may_be_lossy).any():
             reasons = self._reasons(odds, clean, is_shown, alerted, maintenance, now)
         self._lossy_at[is_lossy], self._was_lossy = now, is_lossy
-        self.upper_hosts.lay_over(reasons, now)
+        self._upper_hosts.lay_over(reasons, now)
         notices, port_floors = self.notices.of(reasons, self.blindness(now), now)
         if (is_handed_over := self._handed_over(now)).any():
             reasons = self._reasons(odds, clean, is_shown, alerted, maintenance, now, is_handed_over)
-            self.upper_hosts.lay_over(reasons, now)
+            self._upper_hosts.lay_over(reasons, now)
         # A ToR that drops all for its hosts now and then looks like hosts that fall silent, whose probes count for
         # nothing. More probes would not tell the two apart, so this comes after the watches are chosen.
         of_tors, was_mute = reasons[site.fabric.first_tor :], now - self._evidence.baselines.muted_at < WINDOW_S

@@ -23,6 +23,7 @@ from hopsight.localizer.evidence.starved import StarvedRacks
 from hopsight.localizer.evidence.twins import Twins
 from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
+from hopsight.localizer.evidence.upper_hosts import UpperHosts
 from hopsight.localizer.evidence.ways_home import WaysHome
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S, TEST_RATE
 from hopsight.plan.site import Site
@@ -59,6 +60,7 @@ class Evidence:
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.members = Members(site, self.places, self.mirrors.in_view, self.links.ancestors)
+        self.upper_hosts = UpperHosts(site, self.places)
         self.unplaced = Unplaced(self.places, now)
         self.cuts = Cuts(site, self.mirrors, now)
         self.twins = Twins(site, self.links, self.places, now)

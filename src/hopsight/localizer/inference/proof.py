@@ -152,7 +152,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a
     # fault.
     is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
-    if weighing.margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
+    margin = weighing.margin + (evidence.upper_hosts.odds_for(fault, now) if weighing.rival == NONE else 0)
+    if margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival
     if _is_like_a_deep_queue(evidence, weighing, now) or _may_still_forward(evidence, int(fault["node"]), now):
         return Wait.rival

@@ -1,0 +1,52 @@
+"""What became of the probes for hosts that are on a switch above the racks. See `prober/upper_hosts.py`."""
+
+import math
+from collections import deque
+
+import numpy as np
+
+from hopsight.cluster.messages import UpperCounts
+from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.losses import SHOWN
+from hopsight.localizer.evidence.places import LEAVING, SIDE, WAY, Places
+from hopsight.localizer.tuning import FAULT_COST, QUIET_SHARE, SILENT_S, WINDOW_S
+from hopsight.plan.site import Site
+from hopsight.topology.graph import DOWN, LOWER
+
+LATE_S = 1.5  # derived: a count is about this old when it comes, having waited for slow hosts
+KEPT_S = WINDOW_S - LATE_S
+
+
+class UpperHosts:
+    def __init__(self, site: Site, places: Places) -> None:
+        self._site, self._places = site, places
+        known = (site.fabric.number[name] for name in site.fabric.upper_switches if name in site.fabric.number)
+        self._heard = {node: deque[tuple[float, UpperCounts]]() for node in known if site.scope.owned[node]}
+        self.switches = list(self._heard)
+
+    def hear(self, told: tuple[UpperCounts, ...], now: float) -> None:
+        for counts in told:
+            if (heard := self._heard.get(self._site.fabric.number.get(counts.switch, -1))) is not None:
+                heard.append((now, counts))
+                while heard[0][0] < now - KEPT_S:
+                    heard.popleft()
+
+    def since(self, node: int, since: float) -> np.ndarray:
+        """The probes that were answered, those that were lost, and the gaps; each by class."""
+        sums = np.zeros((3, self._site.classes))
+        for at, counts in self._heard[node]:
+            if at >= since:
+                sums[:, counts.traffic] += counts.answered, counts.lost, counts.gaps
+        return sums
+
+    def odds_for(self, fault: np.void, now: float) -> float:
+        """That a switch loses what it sends down, against all the switches below it doing so alike. Only the first
+        would take its own hosts' probes too. Those could have a fault of their own, which limits the odds."""
+        node, rate = int(fault["node"]), float(fault["rate"])
+        is_downward = fault["place"] - self._places.first[node] in (WAY + DOWN, SIDE + 2 * LEAVING + LOWER)
+        if node not in self._heard or fault["mode"] != SHOWN or not is_downward:
+            return 0.0
+        by_class = np.stack([self.since(node, now - seconds) for seconds in (SILENT_S, 2 * SILENT_S)], axis=-1)
+        answered, lost, _ = by_class.sum(axis=1) if fault["traffic"] == ANY else by_class[:, fault["traffic"]]
+        odds = -lost * math.log(QUIET_SHARE / 2) - answered * rate * (1 - QUIET_SHARE / 2)
+        return float(np.clip(odds.max(), 0, FAULT_COST))
