@@ -53,7 +53,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (623)
+## Fixed (624)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -636,6 +636,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [TRU4](TRU4.md) | Outages that take 1% are paged after 6 to 15 s | late or missed | `localizer/test_deep_queue.py` |
 | [TRU5](TRU5.md) | A switch whose alert named one link, and was long clean, is told as two bad links | wrong answer | `localizer/test_all_clear.py` |
 | [TRU6](TRU6.md) | A mirror that stops after losing a few copies holds its alert open | late or missed | `lab/sim/test_unplaced_loss.py` |
+| [TRU7](TRU7.md) | An alert goes on naming one class while another loses enough for a page | wrong answer | `lab/sim/test_two_classes.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |

@@ -323,7 +323,8 @@ class Events:
         by_class = lost[:, [said.traffic_class not in (None, name) for name in classes]].sum()
         hits_small = proof.extent.hits_small or lost[..., 0].sum() > lost[..., LARGE].sum()
         small = lost[..., 0].sum() * (said.large_packets and hits_small)
-        return bool(max(lost[spared].sum(), by_class, small) >= FEW)
+        hits_others = said.traffic_class and proof.extent.hits_other_classes
+        return bool(hits_others or max(lost[spared].sum(), by_class, small) >= FEW)
 
     def keeps_to_link(self, proof: Proof, said: AlertEvent) -> bool:
         """Whether none of a wider fault's surest losses is off the link that the alert names. While that link gets

@@ -4,16 +4,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS
+from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, UNHELD
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, is_hit
-from hopsight.localizer.evidence.losses import EATEN, HOST
-from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, RUNS, Places
+from hopsight.localizer.evidence.losses import EATEN, HOST, take
+from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, ENTERING, LEAVING, PROBES, RUNS, Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM, unit_of
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RECENT_S, RIVAL_ODDS, SURE
+from hopsight.localizer.tuning import ACTIVE_S, FEW, NARROW_COST, PRECISE_ODDS, RECENT_S, RIVAL_ODDS, SOUGHT, SURE
+from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, WAYS, ports_of
 
 SPARED_ODDS = PRECISE_ODDS + NARROW_COST
@@ -23,6 +24,7 @@ SPARED_SHARE = 0.05  # derived: of the loss of large probes, what bit errors tak
 class Extent(NamedTuple):
     lost: np.ndarray  # the events that are surely its own, by way, class and whether large
     traffic: int  # the one class that it hits, or ANY
+    hits_other_classes: bool  # than the one that it fits best, if far less often
     spares_small: bool
     hits_small: bool  # about as often as large ones
     is_across: bool  # it spares what goes down through it, and what goes up
@@ -71,16 +73,36 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     may_take_others |= not by_size[..., 0].any()  # a loopback has shrunk by the time that it goes up
     worst = _at_its_worst(places, weighing, hops["cell"] & LARGE != 0)
     worst = max(_since_onset(places, weighing, worst), _of_routed(places, weighing), key=lambda each: each["rate"])
-    is_one_class = is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY)
+    hits_others = _hits_other_classes(fault, evidence.log.since(0), times.max())
+    is_one_class = not hits_others and is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY)
     return Extent(
         by_size,
         int(fault["traffic"]) if is_one_class and not _baseline_loses_others(evidence, fault, times.min()) else ANY,
+        hits_others,
         is_spared(of_small, "sort", fault["sort"] & ~LARGE),
         bool(of_small.sum() < -RIVAL_ODDS and _is_alike(seen[..., LARGE], seen[..., 0])),
         not may_take_others and all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
         bool(fault["port"] == NONE or _is_one_way(weighing, besides, events)),
         _within_runs(_less_hosts(worst, weighing, hops), weighing, hops),
     )
+
+
+def _hits_other_classes(fault: np.void, logged: np.ndarray, until: float) -> bool:
+    """Beside a loud fault in one class, as much in another as is due a page still fits as next to nothing. So those
+    losses are counted by themselves: the lone ones, which no queue, policer, host or one neighbour accounts for."""
+    if fault["traffic"] == ANY or fault["slot"] >= BY_CHIP:
+        return False
+    rows, step = logged[np.searchsorted(logged["at"], until - ACTIVE_S) :], int(fault["mode"] == EATEN)
+    losses = rows["loss"]
+    is_lone = (losses["flags"] | UNHELD == SCATTERED | UNHELD) & (losses["together"] == 1)
+    is_lone &= losses["arrived"] > 2 * FEW
+    rows = take(rows, is_lone & (losses["traffic"] != fault["traffic"]) & (rows["explained"] == 0))
+    own, beside = (rows["path"][np.arange(len(rows)), rows["seen_at"] + each] for each in (step, 1 - step))
+    is_here = (own["node"] == fault["node"]) & (own["weights"][:, fault["mode"]] == 1) & (own["weights"][:, HOST] < 0.5)
+    is_named = is_here & (beside["node"] != NONE)
+    by_neighbour = np.bincount(beside["node"][is_named & (beside["node"] != own["node"])], minlength=1)
+    share = (RECENT_S / rows["probed"][is_here, step, BY_ALL, :, PROBES].sum(axis=1).clip(RUN)).sum() / ACTIVE_S
+    return bool(np.count_nonzero(is_named) - by_neighbour.max() >= 2 * FEW and share > SOUGHT[0] / 2)
 
 
 def _baseline_loses_others(evidence: Evidence, fault: np.void, since: float) -> bool:
