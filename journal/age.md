@@ -31,6 +31,16 @@ We had expected the alerts to be what made a start slow. It was the topology: 10
 A machine's first start with a new file still takes that long. And a ledger that was written without summaries must be read once: for the million that took 317 s
 at idle priority, in which the node told of no alert. Moving them then took 186 s.
 
+Timed again after topologies had come to be stored as differences, in the same way:
+
+| | no past events | a million |
+| --- | --- | --- |
+| a start, with the machine's built file; without | 1.4 and 1.6 s; 6.0 s | 1.5 and 1.8 s; 6.6 s |
+| memory, likewise | 269 MB; 312 MB | 324 MB; 361 MB |
+| to a follower: median; worst of 20 | 10 to 11 ms; 20 ms | 9 to 12 ms; 24 ms |
+
+The first start on a million events without summaries took 6 s, on a core that it shared.
+
 ## Four hours without the archive
 
 The seals of 37 s of `tenth-production` on real processes, with 25 alerts open:

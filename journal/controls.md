@@ -44,3 +44,19 @@ Only the last of each was built. At 12,000 switches, for one of eight probers, w
 
 We first allowed 2,000 rules. The last row is over the 40 ms of delay at which a prober sheds probes, so the cap is 1,000.
 Large intents also shorten [the hours without the archive](age.md), to about three with 500 hosts.
+
+## On real processes
+
+Until now only the simulator had shown the 2 s. `benchmarks/pausing.py` reads the lab's count of probes every 10 ms. A prober that is cut off keeps its link to the fabric.
+
+| as the pause is asked for | the last probe after the confirmation, in two runs on eight cores |
+| --- | --- |
+| nothing fails | 0.19 s; 0.10 s |
+| a prober is cut off, and later rejoins | 0.10 s; 0.17 s |
+| it is frozen, and wakes a second later, cut off | 1.19 s; 1.45 s |
+| it is frozen, and wakes after the 2 s | 0.02 s; 0.08 s |
+| it restarts while cut off, and later rejoins | none; none |
+| the topology then changes | 0.19 s |
+| every node then restarts | none |
+
+The first run ended at the sixth case, by a mistake of the benchmark's: it removed too many hosts, and was refused.

@@ -17,6 +17,8 @@ added host restarted every prober, analyzer and localizer, and nothing was watch
 | a second prober beside the first, for the new version | it would forget what each NIC has lately got, and which are silent; and both would parse every reply |
 | **versions, translation and successors** | it lives in the shell, and treats hosts, switches and links alike |
 
+[cost-of-a-change.md](cost-of-a-change.md) has what came after this: cheaper changes, changed files, and the run at 12,000 switches. The figures here are from before it.
+
 So switches and NICs keep their numbers only within a decider, for as long as that lives. Nothing that people see has a number.
 
 ## How each role changes

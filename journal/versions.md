@@ -26,3 +26,9 @@ and a new kind of message. Every promise held: 6 of 6 alerted, none false, the s
 
 **What the samples of old releases found.** Within a minute: renaming the code's `mailbox` had also renamed the setting, which made every site's
 configuration invalid. The routes of `89bdff4`'s loopbacks were never stored, and its rule for drawing them is gone, so their traces have hops but no `route`.
+
+**From `2a57ba4d`, a real older build.** Its messages differ by a new field in two, a new kind, and five kinds that have gone. The first run passed every promise, but two of the old analyzers crashed and were restarted:
+with the arms, a plan's record had lost the second of its two row lengths, which the old reader takes unasked. Adding fields is safe, but *removing* one is not, and no rule had said so.
+With the length kept, the drill and the judge passed with no crash: 6 of 6 alerted, none false, the slowest in 1.5 s. A crash is only a warning in a drill's verdict, so read that too.
+
+A file with an empty rack, or with hosts above the racks, now builds another Fabric than `2a57ba4d` made of it. Such a fleet's nodes of the two builds would ignore each other, so it must stop them all for that one step.

@@ -70,7 +70,7 @@ def patched(old: Columns, changes: Changes) -> Columns:
 
 
 def _pieces(old: bytes, new: bytes) -> list[Piece]:
-    """zstd, given the old as its dictionary, took up to 88 kB for one host: see journal/live-topology.md."""
+    """zstd, given the old as its dictionary, took up to 88 kB for one host: see journal/cost-of-a-change.md."""
     ours, theirs = np.frombuffer(new, np.uint8), np.frombuffer(old, np.uint8)
     pieces, at, start, skipped = list[Piece](), 0, 0, 0
     while at < len(new):

@@ -2,7 +2,7 @@
 
 It has the *touched* switches whole. Around them it has their neighbours, and from each of those one way up to the
 probers and one down to a rack. If it keeps the rules, and all of those keep their levels in it, then so it is with the
-whole file. journal/live-topology.md has the argument.
+whole file. journal/cost-of-a-change.md has the argument.
 """
 
 import operator
