@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (45)
+## Open, or partly fixed (46)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -12,6 +12,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late | late or missed | none yet |
+| [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
+| [CORE2](CORE2.md) | A black hole for replies at a ToR without IP-in-IP is not paged | late or missed | `lab/sim/test_hard_to_place.py` |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
@@ -46,14 +48,13 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | none yet |
-| [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one (partly fixed) | late or missed | `prober/test_orders.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (624)
+## Fixed (625)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -630,6 +631,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [S22](S22.md) | An api node whose clock jumps ahead deletes the archive | lost data | `ledger/archive/test_retention.py` |
 | [S24](S24.md) | A trial of store failures ends without a verdict | other | `ledger/store/test_failures_in_turn.py` |
 | [S25](S25.md) | A loss of writes can pass unnoticed | lost data | `ledger/test_after_going_back.py` |
+| [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one | late or missed | `prober/test_orders.py` |
 | [TRU1](TRU1.md) | A policed mirror whose copies all come seconds late reads healthy | wrong answer | `localizer/test_healthy.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU3](TRU3.md) | An all-clear that the ledger refuses begins its clean spell again | late or missed | `localizer/test_rise_to_critical.py` |

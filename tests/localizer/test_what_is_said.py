@@ -352,7 +352,9 @@ def test_small_probes_that_were_lost_and_got_no_row_do_not_count_as_spared(bench
         return plan
 
     monkeypatch.setattr(Plan, "of", with_small_runs)
-    monkeypatch.setattr(summaries, "_thin", lambda losses, steps: thin(losses, (steps + 1) * losses["large"]))
+    monkeypatch.setattr(
+        summaries, "_thin", lambda losses, steps, late: thin(losses, (steps + 1) * losses["large"], late)
+    )
     bench.drop("tor-1-1", 0.89, behind="leaf-*")
     bench.probe(2 * bench.to_hosts("tor-1-1"), 2, 8000, run=2, large=True)
     assert not said_of(bench, "tor-1-1").large_packets
