@@ -153,6 +153,13 @@ def test_on_a_full_machine_a_busy_prober_keeps_the_pace_that_healthy_needs():
     assert [pacer.review(0.5, load=1.3) or pacer.pace for _ in range(8)][-1] < 0.5, "unless it falls far behind"
 
 
+def test_a_busy_probers_baseline_gives_what_it_can_spare_to_follow_up_that_is_short():
+    pacer = BusyPacer(lean_pace=0.7)
+    for is_short, pace in ((False, 1.0), (True, 0.7), (False, 1.0)):
+        pacer.is_follow_up_short = is_short
+        assert [pacer.review(0.0, load=0.5) or pacer.pace for _ in range(20)][-1] == pace
+
+
 @pytest.mark.parametrize(("load", "shares_a_machine"), [(0.5, False), (1.3, True)])
 def test_a_busy_prober_makes_way_for_analyzers_while_they_lag(load, shares_a_machine):
     pacer = BusyPacer(lean_pace=0.7)

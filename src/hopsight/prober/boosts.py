@@ -15,8 +15,10 @@ from hopsight.prober.tuning import (
     BUSY_SAVED_BOOSTS,
     CHAIN_S,
     FIRST_BUSY_BOOST,
+    LATELY_S,
     NIC_BOOST,
     PRESSING_BOOSTS,
+    PRESSING_MEANS,
     SAVED_BOOSTS,
     TRIED_RATE,
 )
@@ -27,6 +29,7 @@ from hopsight.topology.routes import MAX_HOPS
 # Derived. A route's boost is all one flow, so towards `healthy` it may only make up for the loss that caused it.
 ROUTE_CREDIT = 0.82
 NOTHING_AVOIDED = Avoided()
+FEW_RACKS = 20  # chosen: racks with no loss that are added to a mean, so that one faulty rack does not set it
 
 
 def flows_in(change: Renumbering, flows: np.ndarray) -> np.ndarray:
@@ -39,7 +42,7 @@ class Boosts:
         self._site, self._counters, racks = site, counters, len(site.fabric.rack_start) - 1
         self._size = BOOST_DROPS / site.promise.loss
         self._owed_until, self._is_tried = np.zeros(racks), np.zeros(racks, bool)
-        self._lost_at = np.full(racks, -np.inf)
+        self._lost_at, self._lately = np.full(racks, -np.inf), np.zeros(racks)  # its last loss, and its losses by then
         self.flows = np.zeros(0, SEGMENT)  # their `runs` are those still to be sent; the marked ones come first
 
     def take_over(self, old: "Boosts", change: Renumbering) -> None:
@@ -64,7 +67,8 @@ class Boosts:
         """
         rates, racks = self._site.rates, self._site.rack_of[lost["first"]]
         is_first, each_s = now - self._lost_at[racks] > CHAIN_S, self._size / rates.needed
-        self._lost_at[racks] = now
+        self._lately[racks], self._lost_at[racks] = self._lost_lately(now, racks), now
+        np.add.at(self._lately, racks, 1)
         saved = np.where(is_first, *(BUSY_SAVED_BOOSTS if rates.is_busy else [SAVED_BOOSTS] * 2))
         if self._site.batching == 1:  # only a large fleet cannot afford a whole boost for a loss a second later
             is_first &= self._owed_until[racks] < now
@@ -84,8 +88,20 @@ class Boosts:
     def are_pressing(self, now: float) -> np.ndarray:
         """For each of `flows`: whether it is marked, or its rack has lost several probes in a row, as at a fault."""
         flows, each_s = self.flows, self._size / self._site.rates.needed
+        if self._site.rates.is_busy:  # a fault at a border has every rack lose that often
+            lately = self._lost_lately(now, slice(None))
+            is_losing = np.append(lately > PRESSING_BOOSTS + PRESSING_MEANS * self._usual(lately, now), False)
+            return np.asarray((flows["marked"] > 0) | is_losing[self._site.racks_of(flows)])
         owed_s = np.append(self._owed_until, 0)[self._site.racks_of(flows)] - now
         return np.asarray((flows["marked"] > 0) | (owed_s > PRESSING_BOOSTS * each_s))
+
+    def _lost_lately(self, now: float, racks: np.ndarray | slice) -> np.ndarray:
+        return np.asarray(self._lately[racks] * np.exp((self._lost_at[racks] - now) / LATELY_S))
+
+    def _usual(self, lately: np.ndarray, now: float) -> float:
+        """The mean of the racks that it still probes, as far as their losses show."""
+        is_own = self._lost_at > now - 4 * LATELY_S
+        return float(lately[is_own].sum() / (is_own.sum() + FEW_RACKS))
 
     def _add(self, more: list[np.ndarray]) -> None:
         """Those of one size are together, so that they share a train."""
