@@ -8,9 +8,10 @@ from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.coverage.survey import OVERLOADED
 from hopsight.localizer.evidence.merging import Merger
 from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.localizer.tuning import QUIET_RATE
+from hopsight.localizer.tuning import QUIET_RATE, RIVAL_ODDS
 from hopsight.plan.rounds import REPEAT, Avoided
 from hopsight.topology.graph import BOUNCE, DOWN, NONE
 from tests.localizer.test_crowding import LARGE as FLEET
@@ -273,3 +274,14 @@ def test_a_busy_probers_losses_name_a_link_only_after_several_outages(new_bench,
         bench.drops.clear()
         bench.probe(routes, 0.625)
     assert isinstance(bench.verdict(FAULTY), Proof) == is_named, bench.verdict(FAULTY)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_full_queue_on_the_way_down_does_not_thin_a_fault_on_the_way_up(new_bench, seed):
+    """Taken for the whole ToR's, it seemed to lose half as much, and its leaves took seconds longer to rule out."""
+    bench = new_bench(seed=seed, pods=26, tors_per_pod=40)
+    bench.drop("tor-3-3", 0.001, behind="host")
+    bench.drop("tor-3-3", 0.002, ahead="host", shape="queue", held_ticks=10)
+    bench.probe(bench.to_hosts("tor-3-3") * 2 + bench.loopbacks("tor-3-3") + bench.loopbacks("tor-3-4"), 1, 40_000)
+    weighing = best_weighing(bench.evidence.known, bench.number["tor-3-3"], bench.rows_near("tor-3-3"))
+    assert weighing.fault["rate"] > 0.0006 and weighing.margin > RIVAL_ODDS

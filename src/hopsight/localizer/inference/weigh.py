@@ -120,7 +120,8 @@ def best_weighing(
         weighing = _if_copies_were_missed(known, weighing, rows, work) or weighing
     if weighing and not is_congestion and work[0] > 0 and (part := _place_of_own(known, weighing)):
         found = weigh(known, part[0], rows, work)
-        weighing = found if found and found.margin > RIVAL_ODDS and not _is_misread(found) else weighing
+        least = min(weighing.margin, RIVAL_ODDS)
+        weighing = found if found and found.margin > least and not _is_misread(found) else weighing
     if weighing and not is_congestion and work[0] > 0 and (damaging := _place_of_damage(known, weighing)):
         found = weigh(known, damaging[0], rows, work)
         weighing = found if found and found.margin > RIVAL_ODDS else weighing
@@ -191,7 +192,10 @@ def _place_of_own(known: Known, weighing: Weighing) -> list[np.void]:
     too wide, and its rate is then thinned by probes that never met the fault."""
     fault, rows, node = weighing.fault, weighing.rows, int(weighing.fault["node"])
     is_all_own = np.average(weighing.shares, weights=rows["loss"]["probes"]) > SURE
-    if weighing.margin < RIVAL_ODDS or fault["slot"] >= BY_CHIP or (is_all_own and fault["pattern"] == RANDOM):
+    # A large fleet's racks always have some full queue, whose losses would hold up the proof itself.
+    is_beside_queue = len(known.faults) > LARGE_FLEET and weighing.is_queueing and fault["events"] > FEW
+    is_due = weighing.margin >= RIVAL_ODDS or (is_beside_queue and fault["slot"] == BY_ALL)
+    if not is_due or fault["slot"] >= BY_CHIP or (is_all_own and fault["pattern"] == RANDOM):
         return []
     others = np.maximum(_floors(known, node, rows), weighing.others)
     [part] = best_fault(known.places, node, rows, others, int(fault["pattern"]))
