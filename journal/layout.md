@@ -32,3 +32,17 @@ Older journal entries keep the old names.
 
 - The counters `letters_*` keep their names: users' dashboards and rules read them.
 - `make score` lends today's lab to an older commit. Across this move it cannot, so such a commit runs with its own lab and checks, and the command says so.
+
+## A stranger's walk
+
+At `83825c25` someone who had seen none of the code followed a probe to its alert from ARCHITECTURE.md, and then checked each step in the source. Every file on the way was where the page said. Five things misled, and are mended:
+
+| the reader believed | but |
+| --- | --- |
+| the analyzer learns of a missing reply from the batch's report, two seconds later | the prober tells it after each round. The page never said so |
+| every lost probe has a place where it was last seen | an unmarked one has only its repeat's path |
+| the prober boosts a loopback's route | the localizer orders that |
+| the screen hears only from the analyzers | its counts of unmarked probes come from the probers |
+| nodes with different topologies always ignore each other | not if those are versions of one |
+
+The batch's *owner* came three sections before its definition, and a cell has an *owner* too. It now has a link.
