@@ -38,7 +38,7 @@ chaos: runtime
 audit: runtime
 	@$(BIN)/python -m hopsight_lab.audit $(if $(SEED),--seed $(SEED))
 
-# Four runs of about six minutes each. It needs Alertmanager, and SeaweedFS from `make setup`.
+# Six runs of under six minutes each. It needs Alertmanager, and SeaweedFS from `make setup`.
 promises: setup
 	@$(BIN)/python -m hopsight_lab.audit singles stutters together restores rollbacks changes $(if $(SEED),--seed $(SEED))
 
