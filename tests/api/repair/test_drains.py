@@ -1,8 +1,10 @@
 """A drain is safe only if every rack and server that it touches keeps enough of what is sound, in service and seen."""
 
 import itertools
+from pathlib import Path
 
 import pytest
+import yaml
 
 from hopsight.api.repair.absences import absences, is_held_back, mitigations
 from hopsight.api.repair.drain_schema import DrainReport
@@ -10,6 +12,8 @@ from hopsight.api.repair.drains import DrainCheck, Remains
 from hopsight.api.repair.wiring import NotFound, Place
 from hopsight.base.records import Reason
 from hopsight.base.repairs import Work
+
+TOPOLOGIES = Path(__file__).parents[3] / "drills" / "topologies"
 
 
 def works(scene, parts: str, at: float = 0) -> list[Work]:
@@ -170,3 +174,18 @@ def test_an_alert_for_a_link_or_its_whole_switch_is_not_put_aside_by_that_link_a
     for peer in ("spine-0-1", "tor-0-0", "tor-0-1", "tor-0-2"):
         scene.notice("link_shut", peer, "leaf-0-0")
     assert mitigations(scene.picture, scene.wiring, scene.alerts)
+
+
+def test_the_servers_on_a_probers_own_tor_keep_their_uplinks_too(scene_of, tmp_path):
+    described = yaml.safe_load((TOPOLOGIES / "two-probers-each-under-own-leaf.yaml").read_text())
+    described["hosts"]["near"] = ["10.2.9.1"]
+    described["switches"][0]["ports"].append("near")
+    (tmp_path / "t.yaml").write_text(yaml.safe_dump(described))
+    scene = scene_of(tmp_path / "t.yaml")
+    assert {check(scene, parts).verdict for parts in ("svc1:spine1", "spine1", "svc2:spine*")} == {"safe"}
+    for parts, beside in (("svc1:spine*", ""), ("svc1:spine1", "svc1:spine2"), ("spine1", "svc1:spine2")):
+        assert check(scene, parts, beside, least=0.25).verdict == "unsafe"
+    scene.notice("link_shut", "svc1", "spine2")
+    assert check(scene, "svc1:spine1").answer.startswith(
+        "Unsafe: svc1, which has servers, would keep 0 sound links of 2"
+    )

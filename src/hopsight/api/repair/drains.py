@@ -41,7 +41,13 @@ class Remains:
         for links in wiring.layers:
             over = self.paths[wiring.upper[links]] * wiring.cables[links] * self._has_link[links]
             self.paths += np.bincount(wiring.lower[links], over, len(fabric))
-        self._is_reached = has_switch & (self.paths > 0)
+        self._has_switch, self._is_reached = has_switch, has_switch & (self.paths > 0)
+
+    @cached_property
+    def links(self) -> np.ndarray:
+        """How many each switch has to other switches, above or below it."""
+        ends = np.array([self._wiring.lower, self._wiring.upper])
+        return np.bincount(ends[:, self._has_link & self._has_switch[ends[0]]].ravel(), minlength=len(self.paths))
 
     @cached_property
     def uplinks(self) -> np.ndarray:
@@ -105,7 +111,7 @@ class DrainCheck:
         self._sound = Remains(wiring, asked, *out.values())
         self._seen = Remains(wiring, [*asked, *unseen], *out.values())
         # A part in maintenance may still be in use, so it does not hide whom this drain touches.
-        after = Remains(wiring, asked, out["shut"], out["down"])
+        self._after = after = Remains(wiring, asked, out["shut"], out["down"])
         is_touched, self._loses_uplink = after.paths < self._before.paths, after.uplinks < self._before.uplinks
         is_touched[: fabric.first_tor] = is_touched[[fabric.number[p.switch] for p in asked if not p.peer]] = False
         racks = np.flatnonzero(is_touched)
@@ -174,6 +180,9 @@ class DrainCheck:
             return short + others * (len(racks) > 1)
         if len(hosts):
             return f"{counted(len(hosts), 'server')} would keep under {percent(self._least)} of their ports"
+        for switch in self._short_of_links(self._sound):
+            kept = f"{self._sound.links[switch]} sound links of {self._whole.links[switch]}"
+            return f"{self._fabric.names[switch]}, which has servers, would keep {kept}, under {percent(self._least)}"
         if pair := len(self._racks) and self._sound.parted(self._before, self._racks):
             return "{} and {} would have no sound path to each other".format(*self._names(np.array(pair)))
         return None
@@ -187,6 +196,8 @@ class DrainCheck:
             return f"{listed(own)} has hosts on its own ports, which are not counted here"
         if len(bonded := self._nics[self._fabric.bond_mate[self._nics] != self._nics]):
             return f"no probe shows that the other leg of each bond is up, as of {self._fabric.nic_host[bonded[0]]}"
+        for switch in self._short_of_links(self._seen):
+            return f"{self._fabric.names[switch]} has servers, and its other links are not known to work"
         is_dark = (self._is_unseen & self._loses_uplink)[racks]
         if is_dark.any():
             return f"{listed(self._names(racks[is_dark]))} is unobserved, so its other uplinks are not known to work"
@@ -195,6 +206,16 @@ class DrainCheck:
         ):
             return f"it relies on switches that are not shown to be healthy: {listed(unseen)}"
         return None
+
+    def _short_of_links(self, remains: Remains) -> list[int]:
+        """The switches above the racks that have hosts, as a prober's ToR may, and that the drain leaves too few."""
+        names = (name for name in dict.fromkeys(self._fabric.upper_switches) if Place(name) not in self._asked)
+        return [
+            switch
+            for switch in map(self._fabric.number.__getitem__, names)
+            if self._after.links[switch] < self._before.links[switch]
+            and remains.links[switch] < self._least * self._whole.links[switch]
+        ]
 
     def _short_of(self, remains: Remains) -> tuple[np.ndarray, np.ndarray]:
         """Of the racks and the hosts that the drain touches, those that keep too little."""
