@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_fabric_files.py::test_the_death_of_a_probers_only_switch_is_paged`, `tests/lab/sim/test_same_packets.py::test_a_probers_only_switch_dead_or_off_and_that_probers_link_cut`; none yet for what is left
+- **Test:** `tests/lab/sim/test_fabric_files.py::test_the_death_of_a_probers_only_switch_is_paged`, `tests/lab/sim/test_same_packets.py::test_a_probers_only_switch_dead_or_off_and_that_probers_link_cut`; expected to fail: `tests/lab/sim/test_fabric_files.py::test_what_a_probers_only_switch_eats_on_the_way_in_is_paged`
 - **Known issue:** If a switch is one prober's only way in and no other prober links to it, what it drops from that prober with its copies is not paged, unless that is everything. It reads `partial`, and for all but quiet loss the prober gets a `prober_loss` notice.
 
 **How it showed.** On `two-probers-each-under-own-leaf.yaml`, `svc1` died. Its prober got the notice "no reply reaches it", the other took its racks, and `svc1` read `unobserved`.

@@ -101,6 +101,11 @@ def test_a_dead_spine_is_named_though_no_loopback_may_take_another_probers_way_r
     assert {(alert.switch, alert.kind) for alert in record.alerts} == {("spine1", "down")}
 
 
+def test_what_a_probers_only_switch_eats_on_the_way_in_is_paged() -> None:
+    loss = {"at": 1, "kind": "loss", "switch": "svc2", "rate": 0.05, "direction": "down", "eats_mirror": True}
+    assert {alert.switch for alert in run_on("two-probers-each-under-own-leaf", 4, loss).alerts} == {"svc2"}
+
+
 def test_the_death_of_a_probers_only_switch_is_paged() -> None:
     record = run_on("two-probers-each-under-own-leaf", 12, {"at": 2, "kind": "switch_down", "switch": "svc1"})
     assert {alert.switch for alert in record.alerts} == {"svc1"}
