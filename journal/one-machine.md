@@ -116,4 +116,4 @@ message through the drill's own relay, and that process was at 1.5 cores while a
 ## The second question for a machine of 32 cores
 
 Why does a fifth of the machine idle, which test does each `partial` switch fail, and does the drill pass on 26 cores with faults that nothing was tuned on?
-Only the whole drill shows these, and it needs one machine of 32 cores with nothing else on it.
+Only the whole drill shows these, and it needs one machine of 32 cores with nothing else on it. [Sending evenly on a full machine](even-sending.md) has the answers.

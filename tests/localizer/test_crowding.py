@@ -6,9 +6,11 @@ import pytest
 from hopsight.cluster import messages
 from hopsight.cluster.messages import CROSSING, CUT_SHORT, DELIVERED, DUE, LOSS, MISSED, TALLIES, UNDELIVERED
 from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.explain import Mixture, settle
+from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import FULL_RATE, LIMIT_GROWTH, LIMIT_SHARE, QUIET_S
 from hopsight.plan.rounds import RACKS, Avoided
@@ -253,3 +255,18 @@ def test_a_cell_leaves_room_at_the_policed_mirror_of_another_cells_suspect(new_b
     bench.evidence.policers.limits[COPIES, spine := bench.number["spine-0-0"]] = 20_000
     alone, bench.watch.dispatcher.tried_elsewhere = ordered_for(bench, "tor-0-0"), [spine]
     assert 0 < ordered_for(bench, "tor-0-0") < alone / 4
+
+
+@pytest.mark.parametrize(("mode", "margin", "is_masked"), [(EATEN, 2, True), (EATEN, 9, False), (SHOWN, 2, False)])
+def test_losses_that_a_faulty_tor_may_have_had_keep_a_leafs_alert_open_only_if_like_its_fault_or_proved(
+    new_bench, mode, margin, is_masked
+):
+    bench = new_bench(searching=True, **LARGE)
+    leaf, tor = suspect(bench, "leaf-3-0"), suspect(bench, NEW)
+    bench.drop(NEW, 0.01)
+    bench.probe(bench.loopbacks(NEW), seconds=0.125)
+    weighing = best_weighing(bench.evidence.known, leaf.node, bench.rows_near("leaf-3-0"))
+    leaf.fault, tor.fault = np.zeros(2, FAULT)
+    leaf.fault["mode"], weighing.fault["mode"] = SHOWN, mode
+    weighing = weighing._replace(margin=margin, rival=tor.node, is_queueing=False, has_queue_too=False)
+    assert bench.watch.trials._is_masked(leaf, weighing, bench.now) == is_masked

@@ -169,7 +169,7 @@ def kept_at(rates: Rates, small: float, large: float, pace: float) -> tuple[floa
 def short_zigzags_kept(large_share: float) -> float:
     """In a large fleet that keeps that share of its large probes: how much of the same share of its short zigzags.
     Each costs as much as three probes to a rack, and no test for `healthy` lacks them. So most go before ToRs turn
-    `partial`."""
+    `partial` (journal/even-sending.md)."""
     return float(np.interp(large_share, (LEAST_BUSY_SHARE, BUSY_KEPT_SHARE), (LEAST_LARGE_SHARE, 1)))
 
 

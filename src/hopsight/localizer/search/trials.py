@@ -53,6 +53,7 @@ from hopsight.localizer.tuning import (
     QUIET_SHARE,
     RARE_COST,
     RECENT_S,
+    RIVAL_ODDS,
     SILENT_S,
     SOUGHT,
     WATCH_RATE,
@@ -487,7 +488,10 @@ class Trials(dict[int, Trial]):
             return weighing.margin < CLEAR_ODDS and now - trial.queue_shown_at < ACTIVE_S
         rival = self.get(weighing.rival) if weighing.rival != weighing.fault["node"] else None
         is_policed = weighing.is_policer and math.isfinite(self._evidence.policers.limits[LOOPBACKS, weighing.rival])
-        return weighing.margin < -MASKED_ODDS and (is_policed or bool(rival and rival.fault is not None))
+        is_faulty = bool(rival and rival.fault is not None)
+        if self.is_crowded and is_faulty and trial.fault is not None and weighing.fault["mode"] != trial.fault["mode"]:
+            return weighing.margin < RIVAL_ODDS  # its own fault left other copies, so these would need a proof
+        return weighing.margin < -MASKED_ODDS and (is_policed or is_faulty)
 
     def _note_recurrence(self, trial: Trial, fault: np.void, weighing: Weighing) -> None:
         """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
