@@ -96,7 +96,8 @@ def test_a_neighbours_new_fault_on_another_link_does_not_end_a_links_long_clean_
     trial = proved(bench, LEAF, bench.loopbacks(LEAF), 0.005, behind=SPINE)
     bench.probe(bench.loopbacks(LEAF), seconds=16, rate=400)
     bench.drop(LEAF, 0.005, behind=SPINE) if has_returned else bench.drop("spine-0-1", 0.005, ahead=LEAF)
-    bench.probe([["border-0", SPINE if has_returned else "spine-0-1", LEAF, SPINE, "border-0"]], seconds=2, rate=4000)
+    route = ["border-0", SPINE if has_returned else "spine-0-1", LEAF, SPINE, "border-0"]
+    bench.probe([route], seconds=2, rate=4000)
     assert (trial.clean_s < 2) == has_returned
 
 

@@ -123,3 +123,13 @@ def test_the_way_up_is_not_said_to_be_spared_by_a_fault_that_took_only_large_loo
     bench.drop(LEAF, 0.01, behind="tor-*", ahead="tor-*")
     bench.probe(routes, run=4, large=True)
     assert said_of(bench, LEAF).direction == "any"
+
+
+@pytest.mark.parametrize(("lossy", "is_shown"), [("leaf-0-0", False), ("leaf-*", True)])
+def test_loss_on_the_way_up_beside_more_east_west_is_shown_only_on_several_links(bench, lossy, is_shown):
+    spine, leaves = "spine-0-0", [f"leaf-{pod}-0" for pod in range(4)]
+    bench.drop(spine, 0.01, behind="leaf-*", ahead="leaf-*", eats_copy=True)
+    bench.drop(spine, 0.008, behind=lossy, ahead="border-*", eats_copy=True)
+    crossings = [["border-0", spine, one, spine, other, spine, "border-1"] for one in leaves for other in leaves[:2]]
+    bench.probe(crossings + bench.loopbacks("spine-0-1"), seconds=1, rate=12_000)
+    assert (bench.verdict(spine).extent.lost[UP].sum() > 0) == is_shown

@@ -8,7 +8,7 @@ from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, is_hit
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
-from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, ENTERING, LEAVING, PROBES, RUNS, Places
+from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, ENTERING, LEAVING, PROBES, RUNS, Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM, unit_of
@@ -41,6 +41,7 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     began, counts = evidence.history.between(int(fault["node"]), times.min(), times.max())
     own, meanwhile = np.zeros((2, WAYS, places.total.shape[1]))
     is_telling = is_sure & _is_on_one_way(weighing, hops) & ~_may_have_gone_on(evidence, weighing, hops)
+    is_telling &= ~_may_be_one_neighbours(fault, hops, is_telling)
     is_telling &= is_damaged | (2 * is_damaged.sum() <= is_sure.sum())  # only damage shows where it corrupts
     np.add.at(own, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_telling)
     np.add.at(meanwhile, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure * (rows["at"] > began))
@@ -128,6 +129,16 @@ def _is_on_one_way(weighing: Weighing, hops: np.ndarray) -> np.ndarray:
     is_other = (path["node"] == hops["node"][:, None]) & (path["way"] != hops["way"][:, None])
     is_other &= path["weights"][..., weighing.fault["mode"]] > 0.5
     return np.asarray(~is_other.any(axis=1) | (flags & CORRUPTED == 0))
+
+
+def _may_be_one_neighbours(fault: np.void, hops: np.ndarray, is_telling: np.ndarray) -> np.ndarray:
+    """For a fault of one side that mostly takes what goes east-west: the rest, if they all lie on one link. That
+    neighbour may have a fault that is not yet proved."""
+    is_rest = is_telling & (hops["way"] != ACROSS)
+    ports = np.unique(hops["ports"][is_rest, fault["slot"] & 1])
+    is_shared = fault["slot"] == BY_SIDE + (ENTERING if fault["mode"] == EATEN else LEAVING)
+    is_so = is_shared and len(ports) == 1 and ports[0] != NONE and 2 * is_rest.sum() < is_telling.sum()
+    return np.asarray(is_rest & is_so)
 
 
 def _may_have_gone_on(evidence: Evidence, weighing: Weighing, hops: np.ndarray) -> np.ndarray:

@@ -44,6 +44,7 @@ from hopsight.localizer.inference.controls import (
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.ended import may_be_of_ended_fault
 from hopsight.localizer.inference.extent import Extent, extent_of
+from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import (
     last_uplink,
     loses_alike_at_hosts,
@@ -177,7 +178,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_like_gear = not is_dead and _is_like_a_policer(own)
     is_overrun = not is_dead and weighing.supposed_rate > LOUD and _is_like_an_overrun_policer(own)
     is_policed = (is_like_gear or is_overrun) and _may_be_policed(evidence, weighing, now)
-    if is_policed and not _is_an_outage(evidence, weighing):
+    if (is_policed and not _is_an_outage(evidence, weighing)) or (not is_dead and _is_padded(evidence, weighing)):
         return Wait.rival
     if (is_like_gear and _may_be_flapping(evidence, weighing)) or (is_dead and _is_switched_off(evidence, fault)):
         return Wait.link
@@ -634,6 +635,20 @@ def _may_be_policed_at(evidence: Evidence, weighing: Weighing, rows: np.ndarray,
     policed = [node for node in {*nodes.tolist()} if is_limited[node] or evidence.links.has_newly_blocked(node, now)]
     is_most = 2 * len(policed) > is_beside.sum() or 2 * events[np.isin(nodes, policed)].sum() > events.sum()
     return is_most or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
+
+
+def _is_padded(evidence: Evidence, weighing: Weighing) -> bool:
+    """Much of what it lost may be its own known policer's, and routed probes lose far less. Those then show some
+    other cause, such as a full queue, and not that the loopbacks were a fault's."""
+    fault, losses = weighing.fault, weighing.rows["loss"]
+    if np.isinf(evidence.policers.limits[LOOPBACKS, fault["node"]]) or fault["pattern"] != RANDOM:
+        return False
+    lost, looped = losses["probes"] * weighing.shares, np.array([fault])[0]
+    looped["sort"] |= PINNED
+    policed, loopbacks = lost @ _fits_a_policer(losses), probed_by(evidence.places, looped)
+    if_alike = policed * (probed_by(evidence.places, fault) / max(loopbacks, 1) - 1)
+    is_much = policed > max(SURE * lost @ (losses["nic"] < 0), lost.sum() / FEW, ENOUGH)
+    return bool(is_much and FEW * lost @ (losses["nic"] >= 0) + ENOUGH < if_alike)
 
 
 def _drops_copied_ones_too(evidence: Evidence, weighing: Weighing) -> bool:
