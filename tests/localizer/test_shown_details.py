@@ -9,7 +9,7 @@ from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.events import Events
 from hopsight.localizer.inference import proof
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.topology.graph import DOWN
+from hopsight.topology.graph import DOWN, UP
 
 TOR, LEAF = "tor-1-1", "leaf-1-1"
 
