@@ -20,5 +20,6 @@ On that day both late alerts now resolve in time, 33 and 42 s after their faults
 **What is left.** It has not been shown to be enough at full size, where two to five alerts of 300 stayed open too long.
 
 **On real processes, at 1,200 switches.** In `tenth-production`, seed 9000101, a leaf's link resolved 72 s after its fault: 30 s after a fault was proved at another of its spines. The leaf had dropped no marked probe meanwhile.
-Losses that only crossed the link, in either direction, had ended its clean spell; that is inferred from the times. Now, after 10 clean seconds, unproved losses that its link or chip could not have had count only as a gap.
+The guess was that losses which only crossed the link had ended its clean spell. A rule against that was written and taken out again, since three hand-built cases kept their spells without it. So the cause is not known.
+With owners failing every 19 s at 12,000 switches, two runs of six also had late all-clears, before the fixes below.
 [TRU3](TRU3.md) and [TRU6](TRU6.md) are two more causes. The audit's case, a leaf above policed ToRs, did not show in four small simulations.

@@ -90,17 +90,6 @@ def test_a_clean_spell_goes_on_once_the_losses_that_ended_it_are_proved_a_neighb
     assert leafs.fault is not None and trial.clean_s > 15
 
 
-@pytest.mark.parametrize("has_returned", [False, True])
-def test_a_neighbours_new_fault_on_another_link_does_not_end_a_links_long_clean_spell(new_bench, has_returned):
-    bench = new_bench(searching=True)
-    trial = proved(bench, LEAF, bench.loopbacks(LEAF), 0.005, behind=SPINE)
-    bench.probe(bench.loopbacks(LEAF), seconds=16, rate=400)
-    bench.drop(LEAF, 0.005, behind=SPINE) if has_returned else bench.drop("spine-0-1", 0.005, ahead=LEAF)
-    route = ["border-0", SPINE if has_returned else "spine-0-1", LEAF, SPINE, "border-0"]
-    bench.probe([route], seconds=2, rate=4000)
-    assert (trial.clean_s < 2) == has_returned
-
-
 def test_a_link_that_was_long_clean_has_not_stood_as_its_switchs_only_fault(new_bench):
     """Or loss on both of two links would be told as a second bad link."""
     bench = new_bench(searching=True)

@@ -474,12 +474,7 @@ class Trials(dict[int, Trial]):
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
     def _is_masked(self, trial: Trial, weighing: Weighing, now: float) -> bool:
-        """Whether its losses are better put on a cause that is known to be there. Hosts do not count as one. After a
-        long clean spell it is enough that its link or chip could have lost hardly any of them."""
-        if trial.needs_proof and trial.fault is not None and is_narrow(trial.fault):
-            own = weighing.shares @ could_lose(self._evidence.places, trial.fault, weighing.rows)
-            if own < weighing.shares.sum() / FEW**2:
-                return True
+        """Whether its losses are better put on a cause that is known to be there. Hosts do not count as one."""
         has_long_runs = bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
         if weighing.has_queue_too and has_long_runs:
             trial.queue_shown_at = now
