@@ -93,8 +93,9 @@ class LocalizerNode:
                 seat.prepare(version)
 
     def wakes_for_messages(self) -> bool:
-        """Waking is much of a quiet node's cost. With several cells it is enough to read the messages at each pass."""
-        return bool(self.cells) and not self._gather_s
+        """Waking is much of a quiet node's cost. For a standby, and with several cells, it is enough to read the
+        messages at each pass."""
+        return bool(self.owned()) and not self._gather_s
 
     def owned(self) -> list[int]:
         return [number for number, cell in self.cells.items() if cell.decider and cell.decider.in_charge]

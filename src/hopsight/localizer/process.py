@@ -9,6 +9,7 @@ from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.cluster.node import Node
 from hopsight.localizer.machine import take_unlisted_port
 from hopsight.localizer.node import LocalizerNode
+from hopsight.localizer.tuning import PASS_S
 
 SWITCH_INTERVAL_S = 0.0005
 
@@ -37,6 +38,8 @@ def run(config: Config, name: str) -> None:
             is_untried = not (live(PROBER) and 2 * len(live(ANALYZER)) > len(config.analyzers))
         is_aside = node.stands_aside() or is_untried
         node.transport.ledger.is_outnumbered |= is_untried
-        return math.inf if is_aside else cells.tick(received, time.monotonic())
+        now = time.monotonic()
+        due = math.inf if is_aside else cells.tick(received, now)
+        return min(due, now + PASS_S * node.site.batching) if cells.cells else due  # so a standby takes over in a pass
 
     node.serve(tick, cells.counters, cells.wakes_for_messages)
