@@ -13,4 +13,4 @@ it.
 
 **Tried.** Two ways, each on five seeds of [N94](N94.md)'s case, where all 25 faults are now in time. Counting follow-up over a sliding second made 2
 of them late. Letting it save only 0.08 s made 5 late. A late page for 5% loss is the worse bug, so both were undone. Not tried: taking the room for
-the burst from the baseline, which would leave more switches `partial`.
+the burst from the baseline, which would leave more switches `partial`. Each of the three changes what every run with a budget sends.

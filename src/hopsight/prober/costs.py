@@ -20,9 +20,9 @@ DAY_S = 86_400
 
 # All these are measured, and docs/sizing.md says how.
 PROBES_PER_PROBER, COPIES_PER_ANALYZER = 3_500_000, 1_600_000  # steady; that leaves a process room for follow-up
-PROBE_S, COPY_S = 200e-9, 340e-9  # of CPU, on shared rings
-VETH_PROBE_S, VETH_COPY_S = 2200e-9, 1400e-9  # more, where the kernel copies each packet
-PROCESS_CORES, LOCALIZER_CORES, LEDGER_CORES = 0.15, 0.4, 0.9  # the last is for the stores and the api nodes together
+PROBE_S, COPY_S = 165e-9, 250e-9  # of CPU, on shared rings
+VETH_PROBE_S, VETH_COPY_S = 1800e-9, 1400e-9  # more, where the kernel copies each packet
+PROCESS_CORES, LOCALIZER_CORES, LEDGER_CORES = 0.25, 0.35, 1.1  # the last is for the stores and the api nodes together
 ARCHIVED_BYTES_PER_PROBER, ARCHIVED_BYTES_UNANSWERED, ARCHIVED_BYTES_FOLLOW_UP = 1000, 1.25, 0.2  # the first, a second
 UNANSWERED_SHARE = 0.01  # chosen: of the probes, for hosts that are off or stalled
 
