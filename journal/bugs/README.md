@@ -594,6 +594,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT12](OUT12.md) | At 12,000 switches, a drill that cuts nodes off hangs | other | `lab/test_relay.py` |
 | [OUT13](OUT13.md) | At an api node that starts just after probing resumes, `between` is clear for a host that is off | wrong answer | `api/repair/test_gaps.py` |
 | [OUT14](OUT14.md) | `drain-check` lets all the links of a prober's ToR be drained, though it has servers | wrong answer | `api/repair/test_drains.py` |
+| [OUT15](OUT15.md) | Sound leaves get `ambiguous_loss` where their ToRs police IP-in-IP harshly | wrong answer | `lab/sim/test_policed_fabrics.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |

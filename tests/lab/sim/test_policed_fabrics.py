@@ -61,3 +61,10 @@ def test_sound_switches_read_healthy_while_a_fault_waits_for_its_copies() -> Non
 def test_loud_loss_is_alerted_as_such_though_its_switchs_mirror_is_overrun(seed: int) -> None:
     findings = findings_of(Simulation(draw_scenario("beside-loud", seed)).run())
     assert not findings.false_alerts and not findings.timings[0].late
+
+
+def test_leaves_get_no_notice_for_what_their_tors_drop_with_a_bucket_of_one_packet() -> None:
+    fabric, noise = FABRIC | {"tors_per_pod": 2, "hosts_per_tor": 8}, NOISE | {"busy_hosts": 0}
+    fields = {"seed": 1, "duration": 35, "fabric": fabric, "noise": noise}
+    record = Simulation(Scenario.model_validate(fields | {"events": [DECAP | {"switch": "tor-0-*", "burst": 1}]})).run()
+    assert {kind for reading in record.coverage for kind, _ in reading.notices} <= {"decap_limited"}

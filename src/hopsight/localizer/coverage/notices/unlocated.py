@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from hopsight.base.records import Reason, Wait
+from hopsight.cluster.messages import PINNED
 from hopsight.localizer.coverage.notices.check import Finding
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
@@ -12,6 +13,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.pods import Kind, Outage
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
+from hopsight.localizer.search.room import LEAST_LOOPED
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, QUIET_SHARE, SILENT_S
@@ -83,7 +85,7 @@ class Unlocated:
             return False
         if lead["rate"] < QUIET_SHARE * self._site.promise.loss:
             return False  # missing copies make as much of what hosts, or a heavy fault, lose elsewhere
-        if self._is_amid_overrun_policers(trial.node, now):
+        if self._is_amid_overrun_policers(trial.node, now) or self._loops_through_harsh_policers(trial):
             return False
         is_told = fabric.level[trial.node] == 0 and now - self._alone_at[len(fabric) :].min() < ACTIVE_S
         return bool(lead["pattern"] == RANDOM and lead["events"] > ENOUGH / 2 and not is_told)
@@ -94,6 +96,11 @@ class Unlocated:
         policed_at, sides = self._evidence.policers.policed_at, (self._neighbours(node, s) for s in (UPPER, LOWER))
         last_at = (policed_at[:, peers][[LOOPBACKS, COPIES]].max(axis=0) for peers in sides)
         return any(2 * np.count_nonzero(now - at < SILENT_S) > len(at) for at in last_at)
+
+    def _loops_through_harsh_policers(self, trial: Trial) -> bool:
+        """Its trial is of loopbacks, and most of its neighbours on that side are known to let hardly any through."""
+        limits = self._evidence.policers.limits[LOOPBACKS, self._neighbours(trial.node, trial.aim.side)]
+        return bool(trial.aim.cell & PINNED and 2 * np.count_nonzero(limits < LEAST_LOOPED) > len(limits))
 
     def _of_twins(self, now: float) -> Iterator[Finding]:
         """Switches that share their traffic and stopped at once. Routed probes die, but too few for all to be dead. So
