@@ -22,17 +22,18 @@ STARTS = [-1 - phase / 20 for phase in range(20)]
 
 
 class Timeline:
-    def __init__(self, start, failover_at=np.inf):
+    def __init__(self, start, failover_at=np.inf, names="abc"):
         self.agenda, self.sealed, self.sealers, roster = Agenda(100), [], [], {}
         self.ledger = MemoryLedger(self.agenda, lambda at, seal: self.sealed.append((at - 110, seal.usual)))
         self.intent = Intent(batch_id(self.ledger.new_epoch("prober"), 0), 10, b"")
         self.at(0, lambda: self.ledger.commit_intent(self.intent))
         quorum = Quorum(self.agenda, ["store-0"], Random(0))
         self.at(failover_at, lambda: quorum.stall(FAILOVER_S))
-        for name in "abc":
+        self.counters = Counter()
+        for name in names:
             node = SimulatedNode(self.agenda, roster, ANALYZER, name)
             ledger_client = SimulatedLedgerClient(self.agenda, self.ledger, node, Random(0), quorum)
-            self.sealers.append(sealer := Sealer(node, ledger_client, Counter()))
+            self.sealers.append(sealer := Sealer(node, ledger_client, self.counters))
             self.at(start, lambda node=node, sealer=sealer: node.serve(lambda _: self._tick(sealer)))
 
     def _tick(self, sealer):
@@ -71,3 +72,10 @@ def test_a_standby_seals_a_dead_owners_batch_before_anyone_gives_it_up(standby):
         seal = Seal(timeline.intent, Outcome.answered, np.zeros(0, np.uint32), np.zeros(0, np.uint8))
         timeline.at(3.6, lambda t=timeline, seal=seal: t.sealers[standby].stand_by(seal, t.agenda.now))
         assert timeline.outcome()[1] == Outcome.answered
+
+
+def test_few_of_forty_analyzers_ask_a_slow_ledger_for_the_same_lost_batch():
+    timeline = Timeline(-1, failover_at=4.9, names=[f"analyzer-{number}" for number in range(40)])
+    at, outcome = timeline.outcome()
+    assert at < LATEST_SEAL_S and outcome == Outcome.insufficient_evidence
+    assert timeline.counters["batches_orphaned"] <= 8

@@ -15,6 +15,7 @@ from hopsight.plan.deadlines import ABANDONED_S, ORPHAN_S, STAGGER_S, STANDBY_S,
 
 MOST_WAITING = 20_000  # and as many in reserve; a batch whose seal is dropped is given up like any other
 LONG_QUEUE = 256  # chosen: a second's writes. Beyond it the newest go first, since they can still be in time
+PROMPT_ANALYZERS, LATER_TURNS = 4, 2  # chosen: see `Sealer._turn`, and journal/million.md
 _NONE = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
 
 
@@ -66,8 +67,10 @@ class Sealer:
 
     @property
     def _turn(self) -> int:
-        analyzers = self._peers.live(ANALYZER)[:2]
-        return analyzers.index(self._peers.name) if self._peers.name in analyzers else len(analyzers)
+        """Beyond the first few, each waits longer. Or a ledger that is slow would be asked by all for every batch."""
+        analyzers = self._peers.live(ANALYZER)
+        place = analyzers.index(self._peers.name) if self._peers.name in analyzers else len(analyzers)
+        return min(place, 2) + LATER_TURNS * max(place + 1 - PROMPT_ANALYZERS, 0)
 
     def _written(self, seal: Seal, won: bool | Exception) -> None:
         self._writing -= 1
