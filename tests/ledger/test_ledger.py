@@ -14,6 +14,7 @@ from hopsight.ledger.client import POSITIONS_TRIED, LedgerUnavailable
 from hopsight.ledger.etcd.calls import Member, rpc
 from hopsight.ledger.history import NotOpen
 from hopsight.ledger.keys import HINT_SLACK
+from hopsight.ledger.outcomes import Selection
 
 pytestmark = pytest.mark.cluster
 
@@ -169,3 +170,12 @@ def test_without_a_quorum_nothing_is_answered(stores):
     with pytest.raises(LedgerUnavailable):
         stores.ledger.members()
     assert time.monotonic() - started < 2.5
+
+
+def test_a_page_of_a_sample_ends_once_many_lost_probes_have_been_decoded(stores, monkeypatch) -> None:
+    monkeypatch.setattr("hopsight.ledger.history.PAGE_EXCEPTIONS", 3)
+    history = stores.history()
+    start, batches = history.outcomes_end(), stores.seal_batches(8)
+    page = history.outcomes(start, Selection(sample=4999))
+    assert (page.cursor, page.more) == (start + 3, True)
+    assert stores.feed(start, history)[0] == batches

@@ -34,6 +34,8 @@ from hopsight.ledger.outcomes import Selection
 ALERT_RECHECK_S = 1.0  # in case no watch is working
 PAGE_ROWS = 2_000_000
 PAGE_SEALS = 1024
+# Chosen: a sample has few rows, but each seal is decoded whole, and a client waits a second (journal/million.md).
+PAGE_EXCEPTIONS = 3_000_000
 CACHED_FILES = 2  # a feed that catches up reads one file over several pages
 EVERYTHING = Selection()
 NO_ALERTS = AlertState()
@@ -190,13 +192,14 @@ class History:
 
     def _page(self, cursor: int, order: Order, selection: Selection) -> OutcomePage:
         read = self._archived if cursor < order.trimmed else self._recent
-        seals, rows = [], 0
+        seals, rows, exceptions = [], 0, 0
         for position, seal in read(cursor, order, selection):
             cursor = position
             if seal is not None:
                 seals.append(seal)
                 rows += selection.most_rows(seal)
-            if rows >= PAGE_ROWS or len(seals) >= PAGE_SEALS:
+                exceptions += len(seal.exceptions)
+            if rows >= PAGE_ROWS or len(seals) >= PAGE_SEALS or exceptions >= PAGE_EXCEPTIONS:
                 break
         return OutcomePage(selection.table(seals), cursor, cursor < order.last)
 
