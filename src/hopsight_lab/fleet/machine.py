@@ -16,6 +16,7 @@ import psutil
 from pydantic import BaseModel
 
 from hopsight.cluster import topology_cache
+from hopsight.cluster.holders import SWITCHES_PER_LOCALIZER
 from hopsight.cluster.supervisor import Supervisor, cpu_seconds, peak_rss_mb
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.topology.load import build_fabric
@@ -64,6 +65,7 @@ class Machine:
             empty = [name for name in config.stores if name in self._own and not (config.state_dir / name).exists()]
             allow_first_start(config, empty)
         self._nodes = Supervisor(state / CONFIG, out / files.LOGS)
+        self._nodes.fills_machine = len(plan.scenario.fabric.switches()) > SWITCHES_PER_LOCALIZER
         config.probers = {name: prober for name, prober in config.probers.items() if name in self._own}
         self._lab = Lab(plan.scenario, config, state) if config.probers else None
         self._wire, self._background = state / files.WIRE, ThreadPoolExecutor(1)
@@ -95,6 +97,8 @@ class Machine:
         plan, start = self._plan, partial(self._nodes.start, *self._own)
         joins_at = plan.last_edge_joins_at if plan.joins_late(self._part.address) else None
         steps: list[Step] = [(min(self._clock.second(), 0) if joins_at is None else joins_at, start), (0, self._begin)]
+        if self._lab:  # before the hundreds of events that end then
+            steps += [(plan.scenario.duration, self._lab.stop_recording)]
         for index, event in enumerate(plan.scenario.events):
             ends_at = event.ends_at(plan.scenario.duration)
             if isinstance(event, ProcessFailure):
@@ -133,13 +137,14 @@ class Machine:
     def _begin(self) -> None:
         if self._lab:
             self._lab.start_recording()
+            for pid in self._lab.pids:
+                self._nodes.keep_behind_analyzers(pid)
         self._localizers_s = self._nodes.localizer_cpu_seconds()
         self._part.cpu_seconds, self._part.machine = self._cpu_seconds(), _machine_totals(self._part.address)
 
     def _finish(self) -> None:
         part = self._part
         if self._lab:
-            self._lab.stop_recording()
             part.lab = asdict(self._lab.counters())
         part.cpu_seconds = _since(part.cpu_seconds, self._cpu_seconds())
         used_s = self._nodes.localizer_cpu_seconds()

@@ -108,8 +108,10 @@ class Events:
         elif changed.kind.startswith("host"):
             tables.links["host_trouble"][changed.links] = tables.nodes["events"][changed.nodes] > 0
         if len(changed.links):
-            is_eventful = (tables.links["shut_by"] | tables.links["congested"] > 0) | tables.links["host_trouble"]
-            tables.eventful[: -(-len(is_eventful) // 8)] = np.packbits(is_eventful, bitorder="little")
+            octets = distinct(changed.links // 8)
+            links = tables.links.take(rows := 8 * octets[:, None] + np.arange(8), mode="clip")
+            is_eventful = (links["shut_by"] | links["congested"] > 0) | links["host_trouble"]
+            tables.eventful[octets] = np.packbits(is_eventful & (rows < len(tables.links)), bitorder="little")
         traits = np.zeros(int(tables.settings["first_nic"][0]), np.uint16)
         for trait, switches in (pair for each in under_way.values() for pair in each.traits):
             traits[switches] |= trait
