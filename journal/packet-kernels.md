@@ -93,6 +93,10 @@ Three seeded simulations sent the same bytes at the same times. `--check` found 
 
 **Both aims are missed.** Three quarters of the prober's time is in the kernel, which makes a socket buffer for each frame and a page for each tail.
 
+**`tenth` fails on veths.** The lab has one worker for each prober there, which forwards about 300,000 probes a second, and each prober plans over five times that.
+One run, on only three cores, paged 4 of 60 faults in time and none falsely. The lab's own sockets dropped 6.6 million packets. Of the 293,050 sampled probes that it never saw, 22 read `network_timeout`
+and the rest `insufficient_evidence`. The check counts those 22 as invented. Most likely they did leave the prober and died in the lab's socket; they were not traced one by one.
+
 ## A small fabric
 
 `make bench` is to take 1.4 cores with a p50 of 0.6 s. **It takes 2.2, with a p50 of 0.95 s.** These are one run each, in turn, on 8 cores.
