@@ -90,5 +90,6 @@ By the acceptance checks. *Taken* is the cores that the host took.
 | `larkfield`, as for seed 8506, as root with no capabilities | 32, 0.4 | 8512 | 300 | 1.8, 3.5 | 0.04% | 30.0 | 13.3 | **passes** |
 | `half-production`, likewise but with them | 20, 0.7 | 8513 | 150 of 150 | 2.4, 6.9 | 1.5% | 18.8 | 9.2 | **passes** |
 | `larkfield-census`, beside that | 12, 0.8 | 8514 | 60 of 60 | 2.0, 8.5 | all, as its budget allows | 0.8 | 7.5 | **passes** |
+| `tenth`, as for seed 8509, on another machine that had other work | 8 | 8515 | 60 of 60 | 1.3, 2.6 | 0.01% | 4.0 | 3.2 | **passes** |
 
 `larkfield-day` was not run again. In the run that passed, the busiest localizer took 0.60 of a core, and the system's processes peaked at 24 GB together, shared rings included.
