@@ -11,7 +11,7 @@ from scipy.special import gammainc, gammaln, xlogy
 
 from hopsight.base.config import Alerting
 from hopsight.localizer import tuning
-from hopsight.localizer.inference.proof import _critical_odds, odds_against
+from hopsight.localizer.inference.odds import odds_against, odds_of_critical
 
 # The faults that one lost probe fits, and that `fit.best_fault` may choose from: 8 places, 2 sizes, 2 classes, and
 # loopbacks or all; each in that switch, or eaten by the next. Narrow ones are not discounted, since `check` does not.
@@ -40,8 +40,11 @@ def probes_allowed(losses: int, nodes: int, thresholds: Thresholds, is_page: boo
     alerting, background = Alerting(), tuning.BACKGROUND
     rules = [
         (lambda rate: odds_against(rate, background, losses), thresholds.alert + math.log(nodes)),
-        (lambda rate: odds_against(rate, background / tuning.FEW, losses), thresholds.rival + tuning.FAULT_COST),
-        (lambda rate: _critical_odds(alerting.critical, rate, losses), thresholds.critical),
+        (
+            lambda rate: odds_against(rate, background / tuning.WIDE_MARGIN, losses),
+            thresholds.rival + tuning.FAULT_COST,
+        ),
+        (lambda rate: odds_of_critical(alerting.critical, rate, losses), thresholds.critical),
     ]
     return min(losses / (alerting.warning / 2), *(most_probes(losses, *rule) for rule in rules[: 2 + is_page]))
 
@@ -50,7 +53,7 @@ def chance_in_a_trial(rates: np.ndarray, nodes: int, thresholds: Thresholds, is_
     """For a switch that loses each of those rates: that one given fault ever passes, if the trial never ends."""
     passed, probes, counts = np.zeros(len(rates)), 0.0, np.arange(MOST_LOSSES)
     waiting = np.outer(np.ones(len(rates)), counts == 0)  # the chance of each count of losses, not having passed
-    for losses in range(tuning.FEW, MOST_LOSSES):
+    for losses in range(tuning.LEAST_EVENTS, MOST_LOSSES):
         more = max(probes_allowed(losses, nodes, thresholds, is_page) - probes, 0.0)
         for at, rate in enumerate(rates.tolist()):
             passed[at] += waiting[at, :losses] @ gammainc(losses - counts[:losses], rate * more)
@@ -77,7 +80,7 @@ def alarms_on_counts(
         probes, alerted = probes[odds > -tuning.CLEAR_ODDS], alerted[odds > -tuning.CLEAR_ODDS]
         if not len(probes):
             break
-        if losses >= tuning.FEW:
+        if losses >= tuning.LEAST_EVENTS:
             is_alert, is_page = (probes < probes_allowed(losses, nodes, thresholds, page) for page in (False, True))
             alerts, pages = alerts + int((is_alert & ~alerted).sum()), pages + int(is_page.sum())
             probes, alerted = probes[~is_page], (alerted | is_alert)[~is_page]

@@ -14,9 +14,9 @@ from hopsight.analyzer.join import TRACE
 from hopsight.base.config import Promise
 from hopsight.base.records import Reason, Wait
 from hopsight.cluster import messages
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.nearby import rows_near
 from hopsight.localizer.inference.proof import Proof, check
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.watch import Watch
 from hopsight.plan.rounds import FOLLOW_UP, NICS, REPEAT, RUN, STEP_S, SWITCHES, Avoided, Plan, segment
 from hopsight.plan.site import Site

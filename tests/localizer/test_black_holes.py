@@ -6,7 +6,7 @@ import pytest
 from hopsight.cluster.messages import SCATTERED
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.inference.proof import Proof
 from hopsight.topology.graph import NONE

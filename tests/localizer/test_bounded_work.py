@@ -6,7 +6,7 @@ from hopsight.base.records import Wait
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.mirrors import RUN_END
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference import weigh
+from hopsight.localizer.inference import candidates, weigh
 from hopsight.localizer.inference.explain import compare
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.proof import Proof, check
@@ -30,7 +30,9 @@ def test_however_early_the_work_runs_out_nothing_is_proved(bench):
     known, node, rows = bench.evidence.known, bench.number[SPINE], bench.rows_near(SPINE)
 
     def is_proved(work: np.ndarray) -> bool:
-        return isinstance(check(bench.evidence, weigh.best_weighing(known, node, rows, work=work), bench.now), Proof)
+        return isinstance(
+            check(bench.evidence, candidates.best_weighing(known, node, rows, work=work), bench.now), Proof
+        )
 
     assert is_proved(left := allowance())
     assert not any(is_proved(share * (MOST_WORK - left)) for share in np.linspace(0, 0.999, 40))

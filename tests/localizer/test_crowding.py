@@ -9,8 +9,8 @@ from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import Places
 from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.explain import Mixture, settle
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import FULL_RATE, LIMIT_GROWTH, LIMIT_SHARE, QUIET_S
 from hopsight.plan.rounds import RACKS, Avoided

@@ -1,8 +1,8 @@
 """A queue that drops nine packets in ten takes most short runs whole, as an outage does."""
 
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.controls import outage_odds
 from hopsight.localizer.inference.proof import Proof
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.tuning import RIVAL_ODDS
 
 TOR = "tor-0-0"

@@ -9,9 +9,9 @@ from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.mirrors import RUN_END
 from hopsight.localizer.evidence.places import BY_PORT, ENTERING, LEAVING
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.fit import best_fault
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import LOUD, PRECISE_ODDS
 from hopsight.plan.rounds import Avoided

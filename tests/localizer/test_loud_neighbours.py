@@ -9,14 +9,15 @@ import pytest
 
 from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.known import ANY, FAULT
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference import proof
+from hopsight.localizer.inference import located, policed, proof, stopped
+from hopsight.localizer.inference.candidates import _dead_way_out
 from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.inference.proof import Proof, check
-from hopsight.localizer.inference.weigh import _count_own, _dead_way_out, weigh
+from hopsight.localizer.inference.weigh import _count_own, weigh
 from hopsight.localizer.tuning import DEAD_ODDS
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, ports_of
 
@@ -157,7 +158,8 @@ def test_a_link_that_routing_goes_round_one_way_is_not_dead_the_other_way_beside
 
 def test_nor_is_it_named_for_its_old_losses_once_it_has_come_to_read_as_shut(new_bench, monkeypatch):
     bench = new_bench(spine_chips=1)
-    monkeypatch.setattr(proof, "_is_like_a_policer", lambda _: False)  # as when routed probes die on the other link
+    for module in (proof, policed):  # as when routed probes die on the other link
+        monkeypatch.setattr(module, "is_like_a_policer", lambda _: False)
     bench.drop("border-0", 1, ahead=SPINE)
     port = port_of(bench, "border-0", SPINE)
     set_state(bench, "border-0", SPINE, State.dead)
@@ -186,7 +188,7 @@ def test_a_switch_that_passes_nothing_takes_all_routed_probes_whatever_its_rate_
 @pytest.mark.parametrize(("way", "is_named"), [(ACROSS, False), (DOWN, True)])
 def test_replies_for_a_spine_that_eats_what_comes_from_below_are_not_the_leafs(bench, monkeypatch, way, is_named):
     """Its trial sent only east-west loopbacks, so its fault is known for that way alone."""
-    monkeypatch.setattr(proof, "_went_to_one", lambda *_: False)  # as when it has eaten far more runs whole
+    monkeypatch.setattr(located, "_went_to_one", lambda *_: False)  # as when it has eaten far more runs whole
     bench.drop(SPINE, 0.01, behind=LEAF, eats_copy=True)
     bench.probe(bench.to_hosts(TOR, SPINE), 2)
     theirs, port = np.zeros(1, FAULT)[0], port_of(bench, LEAF, TOR)
@@ -298,7 +300,7 @@ def test_a_port_to_a_host_has_no_far_end_to_be_dead(bench):
     rows, port = bench.rows_near(TOR), ports_of(graph, bench.number[TOR], LOWER)[-1]
     fault["node"], fault["port"], fault["slot"], fault["mode"] = bench.number[TOR], port, BY_PORT + LEAVING, EATEN
     assert len(rows) and graph.far_port[port] == NONE
-    assert not proof._were_bound_for_the_dead(bench.evidence, SimpleNamespace(fault=fault, rows=rows)).any()
+    assert not stopped.were_bound_for_the_dead(bench.evidence, SimpleNamespace(fault=fault, rows=rows)).any()
 
 
 def test_a_prober_has_no_uplink_to_be_dead(bench):

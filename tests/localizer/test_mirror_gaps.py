@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.proof import Proof
-from hopsight.localizer.inference.weigh import best_weighing
 
 LEAF = "leaf-0-0"
 

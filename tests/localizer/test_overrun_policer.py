@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import Proof, check
-from hopsight.localizer.inference.weigh import best_weighing, weigh
+from hopsight.localizer.inference.weigh import weigh
 from hopsight.localizer.tuning import RIVAL_ODDS
 
 TOR = "tor-0-0"

@@ -5,9 +5,9 @@ import pytest
 
 from hopsight.cluster.messages import SCATTERED
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Proof, check
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.tuning import RIVAL_ODDS
 
 LEAF = "leaf-0-0"

@@ -8,14 +8,17 @@ from false_alarm_budget import Thresholds, probes_allowed
 from hopsight.base.records import AlertEvent, Wait
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
+from hopsight.localizer.inference.candidates import best_weighing
+from hopsight.localizer.inference.located import _spares_few_links
 from hopsight.localizer.inference.onward import loss_in_view
 from hopsight.localizer.inference.patterns import RANDOM
-from hopsight.localizer.inference.proof import Proof, _spares_few_links, _were_bound_for_the_dead, check
-from hopsight.localizer.inference.weigh import best_weighing, weigh
+from hopsight.localizer.inference.proof import Proof, check
+from hopsight.localizer.inference.stopped import were_bound_for_the_dead
+from hopsight.localizer.inference.weigh import weigh
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import FEW, SILENT_S
+from hopsight.localizer.tuning import LEAST_EVENTS, SILENT_S
 from hopsight.topology.graph import LOWER, NONE, UP, ports_of
 
 HOST, LEAF, TWIN, SPINE, TOR = "host", "leaf-0-0", "leaf-0-1", "spine-0-0", "tor-0-0"
@@ -257,7 +260,7 @@ def test_one_event_never_convicts(bench, run):
     assert bench.verdict(SPINE) is Wait.losses and not bench.named()
 
 
-@pytest.mark.parametrize("losses", range(1, FEW))
+@pytest.mark.parametrize("losses", range(1, LEAST_EVENTS))
 def test_nor_do_a_few_though_nothing_else_was_sent(bench, losses):
     bench.drop(SPINE, 1, ahead="leaf-*")
     for route in bench.to_hosts(SPINE)[::5][:losses]:
@@ -374,7 +377,7 @@ def test_what_was_bound_for_dead_tors_counts_against_no_part_of_a_leaf_but_its_l
     weighing.fault["port"] = next(
         (at for at in ports_of(graph, node) if graph.peer[at] == bench.number.get(peer)), NONE
     )
-    assert (not _were_bound_for_the_dead(bench.evidence, weighing).all()) == counts
+    assert (not were_bound_for_the_dead(bench.evidence, weighing).all()) == counts
 
 
 def test_the_loss_in_view_of_a_node_with_no_uplink_is_nothing(new_bench):

@@ -13,8 +13,8 @@ from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import FAULT
-from hopsight.localizer.evidence.links import State
-from hopsight.localizer.inference.weigh import best_weighing
+from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.recount import Recount
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS

@@ -4,8 +4,8 @@ import numpy as np
 
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.nearby import samples_near
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan.rounds import SWITCHES

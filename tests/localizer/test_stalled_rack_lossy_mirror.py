@@ -6,8 +6,8 @@ import pytest
 
 from hopsight.cluster.messages import SLOW, SLOW_HOST
 from hopsight.localizer.evidence.losses import HOST, SHOWN
-from hopsight.localizer.inference.proof import _are_beyond_hosts
-from hopsight.localizer.inference.weigh import best_weighing
+from hopsight.localizer.inference.candidates import best_weighing
+from hopsight.localizer.inference.located import _are_beyond_hosts
 
 TOR = "tor-0-0"
 

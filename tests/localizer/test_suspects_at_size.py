@@ -7,8 +7,8 @@ from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.coverage.survey import OVERLOADED
 from hopsight.localizer.evidence.merging import Merger
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import Proof
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import QUIET_RATE, RIVAL_ODDS

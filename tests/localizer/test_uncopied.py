@@ -3,8 +3,8 @@
 import pytest
 
 from hopsight.cluster.messages import CORRUPTED
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.extent import extent_of
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.topology.graph import ACROSS, DOWN
 
 

@@ -8,13 +8,13 @@ from hopsight.base.records import AlertEvent
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, LEAVING
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.proof import Proof
-from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.rounds import Plan

@@ -10,7 +10,7 @@ from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_
 from hopsight.localizer.cell import Edge
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.places import (
     BY_ALL,
@@ -28,20 +28,24 @@ from hopsight.localizer.evidence.places import (
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference import either
 from hopsight.localizer.inference.neighbours import could_lose
+from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.inference.proof import Proof, odds_against
+from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.naming import Naming
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
     CLEAR_ODDS,
-    FEW,
     FULL_SHARE,
+    GROSS_LOSS,
+    LEAST_EVENTS,
     LOUD,
+    MOST_LISTED,
     PRECISE_ODDS,
     RECENT_S,
     SILENT_S,
+    WIDE_MARGIN,
 )
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
@@ -199,7 +203,7 @@ class Events:
         the first costs the switch's traffic far more."""
         whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self.naming.servers_below(node)}
         event = event.model_copy(update=WIDEST | whole)
-        if event.loss and self.cost_of_link(first, now) > FEW * event.loss.estimate:
+        if event.loss and self.cost_of_link(first, now) > WIDE_MARGIN * event.loss.estimate:
             event.loss = Loss.measured(first["events"], first["events"] / first["rate"])
         return event
 
@@ -213,7 +217,7 @@ class Events:
         lost = np.exp((lately["at"] - now) / RECENT_S) @ (is_there * lately["loss"]["probes"])  # as counts fade
         rates = places.rates(np.array([fault["place"]]), now)[0, :, PROBES]
         probed = RECENT_S * sum(rate for cell, rate in enumerate(rates) if is_hit.py_func(fault, cell))
-        is_going_on = is_there.sum() >= FEW and lost > probed * fault["rate"] / FEW
+        is_going_on = is_there.sum() >= LEAST_EVENTS and lost > probed * fault["rate"] / WIDE_MARGIN
         return float(is_going_on * fault["rate"] / len(ports_of(graph, fault["node"], side_of(graph, port))))
 
     def _by_routed_probes(self, proof: Proof, now: float) -> tuple[np.void, np.ndarray, np.ndarray] | None:
@@ -224,7 +228,7 @@ class Events:
         if (side := self._side_that_seems_dead(proof)) is None:
             return None
         routed, own = self._routed_losses(node, side, now)
-        if len(own) < FEW - 1:
+        if len(own) < LEAST_EVENTS - 1:
             return None
         last, losses = routed["path"][np.arange(len(routed)), routed["seen_at"]], routed["loss"]
         lately = np.exp((routed["at"][own] - now) / RECENT_S)  # as the counts of probes fade
@@ -232,12 +236,12 @@ class Events:
         fault["probed"] = max(RECENT_S * rates[np.unique(last["cell"][own]), PROBES].sum(), 1)
         fault["rate"], fault["events"] = (
             min(lately @ losses["probes"][own] / fault["probed"], 1),
-            max(lately @ losses["events"][own], FEW - 1),
+            max(lately @ losses["events"][own], LEAST_EVENTS - 1),
         )
         looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node, side)].max()
         if fault["rate"] < LOUD and looped_at > now - SILENT_S:
             return None  # it does end IP-in-IP, and so few are strays that lack their last copies
-        return fault, take(routed, own[-2 * FEW :]), routed["seen_at"][own[-2 * FEW :]]
+        return fault, take(routed, own[-MOST_LISTED:]), routed["seen_at"][own[-MOST_LISTED:]]
 
     def _side_that_seems_dead(self, proof: Proof) -> int | None:
         """The side by which its probes were to leave, if all were loopbacks and every link there stops those."""
@@ -281,7 +285,7 @@ class Events:
             at_tor = routed["path"][np.arange(len(routed)), hops]
             is_own = (at_tor["node"] == fault["node"]) & (routed["at"] > now - SILENT_S)
             is_own &= (fault["port"] == NONE) | (at_tor["ports"][:, ENTERING] == fault["port"])
-            if len(latest := np.flatnonzero(is_own)[-2 * FEW :]) >= FEW - 1:
+            if len(latest := np.flatnonzero(is_own)[-MOST_LISTED:]) >= LEAST_EVENTS - 1:
                 return take(routed, latest), hops[latest]
         # A changed probe that was lost later on would send its reader to another switch.
         losses = rows["loss"]
@@ -308,7 +312,7 @@ class Events:
             f"Other switches and the probers: a fault there fits {worse}{but}",
             f"Full queues{' at other switches' * bool(fault['pattern'] == QUEUE)}: they fit {worse}{unless_full}",
         ]
-        is_cut_off = fault["mode"] == EATEN and fault["port"] == NONE and fault["rate"] > 1 / FEW
+        is_cut_off = fault["mode"] == EATEN and fault["port"] == NONE and fault["rate"] > GROSS_LOSS
         is_below_top = fabric.first_tor <= node < len(fabric) and fabric.level[node] == 1
         if is_cut_off and is_below_top and (fabric.egress[fabric.level == 0] != EGRESS_ALL).any():
             causes.append(f"Links that are shut: they fit {worse}, unless the whole ToR has been switched off")
@@ -324,7 +328,7 @@ class Events:
         hits_small = proof.extent.hits_small or lost[..., 0].sum() > lost[..., LARGE].sum()
         small = lost[..., 0].sum() * (said.large_packets and hits_small)
         hits_others = said.traffic_class and proof.extent.hits_other_classes
-        return bool(hits_others or max(lost[spared].sum(), by_class, small) >= FEW)
+        return bool(hits_others or max(lost[spared].sum(), by_class, small) >= LEAST_EVENTS)
 
     def keeps_to_link(self, proof: Proof, said: AlertEvent) -> bool:
         """Whether none of a wider fault's surest losses is off the link that the alert names. While that link gets
@@ -347,7 +351,7 @@ class Events:
             # East-west probes alone show none: what goes up or down over the same link may be spared.
             ways = [DOWN if is_down else UP, *[BOUNCE] * bool(fault["port"] != NONE)]
             lost = float(proof.extent.lost[ways].sum())
-            is_shown = lost >= FEW / 2 and proof.extent.is_one_way
+            is_shown = lost >= LEAST_EVENTS / 2 and proof.extent.is_one_way
             is_shown = is_shown and odds_against(lost, BACKGROUND * max(fault["probed"], 1), lost) > CLEAR_ODDS
             return "any" if not is_shown else "down" if is_down else "up"
         is_told_apart = proof.extent.is_across or way != ACROSS
@@ -376,7 +380,7 @@ class Events:
         # Only loopbacks have a flow for each probe, and a short run of them may be lost whole by chance.
         # A run that was sprayed has `arrived` 1, since the others took other ways. One loss may be background.
         arrived = proof.rows["loss"]["arrived"]
-        is_telling = np.where(is_pinned, (arrived >= FEW) | (fault["pattern"] == OUTAGE), arrived > 1)
+        is_telling = np.where(is_pinned, (arrived >= LEAST_EVENTS) | (fault["pattern"] == OUTAGE), arrived > 1)
         is_unlike = np.count_nonzero(flags & np.where(is_pinned, WHOLE_RUN, SCATTERED) * is_telling) > 1
         is_unlike |= proof.takes_all_flows
         by_runs, by_flows = fault["pattern"] != RANDOM, fault["pattern"] == FLOWS

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from hopsight.base.records import Loss
-from hopsight.localizer.inference.proof import odds_against
-from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, FEW
+from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, LEAST_EVENTS
 
-LEAST_LOSSES = 1.5 * FEW  # derived: so many seem four times too frequent once in 200
+LEAST_LOSSES = 1.5 * LEAST_EVENTS  # derived: so many seem four times too frequent once in 200
 
 
 @dataclass
@@ -31,7 +31,7 @@ class Recount:
         be beyond background, or they may all be from after its end. No loss is used twice."""
         self._drop_steps_before_fall(rate)
         latest = np.reshape(self.steps[::-1], (-1, 2))
-        count = max(int(np.searchsorted(latest[:, 0].cumsum(), LEAST_LOSSES - 0.5)) + 1, FEW)
+        count = max(int(np.searchsorted(latest[:, 0].cumsum(), LEAST_LOSSES - 0.5)) + 1, LEAST_EVENTS)
         if count > len(latest):
             return None
         lost, probed = latest[:count].sum(axis=0).tolist()

@@ -12,7 +12,7 @@ import numpy as np
 from hopsight.cluster.messages import SORTS
 from hopsight.cluster.shared import Referral, Shared, SharedFault
 from hopsight.localizer.evidence.known import FAULT, is_hit
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, SIDE, WAY, side_at
 from hopsight.localizer.inference.elsewhere import is_narrow
 from hopsight.localizer.search.streams import SHORT_RUN

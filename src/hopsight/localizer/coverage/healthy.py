@@ -22,16 +22,19 @@ from hopsight.localizer.tuning import (
     BACKGROUND,
     COPIES_KEPT,
     COPY_MARGIN,
-    FEW,
     HEALTHY_ODDS,
     KNOWN_MARGIN,
+    LEAST_EVENTS,
     QUIET_SHARE,
     RECENT_S,
     SILENT_S,
+    SMALL_SHARE,
     WINDOW_S,
 )
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
 
+RECENT_PERIODS = 4  # chosen: the latest periods, which show what is going on now
+DISPUTED_SHARE = 1 - 1 / 3  # chosen: of the odds that no loss would give, what losses must take away
 PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
 # Derived from Poisson's tail: a likelihood ratio is cautious. With its odds scaled by this, the promised loss still
 # passes a test with a chance under exp(-HEALTHY_ODDS), however many probes there are.
@@ -152,7 +155,7 @@ class LossBounds:
             return
         met = np.flatnonzero(now - met_at < SILENT_S)
         above = int(np.searchsorted(fabric.level, fabric.level[met].min() - 1))
-        for period in range(self._period - FEW, self._period + 1):
+        for period in range(self._period - RECENT_PERIODS, self._period + 1):
             gains, lost = np.zeros_like(self._gains[0]), 0
             for rows in self._rows.get(period, ()):
                 looped = np.flatnonzero((rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED > 0))
@@ -160,7 +163,7 @@ class LossBounds:
                 is_through = (np.isin(rows["path"]["node"][looped], met) & is_on_route).any(axis=1)
                 _add_gains(take(rows, looped[is_through]), *self._rates, 1.0, gains)
                 lost += int(is_through.sum())
-            if lost >= FEW:
+            if lost >= LEAST_EVENTS:
                 self._policed[period] = gains[0, :above].copy()
 
     def odds(self) -> tuple[np.ndarray, np.ndarray]:
@@ -206,11 +209,11 @@ class LossBounds:
         is_top = self._evidence.site.fabric.level == 0
         tops = np.flatnonzero(is_top & (odds[1] > 2 * HEALTHY_ODDS).any(axis=(1, 2)))
         periods = (self._gains[:, 1, tops].max(axis=(2, 3)) > HEALTHY_ODDS / 2).sum(axis=0)
-        return tops[periods > FEW]
+        return tops[periods > LEAST_EVENTS]
 
     def outlook(self) -> np.ndarray:
         """By switch, class and test: the odds from unmarked probes, if a whole window were like its last part."""
-        return PERIODS / FEW * self._unmarked_odds(1 + np.arange(FEW))
+        return PERIODS / RECENT_PERIODS * self._unmarked_odds(1 + np.arange(RECENT_PERIODS))
 
     def _by_test(self, odds: np.ndarray) -> np.ndarray:
         """Its last three axes are node, way and class."""
@@ -229,7 +232,7 @@ class LossBounds:
 
 def _unsettled(rows: np.ndarray) -> np.ndarray:
     """Those that a fault yet to be proved could explain much better."""
-    return take(rows, np.flatnonzero(rows["explained"] < 1 / FEW))
+    return take(rows, np.flatnonzero(rows["explained"] < SMALL_SHARE))
 
 
 def best_of(odds: np.ndarray) -> np.ndarray:
@@ -246,7 +249,7 @@ def is_disputed(odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
     """For each switch: whether unmarked probes speak for the promised loss, and marked ones have lost several too.
     Probes that are sent together meet a burst together, so there are fewer trials than probes; and a fault that the
     search is slow to prove takes the test again and again. Such a dispute takes twice the odds to settle."""
-    bar = np.minimum((1 - 1 / (FEW - 1)) * -clean[1], 2 * HEALTHY_ODDS)
+    bar = np.minimum(DISPUTED_SHARE * -clean[1], 2 * HEALTHY_ODDS)
     return ((odds[0] > HEALTHY_ODDS / 2) & (odds[1] > -bar)).any(axis=(1, 2))
 
 

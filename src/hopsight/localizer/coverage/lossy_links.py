@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import LossLog, take
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
-from hopsight.localizer.inference.proof import may_be_policed_further_on, may_be_policers
+from hopsight.localizer.inference.policed import may_be_policed_further_on, may_be_policers
 from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, KNOWN_MARGIN, LINK_SHARE, LOUD, RECENT_S, WINDOW_S
 from hopsight.topology.graph import NONE, UPPER
 

@@ -14,16 +14,26 @@ from hopsight.localizer.coverage.notices.notices import Notices
 from hopsight.localizer.coverage.upper_hosts import UpperHostTest
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE, LONE_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, FEW, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    HEALTHY_ODDS,
+    LEAST_COPIES,
+    LOUD,
+    RECENT_S,
+    SILENT_S,
+    WIDE_MARGIN,
+    WINDOW_S,
+)
 from hopsight.plan.rounds import Avoided
 from hopsight.prober.losses import SENT
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
+URGENT_WEIGHT = 3  # chosen: further turns for a watch that is urgent
 OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
 MOST_WATCHES = 1000
 MOST_SPARED_SHARE = 0.25  # chosen: of a line chip's ports on one side; the others still bring it most of its probes
@@ -159,7 +169,9 @@ class Surveyor:
         is_high = (mirrors.shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1)
         for node in np.flatnonzero(is_policed & is_high).tolist():  # a policer lets some through in time
             due, missed = mirrors.copies_since(now - SILENT_S, node)
-            is_dark = missed > DARK_SHARE * due if due > FEW**2 else mirrors.shares[node, 0, ANY_COPY] > DARK_SHARE
+            is_dark = (
+                missed > DARK_SHARE * due if due > LEAST_COPIES else mirrors.shares[node, 0, ANY_COPY] > DARK_SHARE
+            )
             is_policed[node] = not is_dark
         strays = mirrors.shares[:, 0, LONE_COPY] > LOSSY_SHARE
         return (is_high & ~is_policed) | strays, (mirrors.misses_most() & ~is_policed) | strays
@@ -285,12 +297,12 @@ class Surveyor:
         # clearing it.
         is_urgent = (
             (best > -1.5 * needed)
-            & (odds[1] < clean[1] / FEW + HEALTHY_ODDS / 2)
+            & (odds[1] < clean[1] / WIDE_MARGIN + HEALTHY_ODDS / 2)
             & np.isin(reasons, CURABLE)[:, None, None]
         )
         self.watched = [
             *dict.fromkeys(watches),
-            *[*dict.fromkeys(compress(watches, is_urgent[tuple(tests.T)]))] * (FEW - 1),
+            *[*dict.fromkeys(compress(watches, is_urgent[tuple(tests.T)]))] * URGENT_WEIGHT,
         ]
 
     def _untested(self, now: float) -> list[str]:

@@ -12,7 +12,7 @@ from hopsight.base.records import Reason
 from hopsight.localizer.coverage.healthy import SHARPNESS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.upper_hosts import KEPT_S
-from hopsight.localizer.inference.proof import odds_against
+from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RIVAL_ODDS, WINDOW_S
 
 

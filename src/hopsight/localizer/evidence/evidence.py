@@ -11,7 +11,8 @@ from hopsight.localizer.evidence.flows import Flows
 from hopsight.localizer.evidence.gaps import Gaps
 from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.known import ANY, Known, explain
-from hopsight.localizer.evidence.links import Links, State, worst_link
+from hopsight.localizer.evidence.link_counts import State, worst_link
+from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, weight_of
 from hopsight.localizer.evidence.members import Members
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
@@ -25,7 +26,7 @@ from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.evidence.upper_hosts import UpperHosts
 from hopsight.localizer.evidence.ways_home import WaysHome
-from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S, TEST_RATE
+from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LOUD, SILENT_S, SMALL_SHARE, TEST_RATE
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
@@ -168,7 +169,7 @@ class Evidence:
         graph, port, logged = self.site.graph, int(fault["port"]), self.log.since(0)
         if port == NONE or graph.far_port[port] != NONE:
             share = float(self.baselines.telling[fault["node"] - self.site.fabric.first_tor])
-            return share * (share > 1 / FEW)
+            return share * (share > SMALL_SHARE)
         nics = np.flatnonzero(graph.nic_port == port)
         lately = logged["loss"][np.searchsorted(logged["at"], now - SILENT_S) :]
         is_slow = np.isin(lately["nic"][lately["flags"] & SLOW_HOST > 0], nics).any()
@@ -221,7 +222,7 @@ class Evidence:
     def is_dead(self, now: float, nodes: int | slice = slice(None)) -> np.ndarray:
         """For each node: whether it has been proved to lose much of all that reaches it, and sends no copies."""
         faults = self.known.faults[nodes]
-        return ~self.mirrors.is_heard(now, nodes) & (faults["rate"] > 1 / FEW) & (faults["port"] == NONE)
+        return ~self.mirrors.is_heard(now, nodes) & (faults["rate"] > GROSS_LOSS) & (faults["port"] == NONE)
 
     def would_show_death(self) -> np.ndarray:
         """For each node: whether it could be named, were it to fall silent. Where no loopback returns from a ToR and
@@ -290,7 +291,7 @@ class Evidence:
         its last copies straggle in for seconds. Otherwise the racks behind it would seem to have silent hosts."""
         faults = self.known.faults
         taken, lifeless = faults["rate"].clip(max=1) * self.is_dead(now), faults[self.lifeless]
-        taken[self.lifeless] = (lifeless["rate"] > 1 / FEW) & (lifeless["port"] == NONE)
+        taken[self.lifeless] = (lifeless["rate"] > GROSS_LOSS) & (lifeless["port"] == NONE)
         return np.asarray(taken)
 
     def _find_lifeless(self) -> list[int]:

@@ -8,10 +8,10 @@ import numpy as np
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import DEAD_FLOW, PINNED, UNMARKED
 from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unnamed_rate
-from hopsight.localizer.evidence.links import State, worst_link
+from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
-from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, LARGE_SHARE, LEAST_EVENTS, LOUD, SILENT_S, TINY_SHARE, WIDE_MARGIN
 from hopsight.topology.graph import NONE
 
 ROWS_KEPT = 1 << 13
@@ -76,12 +76,14 @@ class Flows:
         tally = self._tallies.get(node)
         if tally is None or now >= tally.asks_until:
             return False
-        return len(tally.moments) < (2 * FEW if tally.is_black_hole or tally.halved else FEW**2)
+        return len(tally.moments) < (2 * LEAST_EVENTS if tally.is_black_hole or tally.halved else LEAST_EVENTS**2)
 
     def rules_out_black_hole(self, node: int) -> bool:
         """Too few repeats show nothing either way."""
         tally = self._tallies.get(node)
-        return bool(tally and (tally.survived > FEW * (tally.died + 1) or tally.halved > 1 + tally.died / FEW))
+        return bool(
+            tally and (tally.survived > WIDE_MARGIN * (tally.died + 1) or tally.halved > 1 + tally.died / WIDE_MARGIN)
+        )
 
     def has_stopped_killing(self, node: int) -> bool:
         """It still loses probes, and their flows now all get through again. The earlier deaths would outvote them."""
@@ -134,43 +136,52 @@ def _kills_flows_lately(tally: _Tally) -> bool:
     """The earlier survivors may all be other faults', which were not yet known. Random loss would have gone on leaving
     more of them than strays die."""
     died = sum(moment * MOMENT_S > tally.known_at for moment in tally.moments)
-    return not tally.halved and died >= max(FEW, 2 * tally.survived_since / (1 + FEW * tally.is_so_lately))
+    return not tally.halved and died >= max(
+        LEAST_EVENTS, 2 * tally.survived_since / (1 + WIDE_MARGIN * tally.is_so_lately)
+    )
 
 
 def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> bool:
-    if tally.died < FEW**2 * tally.halved:
+    if tally.died < WIDE_MARGIN**2 * tally.halved:
         return False
     # The flows that it does not kill lose probes here at about its rate, so that is random loss. However many others
     # died meanwhile may have done so further on, as at a policer behind an overrun mirror.
     if tally.thinned >= max(LEAST_THINNED, rate * tally.passed):
         return False
     # Most halved repeats of routed flows are not seen. Of the rest, even heavy loss halves a good share.
-    if rate >= LOUD and tally.halved > max(FEW**2, tally.died_in_view / (2 * FEW)):
+    if rate >= LOUD and tally.halved > max(LEAST_EVENTS**2, tally.died_in_view / (2 * WIDE_MARGIN)):
         return False
     # A quiet fault kills flows one at a time, so all that die in one moment count as one.
     died = len(tally.moments) if rate < LOUD else tally.died
-    if rate < LOUD and died < FEW - 1:
+    if rate < LOUD and died < LEAST_EVENTS - 1:
         return False
     # The flows that survive may all be another fault's, which is not yet known. But chance alone kills hardly any.
     # Once that many have died no more are sought, so the survivors that follow take nothing back.
-    if (rate < LOUD or by_flows) and died >= 2 * FEW + FEW * tally.loudest * tally.passed * (not tally.is_black_hole):
+    if (rate < LOUD or by_flows) and died >= 2 * LEAST_EVENTS + WIDE_MARGIN * tally.loudest * tally.passed * (
+        not tally.is_black_hole
+    ):
         return True
     # So may a loud one's be a policer's. But loss at random would take one probe of a repeat more often than both.
     # Those are not seen of every repeat, so the deaths must also be far more than it would cause by chance.
     by_chance = tally.loudest**2 * tally.passed * (not tally.is_black_hole)
-    is_often = len(tally.moments) >= 2 * FEW and tally.died > FEW * by_chance
+    is_often = len(tally.moments) >= 2 * LEAST_EVENTS and tally.died > WIDE_MARGIN * by_chance
     if rate >= LOUD and not by_runs and tally.loudest < 1 / 2 and is_often:
         return True
     # Outages that come in most moments, and yet take so little, are over before a lost flow is sent again. But the
     # next may be in step with the repeat; then runs of loopbacks, each a flow of its own, are lost whole too.
-    if rate >= LOUD and tally.loudest < 1 / (2 * FEW) and len(tally.moments) >= 2 * FEW and tally.unlike <= 0:
+    if (
+        rate >= LOUD
+        and tally.loudest < 1 / (2 * WIDE_MARGIN)
+        and len(tally.moments) >= 2 * LEAST_EVENTS
+        and tally.unlike <= 0
+    ):
         is_steady = 2 * len(tally.moments) > max(tally.moments) - min(tally.moments)
-        if is_steady and died > FEW * tally.loudest * (died + tally.survived) / (1 + tally.is_black_hole):
+        if is_steady and died > WIDE_MARGIN * tally.loudest * (died + tally.survived) / (1 + tally.is_black_hole):
             return True
     # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
-    slack = 1 / FEW**2 / (1 + tally.is_black_hole)  # or one that is at the bar would go to and fro
-    share = max(slack + 2 * tally.loudest, (1 - 1 / FEW) * (by_runs and not by_flows and rate > LOUD))
-    return died > 1 + min(share, NEARLY_ALL - tally.is_black_hole / FEW**2) * (died + tally.survived)
+    slack = TINY_SHARE / (1 + tally.is_black_hole)  # or one that is at the bar would go to and fro
+    share = max(slack + 2 * tally.loudest, LARGE_SHARE * (by_runs and not by_flows and rate > LOUD))
+    return died > 1 + min(share, NEARLY_ALL - tally.is_black_hole / WIDE_MARGIN**2) * (died + tally.survived)
 
 
 @inner
@@ -223,7 +234,7 @@ def _count(known, fault, rows, holes, since, until):
         if row["at"] > until:
             continue
         is_dead, others = row["loss"]["flags"] & DEAD_FLOW != 0, known_rate(known, row, fault["node"])
-        if _is_halved(known, fault, row) and others < fault["rate"] / FEW:
+        if _is_halved(known, fault, row) and others < fault["rate"] / WIDE_MARGIN:
             halved, thinned = halved + 1, thinned + (not is_dead)
         for at in range(row["hops"]):
             hop, last = row["path"][at], row["path"][row["seen_at"]]
@@ -236,8 +247,8 @@ def _count(known, fault, rows, holes, since, until):
             is_troubled = fault["rate"] < LOUD and port != NONE and known.links[port]["state"] != State.passing
             is_troubled |= fault["rate"] < LOUD and _would_die_anyway(known, fault, row, holes)
             is_here = hop["weights"][fault["mode"]] == 1 and hop["weights"][HOST] < 0.5 and not is_troubled
-            if is_here and max(others + unnamed_rate(known, row), row["explained"] / FEW) < max(
-                fault["rate"], LOUD / FEW
+            if is_here and max(others + unnamed_rate(known, row), row["explained"] / WIDE_MARGIN) < max(
+                fault["rate"], LOUD / WIDE_MARGIN
             ):
                 links[died], times[died], died = hop["ports"][stage], row["at"], died + 1
                 in_view += _is_in_view(row["loss"], at)

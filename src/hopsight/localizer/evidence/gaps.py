@@ -14,7 +14,7 @@ from hopsight.cluster.messages import CORRUPTED, PINNED, UNMARKED
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.evidence.uplinks import count_at
-from hopsight.localizer.tuning import FEW, KNOWN_MARGIN, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import KNOWN_MARGIN, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
 from hopsight.topology.graph import LOWER, NONE, UPPER, first_tor_of, is_above, ports_of
 
 
@@ -51,7 +51,7 @@ class Gaps:
             return
         graph, lossy = self._places.graph, np.flatnonzero(self._lost > 1)
         is_calm = np.ones(len(self._lost), bool)
-        is_calm[lossy] = FEW * self._lost[lossy] < self._per_link(lossy, now)
+        is_calm[lossy] = WIDE_MARGIN * self._lost[lossy] < self._per_link(lossy, now)
         self._calm_at[is_calm] = now
         is_between = (graph.level > 0) & (np.arange(len(graph.level)) < first_tor_of(graph))
         passed_at = self._mirrors.passed_at  # a copy may come seconds late, so this goes by when its probe was sent
@@ -71,7 +71,7 @@ class Gaps:
         above, below = self._facing(node, UPPER), self._facing(node, LOWER)
         is_tested = can_loop[above // 2].any(), not going_up or (can_loop[node] and can_loop[below // 2].any())
         lost = (self._lost[np.unique(sides)].sum() for sides in (above, below))
-        return any(not tested and runs > FEW for tested, runs in zip(is_tested, lost, strict=True))
+        return any(not tested and runs > LEAST_EVENTS for tested, runs in zip(is_tested, lost, strict=True))
 
     def _facing(self, node: int, side: int) -> np.ndarray:
         """The far side of each link of that side."""
@@ -87,13 +87,13 @@ class Gaps:
     def _is_still_sent_to(self, node: int, now: float) -> bool:
         """A twin that was losing before, or that has stopped too, could be taking the same probes."""
         graph, is_new, above = self._places.graph, node not in self.dead, self._facing(node, UPPER)
-        margin = KNOWN_MARGIN if is_new else FEW
+        margin = KNOWN_MARGIN if is_new else LEAST_EVENTS
         for sides in (above, self._facing(node, LOWER)):
             lost, share = self._lost[np.unique(sides)].sum(), self._per_link(sides, now).sum()
-            if not share / margin < lost < share * margin or lost < 2 * FEW * is_new:
+            if not share / margin < lost < share * margin or lost < 2 * LEAST_EVENTS * is_new:
                 return False
         twins = np.setdiff1d(graph.peer[ports_of(graph, above[0] // 2, LOWER)], node)
-        is_at_once = abs(np.median(self._calm_at[above]) - self._mirrors.passed_at[node]) < SILENT_S / FEW
+        is_at_once = abs(np.median(self._calm_at[above]) - self._mirrors.passed_at[node]) < SILENT_S / WIDE_MARGIN
         is_at_once |= node in self.were_dead
         return not is_new or bool(is_at_once and (self._mirrors.passed_at[twins] > now - SILENT_S / 2).all())
 

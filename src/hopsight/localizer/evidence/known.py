@@ -7,7 +7,8 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner
 from hopsight.cluster.messages import PINNED, SORTS
-from hopsight.localizer.evidence.links import Links, State
+from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at, weight_of
 from hopsight.localizer.evidence.places import LEAVING, Places
 from hopsight.plan.site import Site

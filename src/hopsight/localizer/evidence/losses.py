@@ -7,7 +7,7 @@ from hopsight.cluster import messages
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SLOW_HOST, TAIL, UNMARKED, cell_of
 from hopsight.localizer.evidence.mirrors import ANY_COPY, chance_missing
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_of
-from hopsight.localizer.tuning import FEW
+from hopsight.localizer.tuning import LEAST_EVENTS, LOSSY_MIRROR, WIDE_MARGIN
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
 from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
@@ -130,7 +130,7 @@ def _weigh_hops(egress, shares, shares_then, row):
 @inner
 def has_many_left(loss):
     """Of its run, which went on by the same way."""
-    return loss["arrived"] > signed(loss["together"]) + 2 * FEW
+    return loss["arrived"] > signed(loss["together"]) + 2 * LEAST_EVENTS
 
 
 @inner
@@ -146,7 +146,9 @@ def _fill_in_path(graph, shares, loss):
         for port in range(graph.sides[2 * lower + UPPER], graph.sides[2 * lower + UPPER + 1]):
             if port_towards(graph, graph.peer[port], UPPER, upper) != NONE:
                 ways, between = ways + 1, graph.peer[port]
-        is_passed_by = h == (loss["last"] >> 1) + 1 and has_many_left(loss) and shares[between, 0, ANY_COPY] < 1 / FEW
+        is_passed_by = (
+            h == (loss["last"] >> 1) + 1 and has_many_left(loss) and shares[between, 0, ANY_COPY] < LOSSY_MIRROR
+        )
         path[h] = between if ways == 1 and not is_passed_by else NONE
 
 
@@ -200,7 +202,11 @@ def observe(graph, egress, shares, shares_then, losses, at, sent_by):
         _weigh_hops(egress, shares, shares_then, row)
         for hop in row["path"][row["seen_at"] + NEAR_HOPS : row["hops"]]:
             row["beyond"] = max(row["beyond"], weight_of(hop))
-        if nic >= 0 and NEGLIGIBLE / FEW**2 < row["beyond"] < 1 and not loss["flags"] & (UNMARKED | SILENT_HOST):
+        if (
+            nic >= 0
+            and NEGLIGIBLE / WIDE_MARGIN**2 < row["beyond"] < 1
+            and not loss["flags"] & (UNMARKED | SILENT_HOST)
+        ):
             row["beyond"] *= _unseen_on_way_home(graph, shares, row)
     return rows
 

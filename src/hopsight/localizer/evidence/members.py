@@ -15,7 +15,7 @@ from hopsight.base.caches import cached_method
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, PINNED, SORTS, UNMARKED
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
 from hopsight.localizer.evidence.uplinks import count_at
-from hopsight.localizer.tuning import ACTIVE_S, ALERT_ODDS, FEW, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ALERT_ODDS, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
 from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, is_above, ports_of, side_of
 
@@ -107,9 +107,9 @@ class Members:
         choice.crossed = fade * choice.crossed + rates * min(seconds, RECENT_S)
         choice.lost = fade * choice.lost + choice.just_lost / RECENT_S * min(seconds, RECENT_S)
         # A link that is shut, or whose far end makes no copies, shows no probe coming the other way either.
-        is_used = choice.crossed[ENTERING] > choice.crossed[ENTERING].max() / (2 * FEW)
+        is_used = choice.crossed[ENTERING] > choice.crossed[ENTERING].max() / (2 * WIDE_MARGIN)
         (returned, passed), cables = choice.crossed[:, is_used], self._site.cables[ports[is_used]]
-        choice.may_be_a_member = bool(2 * cables.sum() * (choice.lost + FEW) > passed.sum())
+        choice.may_be_a_member = bool(2 * cables.sum() * (choice.lost + LEAST_EVENTS) > passed.sum())
         if len(passed) < 2:
             return
         odds = np.maximum(*(_odds_of_each(passed, choice.lost, shares) for shares in (np.ones(len(cables)), cables)))

@@ -21,7 +21,20 @@ from hopsight.cluster.messages import (
     UNCOPIED,
     VOUCHED,
 )
-from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, HEALTHY_ODDS, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import (
+    COPIES_KEPT,
+    COPY_MARGIN,
+    GAP_MARGIN,
+    HEALTHY_ODDS,
+    LEAST_COPIES,
+    LEAST_EVENTS,
+    LOSSY_MIRROR,
+    PRIOR_COUNT,
+    RECENT_S,
+    SILENT_S,
+    TINY_SHARE,
+    WIDE_MARGIN,
+)
 from hopsight.plan.rounds import RUN
 from hopsight.plan.site import Site
 
@@ -41,9 +54,9 @@ CAME_ODDS, MISSED_ODDS = math.log((1 - LOSSY_SHARE / 3) / (1 - LOSSY_SHARE)), ma
 
 class Mirrors:
     def __init__(self, site: Site) -> None:
-        self.shares = np.full((site.nodes, 2, len(RATIOS)), 1 / FEW)  # until they are measured
+        self.shares = np.full((site.nodes, 2, len(RATIOS)), LOSSY_MIRROR)  # until they are measured
         self.shares[..., RUN_END] = 0  # or a switch that dies before its first trial would seem to have gaps
-        self._sums = np.stack([np.full_like(self.shares, FEW), FEW * self.shares], axis=-1)
+        self._sums = np.stack([np.full_like(self.shares, PRIOR_COUNT), PRIOR_COUNT * self.shares], axis=-1)
         self.shares[: len(site.fabric)][site.fabric.erspan == 0] = 1
         self.in_view = np.ones((site.nodes, 2))  # by size: the share of probes that no policer leaves uncopied
         self.is_flickering = np.zeros(site.nodes, bool)  # it has lately been dark, and has copied again since
@@ -148,8 +161,8 @@ def _find_flickering(by_span, slots, is_flickering):
     for slot in slots:
         for node in range(len(is_flickering)):
             due, missed = by_span[slot, node, ANY_COPY, 0], by_span[slot, node, ANY_COPY, 1]
-            was_dark[node] |= (missed > np.float32(DARK_SHARE) * due) & (due > FEW**2)
-            is_flickering[node] |= was_dark[node] & (due - missed > due / FEW + FEW)
+            was_dark[node] |= (missed > np.float32(DARK_SHARE) * due) & (due > LEAST_COPIES)
+            is_flickering[node] |= was_dark[node] & (due - missed > due / WIDE_MARGIN + LEAST_EVENTS)
 
 
 @hot
@@ -183,8 +196,10 @@ def _add(tallies, totals, sums, shares, in_view, is_flickering):
                     own[is_part] += tally["probes"]
                     shares[node, size, ratio] = own[1] / own[0]
                     by_policer = shares[node, size, ANY_COPY] - shares[node, size, LONE_COPY]
-                    is_stopped = by_policer >= 1 - 1 / FEW**2 and not is_flickering[node]
-                    in_view[node, size] = 1 if by_policer <= 1 / FEW or is_stopped else max(1 - by_policer, 1 / FEW**2)
+                    is_stopped = by_policer >= 1 - TINY_SHARE and not is_flickering[node]
+                    in_view[node, size] = (
+                        1 if by_policer <= LOSSY_MIRROR or is_stopped else max(1 - by_policer, TINY_SHARE)
+                    )
                     if is_flickering[node] and shares[node, size, ANY_COPY] > DARK_SHARE:
                         in_view[node, size] = IN_GAP_SHARE
 

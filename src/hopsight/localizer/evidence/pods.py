@@ -31,14 +31,24 @@ from hopsight.localizer.evidence.known import ANY, Known
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, is_placed
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import ENTERING, PROBES, WAY
-from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, QUIET_S, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    LARGE_SHARE,
+    LEAST_EVENTS,
+    LOUD,
+    QUIET_S,
+    RECENT_S,
+    SILENT_S,
+    TINY_SHARE,
+    WIDE_MARGIN,
+)
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, UPPER, ports_of
 
 TOLD_S = 2 * RECENT_S  # derived: the census is told of once a round, up to a round after it was sent
 SAME_ROUND_S = RECENT_S / 16  # chosen: two looks at one round date it alike, but for their time in transit
 FADE_S = SILENT_S / 2  # chosen: a share of loss is measured over so long
-HEAVY = 1 / FEW**2  # chosen: from this share up, the census and a few runs measure each ToR's loss
+HEAVY = TINY_SHARE  # chosen: from this share up, the census and a few runs measure each ToR's loss
 NOTICED = HEAVY / 4  # measured: loss of 5% reads as about 3%. A notice must also last, so a rough measure will do
 
 
@@ -161,7 +171,7 @@ class Pods:
         for number, stops in between.items():
             since, until = passes[number - 1] if number else stops[0].at, stops[-1].at
             is_long = (passes[number] if number < len(passes) else until) - since > RECENT_S
-            is_wide = len({stop.tor for stop in stops}) >= min(FEW, len(tors) // 2 + 1)
+            is_wide = len({stop.tor for stop in stops}) >= min(LEAST_EVENTS, len(tors) // 2 + 1)
             if not (is_long and is_wide and {*self._leaves_in_use(pod, now).tolist()} <= {it.leaf for it in stops}):
                 continue
             if traffic.outages and since < traffic.outages[-1].until + RECENT_S:  # one round may straddle its start
@@ -181,7 +191,7 @@ class Pods:
         is_sound = (self._known.faults["rate"][tors] < LOUD) & (self._mirrors.passed_at[tors] > now - ACTIVE_S)
         sound, lost = {*tors[is_sound].tolist()}, np.zeros((2, self._site.nodes))
         stops = [stop for stop in traffic.stops if stop.probes and stop.tor in sound]
-        if not can_tell or len({stop.tor for stop in stops}) <= max((1 - 1 / FEW) * len(sound), 1):
+        if not can_tell or len({stop.tor for stop in stops}) <= max(LARGE_SHARE * len(sound), 1):
             return
         at, leaf, tor, _, _, *counts = np.array(stops).T
         for end in (leaf, tor):
@@ -189,9 +199,9 @@ class Pods:
         shares = lost[0, nodes] / (traffic.crossed + RECENT_S * rates + lost[1, nodes] + 1)
         in_use = self._leaves_in_use(pod, now)
         of_leaves = shares[len(tors) :][np.isin(self._leaves[pod], in_use)]
-        if (self._known.faults["rate"][in_use] > of_leaves / FEW).all():
+        if (self._known.faults["rate"][in_use] > of_leaves / WIDE_MARGIN).all():
             return  # their other losses have proved them
-        is_alike = of_leaves.min(initial=1) > of_leaves.max(initial=0) / FEW
+        is_alike = of_leaves.min(initial=1) > of_leaves.max(initial=0) / WIDE_MARGIN
         share = np.sort(shares[: len(tors)][is_sound])[(len(sound) - 1) // 2]
         last = traffic.heavy if traffic.heavy and at.max() < traffic.heavy.until + ACTIVE_S else None
         if is_alike and share > NOTICED:
@@ -226,7 +236,7 @@ class Pods:
         """The kinds that have had most losses come first, and of two that have had about the same ones the narrower:
         the rest of the wider kind may not have been probed."""
         found = [(kind, traffic) for (_, kind), traffic in self._traffic.items() if traffic.outages or traffic.heavy]
-        return sorted(found, key=lambda it: -len(it[1].stops) - FEW * (it[0].is_large + (it[0].traffic != ANY)))
+        return sorted(found, key=lambda it: -len(it[1].stops) - WIDE_MARGIN * (it[0].is_large + (it[0].traffic != ANY)))
 
 
 @kernel

@@ -29,7 +29,7 @@ from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY, RUN_END, Mirrors
 from hopsight.localizer.evidence.places import PROBES, RUNS, WAY, Places
 from hopsight.localizer.tuning import (
-    FEW,
+    LEAST_EVENTS,
     LEAST_LIMITS,
     LIMIT_GROWTH,
     LIMIT_S,
@@ -38,6 +38,8 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     STRAY_SHAPE,
     TEST_RATE,
+    TINY_SHARE,
+    WIDE_MARGIN,
 )
 from hopsight.plan.site import Site
 from hopsight.topology.graph import BOUNCE, UP
@@ -86,7 +88,7 @@ class Policers:
 
     def note_policing(self, switch: int) -> None:
         """It takes whole runs, as one does that is far overrun."""
-        self._lost[LOOPBACKS, switch, TAILS] = FEW + 2 * self._lost[LOOPBACKS, switch, OTHERS]
+        self._lost[LOOPBACKS, switch, TAILS] = LEAST_EVENTS + 2 * self._lost[LOOPBACKS, switch, OTHERS]
         self._tails_before[LOOPBACKS, switch] = self._lost[LOOPBACKS, switch, TAILS]
         self._takes_whole[LOOPBACKS, switch] = True
 
@@ -126,7 +128,7 @@ class Policers:
         self.limits[now - self.policed_at > LIMIT_S] = np.inf
         lost[COPIES, now - self.met_at[COPIES] < 2 * RECENT_S, TAILS] = 0  # these were sent before its limit was known
         is_cutting = lost[..., TAILS] - self._tails_before > LEAST_TAILS
-        is_policing = (lost[..., TAILS] > FEW - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
+        is_policing = (lost[..., TAILS] > LEAST_EVENTS - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
         is_policing[:, len(self._site.fabric) :] = False  # a run that left no copy was not policed by its prober
         self.met_at[is_policing & np.isinf(self.limits)] = now
         if is_policing.any() or np.isfinite(self.limits).any():
@@ -137,12 +139,12 @@ class Policers:
         self.dropping_at[is_cutting | (is_policing & ~may_be_outage)] = now
         self._takes_whole &= ~is_policing
         self.are_any_known = bool((np.isfinite(self.limits) & np.isfinite(self.dropping_at))[:REPLIES].any())
-        self._bound_loopbacks(np.flatnonzero(is_cutting[LOOPBACKS]), max(seconds, RECENT_S / FEW))
+        self._bound_loopbacks(np.flatnonzero(is_cutting[LOOPBACKS]), max(seconds, RECENT_S / WIDE_MARGIN))
         # It is first met long before the analyzers next report their copies, and is overrun until new orders are sent.
-        copied, is_new = (due - missed) / max(seconds, RECENT_S / FEW), now - self.met_at[COPIES] < RECENT_S
+        copied, is_new = (due - missed) / max(seconds, RECENT_S / WIDE_MARGIN), now - self.met_at[COPIES] < RECENT_S
         self.limits[COPIES, is_new] = np.maximum(self.limits[COPIES], LIMIT_SHARE * copied)[is_new]
         # One that has been overrun for the whole of those reports passes its limit, whatever it may once have passed.
-        self._kept_up_at[missed <= due / FEW] = now
+        self._kept_up_at[missed <= due / WIDE_MARGIN] = now
         if len(full := np.flatnonzero(np.isfinite(self.limits[COPIES]) & (now - self._kept_up_at > 2 * HEALTH_S))):
             self._most[COPIES, full] = self._passing(full, now)[COPIES]
             passing = np.maximum(self._most[COPIES, full], self._least[COPIES, full])
@@ -203,7 +205,7 @@ def _count(lost, shares, rows):
         counts = lost[LOOPBACKS if loss["nic"] < 0 else REPLIES, last["node"]]
         is_told = True  # or a mirror's policer may have cut its copies short, before it was lost elsewhere
         for hop in row["path"][row["seen_at"] + 1 : row["hops"] - 1 if loss["nic"] < 0 else 0]:
-            is_told &= hop["node"] == last["node"] or shares[hop["node"], 0, RUN_END] < 1 / FEW**2
+            is_told &= hop["node"] == last["node"] or shares[hop["node"], 0, RUN_END] < TINY_SHARE
         # Those above are overrun for as long as there are trials, and its own limit would never be learned. Where a
         # loopback turns for home a limit does good anyway: whichever switch polices it gets fewer.
         counts[TAILS] += loss["flags"] & TAIL != 0 and (is_told or last["way"] == BOUNCE)

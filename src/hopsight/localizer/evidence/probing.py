@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner, signed
 from hopsight.cluster.messages import LARGE, SILENT_HOST
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import (
     ANY_SIZE,
     NEAR_HOPS,

@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import Mirrors
-from hopsight.localizer.tuning import ENOUGH, FEW, SILENT_S
+from hopsight.localizer.tuning import ENOUGH, LEAST_EVENTS, SILENT_S, WIDE_MARGIN
 
 
 class StarvedRacks:
@@ -44,5 +44,5 @@ class StarvedRacks:
             if until < max(since + SILENT_S / 2, now - SILENT_S) or self._runs[tor] < ENOUGH / 2:
                 continue
             due, missed = self._mirrors.copies_since(since, tor)
-            if missed < due / FEW:
-                self.tors.add(tor) if due >= 2 * FEW else self.untested.append(tor)
+            if missed < due / WIDE_MARGIN:
+                self.tors.add(tor) if due >= 2 * LEAST_EVENTS else self.untested.append(tor)

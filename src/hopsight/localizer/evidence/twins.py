@@ -13,10 +13,11 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from hopsight.cluster.messages import PINNED
-from hopsight.localizer.evidence.links import Links, State
+from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
 from hopsight.localizer.evidence.pods import TOLD_S
-from hopsight.localizer.tuning import DEAD_ODDS, FEW, RECENT_S, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import DEAD_ODDS, LEAST_EVENTS, RECENT_S, SHUT_S, SIGMAS, SILENT_S
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of, side_of
@@ -47,7 +48,7 @@ class Twins:
 
     def losing(self) -> list[Pair]:
         """Of those in doubt, the ones that are not both merely off."""
-        return [pair for pair in self.in_doubt if self._runs[pair][0] > max(self._runs[pair][1] / 2, FEW)]
+        return [pair for pair in self.in_doubt if self._runs[pair][0] > max(self._runs[pair][1] / 2, LEAST_EVENTS)]
 
     def twin_of(self, node: int) -> int:
         """Of one that is taken for dead; or else NONE."""
@@ -77,7 +78,7 @@ class Twins:
                 continue
             news = table["dying"][down].sum(), max(lately - before[2] * math.exp(-seconds / RECENT_S), 0)
             runs[pair][:2] = dying, passed = before[:2] * math.exp(-seconds / SILENT_S) + news
-            if dying > max(BOTH_DEAD * passed, passed + FEW * math.sqrt(dying + passed)):
+            if dying > max(BOTH_DEAD * passed, passed + SIGMAS * math.sqrt(dying + passed)):
                 (self.both_dead if is_together else self._both_used).add(pair)
             elif dying < BOTH_DEAD * passed:
                 self._both_used.discard(pair)

@@ -10,7 +10,7 @@ import numpy as np
 from hopsight.cluster.messages import PINNED, SILENT_HOST, UNMARKED
 from hopsight.localizer.evidence.losses import EATEN, LossLog, take
 from hopsight.localizer.evidence.places import PROBES, WAY, Places
-from hopsight.localizer.tuning import FEW, KNOWN_MARGIN, RECENT_S, SURE
+from hopsight.localizer.tuning import KNOWN_MARGIN, RECENT_S, SMALL_SHARE, SURE
 from hopsight.topology.graph import DOWN
 
 ROWS_KEPT = 1 << 11
@@ -41,5 +41,5 @@ class Unplaced:
         probed = RECENT_S * places.rates(places.first[tors] + WAY + DOWN, now)[:, is_routed, PROBES].sum(axis=1)
         shares = np.minimum(KNOWN_MARGIN * self._lost[tors] / (probed + 1), SURE)
         # Where the leaf's mirror misses many copies, a loss without one already counts for the hops beyond it too.
-        is_echo = (rows["seen_at"][short] + 1 < at_tor[short]) & (hops["weights"][:, EATEN] < 1 / FEW)
+        is_echo = (rows["seen_at"][short] + 1 < at_tor[short]) & (hops["weights"][:, EATEN] < SMALL_SHARE)
         rows["beyond"][short] = np.maximum(rows["beyond"][short], shares * hops["weights"][:, EATEN] * is_echo)

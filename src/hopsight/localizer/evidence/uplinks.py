@@ -13,7 +13,7 @@ import numpy as np
 from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import CORRUPTED, CROSSING, DEAD_FLOW, LARGE, PINNED, SORTS, UNMARKED, crossing_key
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places, add_crossings
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, RECENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, KNOWN_MARGIN, RECENT_S, SIGMAS
 from hopsight.topology.graph import LOWER, NONE, UPPER, first_tor_of, ports_of
 
 
@@ -108,7 +108,7 @@ def _short_of(down: np.ndarray, up: np.ndarray, lost: float) -> int:
     """The one uplink that lacks so many replies. One that lacks probes too has a lossy mirror, or a smaller share."""
     short = (up.max() - up) * (down > down.max() / 2)
     port = int(short.argmax())
-    is_shown = max((1 + FEW) * math.sqrt(up.max()), lost / KNOWN_MARGIN) < short[port] < lost * KNOWN_MARGIN
+    is_shown = max((1 + SIGMAS) * math.sqrt(up.max()), lost / KNOWN_MARGIN) < short[port] < lost * KNOWN_MARGIN
     is_alone = (
         np.count_nonzero(short > lost / 2) == 1 and 1 - down[port] / down.max(initial=1) < lost / up.max(initial=1) / 2
     )

@@ -8,13 +8,26 @@ import numpy as np
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
-from hopsight.localizer.evidence.links import State, worst_link
+from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, place_of, total_at
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
-from hopsight.localizer.tuning import DEAD_ODDS, DEEPEST_DROP, FEW, LOUD, RECENT_S, RIVAL_ODDS, STRAY_SHAPE
+from hopsight.localizer.tuning import (
+    DEAD_ODDS,
+    DEEPEST_DROP,
+    GROSS_LOSS,
+    LEAST_EVENTS,
+    LOSSY_MIRROR,
+    LOUD,
+    RECENT_S,
+    RIVAL_ODDS,
+    STRAY_SHAPE,
+    WIDE_MARGIN,
+)
 from hopsight.topology.graph import NONE, UPPER, port_towards, side_of, width
+
+ECHO_HOPS = 4  # chosen: hops before its last copy at which a loss is looked for
 
 
 @inner
@@ -47,7 +60,8 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
         for onward in range(places.graph.sides[2 * peer + side], places.graph.sides[2 * peer + side + 1]):
             state = known.links[onward]["state"]  # routed probes go round one that is shut, and it may be so for good
             by_known += fault["pattern"] != RANDOM and state >= State.blocked and state != State.shut
-            is_eaten = known.links[onward]["is_eaten"] or known.links[onward]["eaten"] > FEW  # however runs are sprayed
+            # However runs are sprayed.
+            is_eaten = known.links[onward]["is_eaten"] or known.links[onward]["eaten"] > LEAST_EVENTS
             by_known += is_eaten / links / width(places.graph, peer, side)
         least = least if known.links[port]["state"] == State.shut else min(least, looped)
         far_port = places.graph.far_port[port]
@@ -72,7 +86,7 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
             and last["cell"] // SORTS == cell // SORTS
         ):
             lost += row["loss"]["events"] * (not cell & LARGE or last["cell"] & LARGE != 0)
-        for at in range(row["seen_at"], max(row["seen_at"] - FEW, 0) if is_routed else row["seen_at"], -1):
+        for at in range(row["seen_at"], max(row["seen_at"] - ECHO_HOPS, 0) if is_routed else row["seen_at"], -1):
             missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
             odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
             echoes += (
@@ -83,10 +97,10 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
     echoes += (alike.sum() - alike.max()) / 2
     expected = least * links * fault["rate"]
     return (
-        expected > FEW + FEW * lost
-        and lost < events / FEW + 1
-        and events > FEW * echoes
-        and fault["rate"] > FEW * by_known
+        expected > LEAST_EVENTS + WIDE_MARGIN * lost
+        and lost < events / WIDE_MARGIN + 1
+        and events > WIDE_MARGIN * echoes
+        and fault["rate"] > WIDE_MARGIN * by_known
     )
 
 
@@ -107,12 +121,12 @@ def is_link_clear(known, shares, fault, hop, events, logged, since):
             is_there = last["ports"][LEAVING] == port or last["ports"][LEAVING] == places.graph.far_port[port]
             lost += row["loss"]["events"] * (is_there and last["cell"] // SORTS == cell // SORTS)
             continue
-        for at in range(row["seen_at"], max(row["seen_at"] - FEW, 0), -1):
+        for at in range(row["seen_at"], max(row["seen_at"] - ECHO_HOPS, 0), -1):
             missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
             odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
             echoes += row["loss"]["events"] * odds * (row["path"][at - 1]["ports"][LEAVING] == port)
-    is_spared = looped * fault["rate"] > 2 * FEW + FEW * lost and lost < events / FEW + 1
-    return is_spared and events > FEW * echoes and fault["rate"] > FEW * by_known
+    is_spared = looped * fault["rate"] > 2 * LEAST_EVENTS + WIDE_MARGIN * lost and lost < events / WIDE_MARGIN + 1
+    return is_spared and events > WIDE_MARGIN * echoes and fault["rate"] > WIDE_MARGIN * by_known
 
 
 @kernel
@@ -163,14 +177,16 @@ def outage_odds(known, fault, logged, since, missing):
         if hop["weights"][SHOWN] < 0.5 or known_rate(known, row, fault["node"]):
             continue
         whole = DEEPEST_DROP ** loss["arrived"] / (1 - (1 - DEEPEST_DROP) ** loss["arrived"])
-        runs = loss["probes"] / loss["together"] if missing < 1 / FEW else loss["events"]
+        runs = loss["probes"] / loss["together"] if missing < LOSSY_MIRROR else loss["events"]
         if loss["together"] == loss["arrived"]:
             odds -= runs * math.log(whole)
         elif 2 * loss["together"] >= loss["arrived"] and (loss["nic"] >= 0 or loss["flags"] & SCATTERED):
             against = runs * math.log(STRAY_SHAPE / (1 + STRAY_SHAPE - whole))
             odds, by_ends = odds + against * (not may_be_hosts), by_ends + against * may_be_hosts
             ends += loss["events"] * may_be_hosts
-    return odds + (by_ends * max(1 - FEW * missing * by_hosts / ends, 0.0) if ends and missing < 1 / FEW else 0.0)
+    return odds + (
+        by_ends * max(1 - WIDE_MARGIN * missing * by_hosts / ends, 0.0) if ends and missing < LOSSY_MIRROR else 0.0
+    )
 
 
 @inner
@@ -210,8 +226,8 @@ def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
                 and side_of(graph, port) == side
             ):
                 is_anothers = known_rate(known, row, peer) > LOUD or (
-                    worst_link(known.links, row) and fault["rate"] < 1 / FEW
+                    worst_link(known.links, row) and fault["rate"] < GROSS_LOSS
                 )
                 lost += row["loss"]["events"] * (is_hit(fault, hop["cell"]) and not is_anothers)
     links = width(graph, peer, side)
-    return links == 1 or expected > RIVAL_ODDS + math.log(links) + FEW * lost
+    return links == 1 or expected > RIVAL_ODDS + math.log(links) + WIDE_MARGIN * lost

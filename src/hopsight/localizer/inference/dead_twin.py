@@ -11,7 +11,7 @@ from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.places import BY_ALL, BY_SIDE, ENTERING, SIDE
 from hopsight.localizer.inference.weigh import Weighing, weigh
-from hopsight.localizer.tuning import FEW, RIVAL_ODDS
+from hopsight.localizer.tuning import LARGE_SHARE, RIVAL_ODDS
 from hopsight.topology.graph import NONE, UPPER
 
 
@@ -25,7 +25,7 @@ def weigh_as_dead(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndar
     fault["slot"], fault["place"] = BY_SIDE + ENTERING, evidence.places.first[node] + SIDE + 2 * ENTERING + UPPER
     rows = take(rows, np.flatnonzero(~evidence.twins.may_have_gone_to(twin, rows)))
     found = weigh(evidence.known, fault, rows, work)
-    if not found or found.margin < RIVAL_ODDS or found.fault["rate"] < 1 - 1 / FEW:
+    if not found or found.margin < RIVAL_ODDS or found.fault["rate"] < LARGE_SHARE:
         return None
     whole = found.fault  # nothing passes it from below either
     whole["slot"], whole["place"], whole["precise"] = BY_ALL, evidence.places.first[node], RIVAL_ODDS

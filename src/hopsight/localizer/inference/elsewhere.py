@@ -5,10 +5,11 @@ import numpy as np
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.losses import HOST, take
 from hopsight.localizer.evidence.places import BY_CHIP, ENTERING, LEAVING, Places
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import one_link_of
-from hopsight.localizer.inference.weigh import Weighing, best_weighing
-from hopsight.localizer.tuning import FEW, RIVAL_ODDS
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import RIVAL_ODDS, WIDE_MARGIN
 from hopsight.topology.graph import NONE, ports_of, side_of
 
 
@@ -53,4 +54,4 @@ def weigh_elsewhere(known: Known, first: np.void, rows: np.ndarray, work: np.nda
     if is_narrow(found.fault):
         ports, first_ports = (ports_of_part(known.places, fault) for fault in (found.fault, first))
         return None if np.isin(ports, first_ports).any() else found
-    return found if FEW * found.fault["rate"] < first["rate"] else None  # or they are one wide fault
+    return found if WIDE_MARGIN * found.fault["rate"] < first["rate"] else None  # or they are one wide fault

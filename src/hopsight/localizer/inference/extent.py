@@ -13,7 +13,18 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM, unit_of
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import ACTIVE_S, FEW, NARROW_COST, PRECISE_ODDS, RECENT_S, RIVAL_ODDS, SOUGHT, SURE
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    GROSS_LOSS,
+    LEAST_EVENTS,
+    NARROW_COST,
+    PRECISE_ODDS,
+    RECENT_S,
+    RIVAL_ODDS,
+    SOUGHT,
+    SURE,
+    WIDE_MARGIN,
+)
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, WAYS, ports_of
 
@@ -70,7 +81,7 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
 
     # A loopback goes up through a switch just after crossing it east-west, so a short outage takes it at that crossing.
     is_in_spells = fault["pattern"] == OUTAGE and fault["rate"] < 1 / 2
-    may_take_others = is_in_spells or _lost_unseen(fault, evidence.log.since(0), began) >= FEW / 2
+    may_take_others = is_in_spells or _lost_unseen(fault, evidence.log.since(0), began) >= LEAST_EVENTS / 2
     may_take_others |= not by_size[..., 0].any()  # a loopback has shrunk by the time that it goes up
     worst = _at_its_worst(places, weighing, hops["cell"] & LARGE != 0)
     worst = max(_since_onset(places, weighing, worst), _of_routed(places, weighing), key=lambda each: each["rate"])
@@ -96,14 +107,14 @@ def _hits_other_classes(fault: np.void, logged: np.ndarray, until: float) -> boo
     rows, step = logged[np.searchsorted(logged["at"], until - ACTIVE_S) :], int(fault["mode"] == EATEN)
     losses = rows["loss"]
     is_lone = (losses["flags"] | UNHELD == SCATTERED | UNHELD) & (losses["together"] == 1)
-    is_lone &= losses["arrived"] > 2 * FEW
+    is_lone &= losses["arrived"] > 2 * LEAST_EVENTS
     rows = take(rows, is_lone & (losses["traffic"] != fault["traffic"]) & (rows["explained"] == 0))
     own, beside = (rows["path"][np.arange(len(rows)), rows["seen_at"] + each] for each in (step, 1 - step))
     is_here = (own["node"] == fault["node"]) & (own["weights"][:, fault["mode"]] == 1) & (own["weights"][:, HOST] < 0.5)
     is_named = is_here & (beside["node"] != NONE)
     by_neighbour = np.bincount(beside["node"][is_named & (beside["node"] != own["node"])], minlength=1)
     share = (RECENT_S / rows["probed"][is_here, step, BY_ALL, :, PROBES].sum(axis=1).clip(RUN)).sum() / ACTIVE_S
-    return bool(np.count_nonzero(is_named) - by_neighbour.max() >= 2 * FEW and share > SOUGHT[0] / 2)
+    return bool(np.count_nonzero(is_named) - by_neighbour.max() >= 2 * LEAST_EVENTS and share > SOUGHT[0] / 2)
 
 
 def _baseline_loses_others(evidence: Evidence, fault: np.void, since: float) -> bool:
@@ -111,7 +122,7 @@ def _baseline_loses_others(evidence: Evidence, fault: np.void, since: float) -> 
     ones of those, and one in some hundreds would find them all spared by chance."""
     classes = evidence.flows.lost_through(int(fault["node"]), since)["loss"]["traffic"]
     others = np.count_nonzero(classes != fault["traffic"])
-    return bool(others >= max(FEW / 2, (len(classes) - others) / FEW))
+    return bool(others >= max(LEAST_EVENTS / 2, (len(classes) - others) / WIDE_MARGIN))
 
 
 def _is_one_way(weighing: Weighing, besides: np.ndarray, events: np.ndarray) -> bool:
@@ -120,7 +131,7 @@ def _is_one_way(weighing: Weighing, besides: np.ndarray, events: np.ndarray) -> 
     port, stage, rows = weighing.fault["port"], int(weighing.fault["slot"]) & 1, weighing.rows
     own = rows["loss"]["events"] @ ((weighing.shares > SURE) & ~_turned_back(rows))
     back = events @ ((besides["ports"][:, 1 - stage] == port) & (besides["ports"][:, stage] != port))
-    return bool(own >= FEW / 2 and back < max(FEW / 2, own / FEW))
+    return bool(own >= LEAST_EVENTS / 2 and back < max(LEAST_EVENTS / 2, own / WIDE_MARGIN))
 
 
 def _is_on_one_way(weighing: Weighing, hops: np.ndarray) -> np.ndarray:
@@ -178,7 +189,7 @@ def _lost_besides(weighing: Weighing, logged: np.ndarray, began: float) -> tuple
     beside_copy = np.minimum(rows["seen_at"] + (fault["mode"] == EATEN), rows["hops"] - 1)
     hops = rows["path"][np.arange(len(rows)), beside_copy]
     is_here = (hops["node"] == fault["node"]) & (hops["weights"][:, fault["mode"]] == 1) & (rows["is_deniable"] == 0)
-    is_here &= (hops["weights"][:, HOST] < 0.5) & (rows["explained"] <= FEW * fault["rate"])
+    is_here &= (hops["weights"][:, HOST] < 0.5) & (rows["explained"] <= WIDE_MARGIN * fault["rate"])
     own = weighing.rows["loss"]["probe_id"][weighing.shares > SURE]
     is_here[is_here] = ~np.isin(rows["loss"]["probe_id"][is_here], own)
     return hops[is_here], rows["loss"]["events"][is_here]
@@ -192,7 +203,8 @@ def _lost_unseen(fault: np.void, logged: np.ndarray, began: float) -> float:
     is_unseen = is_here & (np.arange(path.shape[1]) > beside_copy[:, None]) & np.isin(path["way"], (DOWN, UP))
     is_so = is_unseen.any(axis=1) & ~(is_here & (path["way"] == ACROSS)).any(axis=1)
     return float(
-        rows["loss"]["events"] @ (is_so & (rows["explained"] <= FEW * fault["rate"]) & (rows["is_deniable"] == 0))
+        rows["loss"]["events"]
+        @ (is_so & (rows["explained"] <= WIDE_MARGIN * fault["rate"]) & (rows["is_deniable"] == 0))
     )
 
 
@@ -253,7 +265,7 @@ def _of_routed(places: Places, weighing: Weighing) -> np.void:
     lost = _in_own_unit(fault, losses) @ shares
     routed["rate"], routed["events"] = lost / max(probed, lost, 1), losses["events"] @ shares
     routed["probed"] = max(probed, lost)
-    return routed if routed["events"] >= FEW and routed["rate"] > FEW * fault["rate"] else fault
+    return routed if routed["events"] >= LEAST_EVENTS and routed["rate"] > WIDE_MARGIN * fault["rate"] else fault
 
 
 def _in_own_unit(fault: np.void, losses: np.ndarray) -> np.ndarray:
@@ -276,12 +288,14 @@ def _within_runs(fault: np.void, weighing: Weighing, hops: np.ndarray) -> np.voi
     """On the way to slow hosts only a long run shows its losses, yet all that get through are counted. So a loud fault
     reads far too low, and its rate is taken from the long runs alone."""
     losses = weighing.rows["loss"]
-    is_shown = (losses["flags"] & (SLOW_HOST | SCATTERED) == SLOW_HOST | SCATTERED) & (losses["arrived"] > 2 * FEW)
+    is_shown = (losses["flags"] & (SLOW_HOST | SCATTERED) == SLOW_HOST | SCATTERED) & (
+        losses["arrived"] > 2 * LEAST_EVENTS
+    )
     runs = losses[is_shown & (weighing.shares > 0.5) & (hops["weights"][:, HOST] < 1 - SURE)]
-    is_spread = len(np.unique(runs["nic"])) >= FEW or fault["port"] != NONE
-    if fault["pattern"] != RANDOM or len(runs) < FEW or not is_spread:
+    is_spread = len(np.unique(runs["nic"])) >= LEAST_EVENTS or fault["port"] != NONE
+    if fault["pattern"] != RANDOM or len(runs) < LEAST_EVENTS or not is_spread:
         return fault
     lost, probed = (float(runs[count].sum()) - len(runs) for count in ("together", "arrived"))  # each has lost one
-    if lost / probed > max(2 * fault["rate"], 1 / FEW):
+    if lost / probed > max(2 * fault["rate"], GROSS_LOSS):
         fault["rate"], fault["probed"] = lost / probed, probed
     return fault

@@ -20,7 +20,7 @@ from hopsight.localizer.evidence.places import (
     total_at,
 )
 from hopsight.localizer.inference.patterns import QUEUE, unit_of
-from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, NARROW_COST
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, LEAST_EVENTS, NARROW_COST
 from hopsight.topology.graph import NONE
 
 WIDE, CHIP, LINK = range(3)
@@ -116,7 +116,7 @@ def _fit(places, fault, rows, others, scale, weights):
                 gain += size_of(row["loss"], fault["pattern"]) * math.log1p(ratio)
         rate = min(lost / max(fault["probed"], 1.0), 1.0)
     fault["rate"], fault["events"], fault["odds"] = rate, events, scale * (gain - lost) - narrowness(fault)
-    if 0 < rate < NEAR_BACKGROUND and np.count_nonzero(weights) <= 2 * FEW and len(rows) <= ENOUGH:
+    if 0 < rate < NEAR_BACKGROUND and np.count_nonzero(weights) <= 2 * LEAST_EVENTS and len(rows) <= ENOUGH:
         _settle(fault, rows, others, scale, weights)
 
 

@@ -9,12 +9,12 @@ import numpy as np
 
 from hopsight.cluster.messages import LARGE, PINNED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.known import Known
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, ENTERING, LEAVING, PROBES, RUNS, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, RANDOM
-from hopsight.localizer.tuning import ENOUGH, FEW, KNOWN_MARGIN, RIVAL_ODDS
+from hopsight.localizer.tuning import ENOUGH, KNOWN_MARGIN, LEAST_EVENTS, RIVAL_ODDS, WIDE_MARGIN
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, Graph, first_tor_of, ports_of
 
 
@@ -44,7 +44,7 @@ def only_looped_uplink(known: Known, node: int) -> int:
     is_routed = np.arange(places.recent.shape[1]) & PINNED == 0
     entering = places.of_port[ports, 0] + ENTERING
     routed = places.rates(entering, float(places.updated_at[entering].max()))[:, is_routed, RUNS].sum(axis=1)
-    return int(ports[is_open][0]) if routed[~is_open].sum() > routed[is_open].sum() / FEW else NONE
+    return int(ports[is_open][0]) if routed[~is_open].sum() > routed[is_open].sum() / WIDE_MARGIN else NONE
 
 
 def spares_loopbacks(known: Known, fault: np.void, hops: np.ndarray, rows: np.ndarray) -> bool:
@@ -71,8 +71,8 @@ def spares_loopbacks(known: Known, fault: np.void, hops: np.ndarray, rows: np.nd
     ahead = rows["path"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
     is_there = (ahead["ports"][:, ENTERING] == port) & (ahead["way"] == BOUNCE) & np.isin(ahead["cell"], cells)
     expected, lost = places.total[place, cells, PROBES].sum() * fault["rate"], rows["loss"]["probes"] @ is_there
-    is_on_one = len(hops) >= 2 * FEW and (hops["ports"][:, ENTERING] == port).all()
-    return bool(is_on_one and expected > 2 * RIVAL_ODDS + 2 * FEW * lost)
+    is_on_one = len(hops) >= 2 * LEAST_EVENTS and (hops["ports"][:, ENTERING] == port).all()
+    return bool(is_on_one and expected > 2 * RIVAL_ODDS + 2 * WIDE_MARGIN * lost)
 
 
 def spares_routed_probes(known: Known, fault: np.void, rows: np.ndarray) -> bool:
@@ -88,7 +88,7 @@ def spares_routed_probes(known: Known, fault: np.void, rows: np.ndarray) -> bool
     is_routed, loopbacks = rows["loss"]["nic"] >= 0, probed_by(known.places, looped)
     lost = rows["loss"]["events"] @ (is_there & ~is_routed)
     expected = lost * (probed_by(known.places, every) - loopbacks) / max(loopbacks, 1)
-    return bool(expected > RIVAL_ODDS + FEW * (rows["loss"]["runs"] @ (is_there & is_routed)))
+    return bool(expected > RIVAL_ODDS + WIDE_MARGIN * (rows["loss"]["runs"] @ (is_there & is_routed)))
 
 
 def are_out_of_use(known: Known, ports: np.ndarray) -> np.ndarray:
@@ -125,7 +125,7 @@ def spares_way_down(known: Known, fault: np.void, rows: np.ndarray) -> bool:
     down["sort"] &= ~PINNED
     is_there = (last["node"] == fault["node"]) & (last["way"] == DOWN) & (rows["loss"]["flags"] < SLOW_HOST)
     expected = probed_by(known.places, down) * fault["rate"]
-    return bool(expected > RIVAL_ODDS + FEW * (rows["loss"]["probes"] @ is_there))
+    return bool(expected > RIVAL_ODDS + WIDE_MARGIN * (rows["loss"]["probes"] @ is_there))
 
 
 def loses_alike_at_hosts(known: Known, fault: np.void, rows: np.ndarray, hops: np.ndarray) -> bool:

@@ -10,11 +10,21 @@ import numpy as np
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, SCATTERED
 from hopsight.localizer.evidence.known import Known, known_rate
-from hopsight.localizer.evidence.links import State, may_be_shut_out, worst_link
+from hopsight.localizer.evidence.link_counts import State, may_be_shut_out, worst_link
 from hopsight.localizer.evidence.losses import NEAR_HOPS, heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS
-from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, RECENT_S, STRAY_SHAPE
+from hopsight.localizer.tuning import (
+    BACKGROUND,
+    ENOUGH,
+    LARGE_FLEET,
+    LARGE_SHARE,
+    LOUD,
+    RECENT_S,
+    SEARCH_STEP,
+    STRAY_SHAPE,
+    WIDE_MARGIN,
+)
 from hopsight.topology.graph import NONE, width
 
 FEWER_OF_A_KIND = 20, 10, 5, 2, 1
@@ -39,7 +49,7 @@ def samples_near(known: Known, node: int, logged: np.ndarray, overrun_at: np.nda
         numbers, stands_for = sample
         for each in FEWER_OF_A_KIND:
             if len(numbers) >= limit:  # those next to the switch are thinned last
-                fewer = most.clip(max=each * FEW**is_beside)
+                fewer = most.clip(max=each * SEARCH_STEP**is_beside)
                 numbers, stands_for = _sample(picked, 2 * kinds + is_beside, fewer)
         if len(numbers) > MOST_ROWS:
             kept = np.linspace(0, len(numbers) - 1, MOST_ROWS).astype(int)
@@ -81,7 +91,7 @@ def _may_have_gone_to_dead(known, row):
         return False
     node, side = signed(last["node"]), signed(last["way"]) & 1
     share = known.beside[node, side]
-    return share > LOUD and share * width(known.places.graph, node, side) > 1 - 1 / FEW
+    return share > LOUD and share * width(known.places.graph, node, side) > LARGE_SHARE
 
 
 @kernel
@@ -129,7 +139,7 @@ def _pick(known, node, rows, overrun_at):
     places, numbers, kinds, is_beside = known.places, [0][:0], [0][:0], [0][:0]
     near = _rival_places(places, node, rows)
     # A large fleet has many known faults at once. Their losses support no rival, and would be most of the work.
-    most_known = FEW * BACKGROUND if len(places.graph.level) > LARGE_FLEET else LOUD
+    most_known = WIDE_MARGIN * BACKGROUND if len(places.graph.level) > LARGE_FLEET else LOUD
     for number, row in enumerate(rows):
         is_wanted, last, loss = False, row["path"][row["seen_at"]], row["loss"]
         for at in near_hops(row):

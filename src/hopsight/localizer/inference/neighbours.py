@@ -13,7 +13,7 @@ from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
-from hopsight.localizer.evidence.links import State, worst_link
+from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, NEAR_HOPS, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
 from hopsight.localizer.evidence.places import (
     BY_ALL,
@@ -32,7 +32,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, RECENT_S, RIVAL_ODDS, SILENT_S, SURE
+from hopsight.localizer.tuning import ACTIVE_S, LEAST_EVENTS, LOUD, RECENT_S, RIVAL_ODDS, SILENT_S, SURE, WIDE_MARGIN
 from hopsight.topology.graph import NONE, UPPER, WAYS, Graph, ports_of, side_of
 
 LOST_PROBES, LOST_EVENTS = range(2)
@@ -45,7 +45,7 @@ def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, logged
     logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
     nodes, rates = rates_beside(evidence.known, int(fault["node"]), rows, logged, now)
     own = fault["rate"] * rows["path"]["weights"][np.arange(len(rows)), weighing.hops, fault["mode"]]
-    is_theirs = FEW * rates > own[:, None]
+    is_theirs = WIDE_MARGIN * rates > own[:, None]
     events = np.bincount(nodes.ravel() + 1, (is_theirs * (rows["loss"]["events"] * is_sure)[:, None]).ravel())
     return ~(is_theirs & (nodes == events.argmax() - 1)).any(axis=1)
 
@@ -58,7 +58,11 @@ def lost_beside_known_way(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     nodes = rows["path"]["node"][np.arange(len(rows)), np.minimum(weighing.hops + step, rows["hops"] - 1)]
     is_so = np.zeros(len(rows), bool)
     for theirs in evidence.known.faults[np.setdiff1d(nodes, [NONE, fault["node"]])]:
-        if theirs["slot"] == BY_WAY and theirs["mode"] == mode and theirs["rate"] > max(LOUD, FEW * fault["rate"]):
+        if (
+            theirs["slot"] == BY_WAY
+            and theirs["mode"] == mode
+            and theirs["rate"] > max(LOUD, WIDE_MARGIN * fault["rate"])
+        ):
             way = theirs["place"] - (first := places.first[theirs["node"]]) - WAY
             theirs["place"] = first + SIDE + 2 * stage + (way & 1 if stage == LEAVING else way >> 1)
             theirs["slot"], theirs["sort"] = BY_SIDE + stage, theirs["sort"] & ~PINNED
@@ -85,8 +89,8 @@ def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -
     probed = np.maximum(RECENT_S * places.rates(sides, now)[:, is_like, PROBES].sum(axis=1), lost)
     shares = lost / probed.clip(1)
     own = shares[tops == node].sum()
-    is_unlike = np.maximum(shares, own) > (FEW - 1) * np.minimum(shares, own)
-    return not (is_other & is_unlike & (fault["rate"] * probed > FEW)).any()
+    is_unlike = np.maximum(shares, own) > (WIDE_MARGIN - 1) * np.minimum(shares, own)
+    return not (is_other & is_unlike & (fault["rate"] * probed > LEAST_EVENTS)).any()
 
 
 def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> float:
@@ -107,11 +111,11 @@ def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> 
             continue
         far_end = places.of_port[[graph.far_port[port]], 0] + (LEAVING if fault["mode"] == EATEN else ENTERING)
         times = lately / max(RECENT_S * places.rates(far_end, now)[0, is_like, PROBES].sum(), 1) / fault["rate"]
-        if here < FEW or not 1 / FEW < times < 2 * FEW:
+        if here < WIDE_MARGIN or not 1 / WIDE_MARGIN < times < 2 * WIDE_MARGIN:
             return -math.inf
         share, seen = here / (here + expected + 1e-6), here / (here + there + 1e-9)
         ratio = here * math.log(seen / share) + there * math.log((1 - seen) / (1 - share))
-        odds = min(odds, ratio if 1 / FEW < times * (1 - there / (expected + 1e-6)) < FEW else 0.0)
+        odds = min(odds, ratio if 1 / WIDE_MARGIN < times * (1 - there / (expected + 1e-6)) < WIDE_MARGIN else 0.0)
     return odds
 
 
@@ -121,10 +125,10 @@ def _odds_of_excess(
     """That the link loses as much as the fault does on top of its far end's known loss, against that loss alone."""
     places, other = evidence.places, np.array([fault])[0]
     other["place"] = places.of_port[port, 0] + (fault["slot"] & 1)
-    if probed_by(places, other) * fault["rate"] > 2 * FEW + FEW * lost:
+    if probed_by(places, other) * fault["rate"] > 2 * LEAST_EVENTS + WIDE_MARGIN * lost:
         return -math.inf
     here, expected, there, _ = beside_far_end(places.graph, evidence.links.table, fault, port, logged, now, SURE)
-    if here < 2 * FEW:
+    if here < 2 * LEAST_EVENTS:
         return 0.0
     times = 1 + fault["rate"] / evidence.known.faults["rate"][places.graph.peer[port]]
     share = here / (here + expected)
@@ -147,7 +151,9 @@ def hidden_links(evidence: Evidence, fault: np.void, now: float) -> list[int]:
     if (peers >= len(evidence.site.fabric)).any() or (evidence.links.table["state"][ports] >= State.blocked).any():
         return []
     theirs = evidence.known.faults[peers]
-    is_lossy = (theirs["rate"] > 0) & (theirs["rate"] < min(LOUD, FEW * fault["rate"])) & (theirs["slot"] < BY_CHIP)
+    is_lossy = (
+        (theirs["rate"] > 0) & (theirs["rate"] < min(LOUD, WIDE_MARGIN * fault["rate"])) & (theirs["slot"] < BY_CHIP)
+    )
     is_lossy &= (theirs["pattern"] == RANDOM) & (fault["pattern"] == RANDOM) & evidence.can_loop[peers]
     is_lossy &= np.array([has_twins(graph, end) for end in graph.far_port[ports]], bool)
     return ports if (is_lossy | (now - evidence.mirrors.copied_at[peers] >= SILENT_S)).all() else []
@@ -259,7 +265,7 @@ def _share_lost(places, accused, hop, mode, lost, now):
         alike = min(by_way[pinned, PROBES], by_side[pinned, PROBES] - by_link[pinned, PROBES])
         for is_all, probed in enumerate((alike, whole[pinned, PROBES] - whole_link[pinned, PROBES])):
             share = sums[is_all, pinned, LOST_PROBES] / max(probed, sums[is_all, pinned, LOST_PROBES], 1.0)
-            most = max(most, share * (share > LOUD and sums[is_all, pinned, LOST_EVENTS] > FEW / 2))
+            most = max(most, share * (share > LOUD and sums[is_all, pinned, LOST_EVENTS] > LEAST_EVENTS / 2))
     return most
 
 

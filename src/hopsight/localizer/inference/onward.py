@@ -5,12 +5,12 @@ import numpy as np
 from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import is_hit
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import LEAVING, PROBES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import ENOUGH, FEW, LOUD
+from hopsight.localizer.tuning import ENOUGH, LOUD, WIDE_MARGIN
 from hopsight.topology.graph import NONE, UP, UPPER, ports_of
 
 RATE_MARGIN = 4.0  # measured: behind policed mirrors, a third of the replies was read as up to 70%
@@ -48,7 +48,7 @@ def loss_in_view(evidence: Evidence, weighing: Weighing) -> tuple[float, float]:
     if fault["node"] < evidence.site.fabric.first_tor or fault["port"] != NONE or fault["pattern"] != RANDOM:
         return 0.0, 0.0
     ports = np.array(ports_of(graph, int(fault["node"]), UPPER), np.int64)  # a prober has none
-    sound = ports[evidence.known.faults["rate"][graph.peer[ports]] < max(LOUD, FEW * fault["rate"])]
+    sound = ports[evidence.known.faults["rate"][graph.peer[ports]] < max(LOUD, WIDE_MARGIN * fault["rate"])]
     if len(sound) in (0, len(ports)):
         return 0.0, 0.0
     is_like = [not cell & PINNED and is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]

@@ -7,12 +7,13 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.localizer.evidence.known import Known
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, side_at
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, QUEUE
-from hopsight.localizer.inference.weigh import Weighing, best_weighing, weigh
+from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS
 from hopsight.topology.graph import NONE, ports_of, side_of
 

@@ -15,7 +15,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY, RUN_END
 from hopsight.localizer.evidence.places import BY_CHIP, place_of
 from hopsight.localizer.inference.fit import hop_hit
 from hopsight.localizer.inference.patterns import ANY_FAULT, QUEUE, RANDOM
-from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, LOUD
+from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, GAP_MARGIN, LOSSY_MIRROR, LOUD, TINY_SHARE, WIDE_MARGIN
 from hopsight.topology.graph import NONE, port_towards, ports_of
 
 
@@ -26,12 +26,12 @@ def set_aside(known: Known, fault: np.void, rows: np.ndarray) -> tuple[np.ndarra
     peers = graph.peer[ports_of(graph, node)]
     if fault["pattern"] == QUEUE:  # how its losses cluster tells it from a fault, and that needs a true count
         return rows, 1.0
-    if known.missing[[node, *peers[peers < len(known.missing)]], :, ANY_COPY].max() <= 1 / FEW:
+    if known.missing[[node, *peers[peers < len(known.missing)]], :, ANY_COPY].max() <= LOSSY_MIRROR:
         return rows, 1.0
     is_uncopied, claimed, missing = sort_out(known, fault, rows)
-    if missing <= 1 / FEW or not (uncopied := rows["loss"]["probes"][is_uncopied].sum()):
+    if missing <= LOSSY_MIRROR or not (uncopied := rows["loss"]["probes"][is_uncopied].sum()):
         return rows, 1.0
-    rows, expected = take(rows, np.arange(len(rows))), claimed * missing / (1 + 1 / FEW**2 - missing)
+    rows, expected = take(rows, np.arange(len(rows))), claimed * missing / (1 + TINY_SHARE - missing)
     for field in ("probes", "runs", "events"):
         rows["loss"][field][is_uncopied] *= max(1 - COPY_MARGIN**2 * expected / uncopied, 0)
     return rows, claimed / (claimed + min(uncopied, expected)) if fault["mode"] == EATEN else 1.0
@@ -39,7 +39,7 @@ def set_aside(known: Known, fault: np.void, rows: np.ndarray) -> tuple[np.ndarra
 
 def copied_rows(known: Known, node: int, rows: np.ndarray) -> np.ndarray:
     """Those whose last copy is from that switch, if its mirror misses many."""
-    if known.missing[node, :, ANY_COPY].max() <= 1 / FEW:
+    if known.missing[node, :, ANY_COPY].max() <= LOSSY_MIRROR:
         return rows[:0]
     return take(rows, np.flatnonzero(rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]] == node))
 
@@ -69,7 +69,7 @@ def share_of_unseen(
     is_lone = (losses["flags"] & (TAIL | WHOLE_RUN | SLOW_HOST) == 0) & (losses["together"] == 1)
     supposed = is_lone * beyond * np.where(beyond > LOUD, 1, chances[:, ANY_FAULT])
     fairly = own_rates / np.maximum(rates - (1 - LOUD) * supposed, own_rates + 1e-12)
-    return float(min(fairly @ losses["probes"] / (own_rates / rates @ losses["probes"] + 1e-9), FEW / 2))
+    return float(min(fairly @ losses["probes"] / (own_rates / rates @ losses["probes"] + 1e-9), WIDE_MARGIN / 2))
 
 
 @inner

@@ -5,13 +5,13 @@ import math
 from hopsight.base.jit import kernel
 from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import FEW, KNOWN_MARGIN
+from hopsight.localizer.tuning import GROSS_LOSS, KNOWN_MARGIN
 
 
 def is_explained(known: Known, weighing: Weighing) -> bool:
     node, level = int(weighing.fault["node"]), known.places.graph.level
     # A reply that a dead switch takes further up seems to die here if the copies between go missing.
-    is_dead_above = bool(known.faults["rate"][level < level[node] - 1].max(initial=0.0) > 1 / FEW)
+    is_dead_above = bool(known.faults["rate"][level < level[node] - 1].max(initial=0.0) > GROSS_LOSS)
     least = float(weighing.fault["rate"]) / KNOWN_MARGIN if weighing.margin < 0 else math.inf
     return bool(
         unexplained(known, node, weighing.rows, weighing.shares, is_dead_above, least) < weighing.shares.sum() / 2

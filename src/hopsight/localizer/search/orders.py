@@ -14,7 +14,7 @@ import numpy as np
 from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE, SORTS, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
@@ -33,12 +33,26 @@ from hopsight.localizer.search.streams import (
 from hopsight.localizer.search.top_ups import TopUps
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    BACKGROUND,
+    FOCUS,
+    FULL_RATE,
+    LEAST_EVENTS,
+    LOUD,
+    RECENT_S,
+    SEARCH_STEP,
+    SILENT_S,
+    WATCH_RATE,
+    WIDE_MARGIN,
+)
 from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, pick, segment
 from hopsight.prober.tuning import BOOST_DROPS
 from hopsight.topology.graph import DOWN, NONE, ports_of
 from hopsight.topology.routes import DETOUR_VISITS
 
+TURNS = 4  # chosen: the neediest streams are served first, in so many groups
+MOST_REPEATS = 4  # chosen: of a trial's latest lost flows, those that are sent again
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
 NEAR_PAGE_SHARE = 0.8  # chosen: of what is then left there, for the suspects that have lost marked probes
 # In a large fleet the trials that are likely to page are served first, and apart from all other needs.
@@ -77,14 +91,14 @@ class Dispatcher:
             by_stage[Stage.followed].clear()
             half = site.rates.marked / 2  # the rest of a cell's share is for whichever cells are likely to page
             self._left = half / 2 if site.scope.folding else max(self._left, half)
-        self._give(streams.of_overdue(now), 1 - STEADY_SHARE, self._left / FEW)
-        self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
-        self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
+        self._give(streams.of_overdue(now), 1 - STEADY_SHARE, self._left / SEARCH_STEP)
+        self._give(streams.of_links(), STEADY_SHARE, self._left / SEARCH_STEP)
+        self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / SEARCH_STEP)
         leisure = self._trials.leisure_rate(now)
         self._left /= 1 + self._trials.is_starved(now)
         watched = self._top_ups.others(watched)
         watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
-        given = self._give(watches, STEADY_SHARE / 2, self._left / FEW)
+        given = self._give(watches, STEADY_SHARE / 2, self._left / SEARCH_STEP)
         if self._evidence.policers.are_any_known:
             first = [stream for node in [*urgent] if _is_near_page(self._trials[node]) for stream in urgent.pop(node)]
             others = [stream for each in urgent.values() for stream in each]
@@ -110,7 +124,7 @@ class Dispatcher:
         for loud loss, which is soon proved once the runs that it spoils are copied whole."""
         if trial.lead is None or not trial.is_promising or self._site.graph.level[trial.node] > 0:
             return trial.is_promising
-        is_loud = trial.lead["rate"] > LOUD / FEW and not trial.is_congested
+        is_loud = trial.lead["rate"] > LOUD / WIDE_MARGIN and not trial.is_congested
         return bool(is_loud and trial.fault is None and now - trial.promising_since < ACTIVE_S)
 
     def _needs_neighbours_copies(self, trial: Trial, now: float) -> bool:
@@ -146,7 +160,7 @@ class Dispatcher:
         claims = {node: _claim(trials[node]) / max(beside[trials.area_of[node]], 1) for node in wanted}
         order = sorted(wanted, key=lambda node: (trials[node].spent + trials.is_crowded * WATCH_RATE) / claims[node])
         later = [stream for node in order for stream in wanted[node]]
-        for turn in np.array_split(order, max(1, min(FEW, len(order)))):
+        for turn in np.array_split(order, max(1, min(TURNS, len(order)))):
             streams = [stream for node in turn for stream in wanted[node]]
             later = later[len(streams) :]
             given = iter(self._give(streams, 1 - STEADY_SHARE, (self._left - least_left) * (1 - STEADY_SHARE), later))
@@ -192,7 +206,7 @@ class Dispatcher:
         """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""
         site, level, rows = self._site, self._site.graph.level, []
         for loss, is_marked in self._screen.leads:
-            probes = int((BOOST_DROPS if site.rates.is_busy and not is_marked else FEW) / site.promise.loss)
+            probes = int((BOOST_DROPS if site.rates.is_busy and not is_marked else LEAST_EVENTS) / site.promise.loss)
             path = loss["path"][: loss["hops"]]
             if np.isinf(self._evidence.policers.limits[: 1 + is_marked, path]).all():
                 lowest, shape = int(level[path].max()), {name: loss[name] for name in ("traffic", "large", "key")}
@@ -207,7 +221,7 @@ class Dispatcher:
         evidence, rows = self._evidence, []
         losses, self._repeated_to = evidence.log.since(self._repeated_to)["loss"], evidence.log.end
         is_numbered = (losses["flags"] == WHOLE_RUN) & (losses["nic"] >= 0) & (losses["limit"] < 2 * losses["hops"])
-        for loss in losses[is_numbered][-FEW:]:
+        for loss in losses[is_numbered][-MOST_REPEATS:]:
             if evidence.flows.needs_repeats(int(loss["path"][loss["outward_hops"]]), now):
                 rows.append(segment(NICS, loss["nic"], 1, **{name: loss[name] for name in ("traffic", "large", "key")}))
         return np.array(rows, SEGMENT)
@@ -245,4 +259,4 @@ def _is_near_page(trial: Trial) -> bool:
 
 def _claim(trial: Trial) -> float:
     """To the probes that are short."""
-    return (1 + trial.is_promising) * (1 if trial.is_likely else 1 / FEW**2)
+    return (1 + trial.is_promising) * (1 if trial.is_likely else 1 / SEARCH_STEP**2)

@@ -13,7 +13,7 @@ from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, HELD, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, TAIL, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
-from hopsight.localizer.evidence.links import worst_link
+from hopsight.localizer.evidence.link_counts import worst_link
 from hopsight.localizer.evidence.losses import HOST, is_placed, weight_of
 from hopsight.localizer.evidence.places import PROBES
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
@@ -21,18 +21,21 @@ from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.tuning import (
     BACKGROUND,
     ENOUGH,
-    FEW,
     KNOWN_MARGIN,
     LARGE_FLEET,
+    LEAST_EVENTS,
     LOUD,
     NOISE_PROBES,
+    SEARCH_STEP,
     SOUGHT,
     SUSPECT_ODDS,
+    WIDE_MARGIN,
 )
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP
 
+LEAST_SUSPECT_ODDS = 4  # chosen: the bar for a suspect in the smallest fabrics
 LOUDER, QUIETER = range(2)
-MOST_LEADS = 16  # chosen: routes that wait for a boost. FEW times as many in a large fleet
+MOST_LEADS = 16  # chosen: routes that wait for a boost. SEARCH_STEP times as many in a large fleet
 MOST_ODDS = 4  # chosen: times those that make a suspect
 STRONG_ODDS = 2.0  # chosen: about one more loss
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
@@ -44,7 +47,7 @@ LOSSES_PER_NIC = 2  # chosen: a NIC's share of its rack's losses is measured ove
 UNSEEN_LOSSES = 0.2  # chosen: in that share, for a NIC that has had none
 REPEAT_NOISE = 5e-4  # chosen: the noise that a port is given for each loss beyond its share
 # Derived. For a strong suspect, a ToR's noise counts no higher, or a fault that was slow to show stays hidden.
-MOST_TOR_NOISE = SOUGHT[LOUDER] / FEW
+MOST_TOR_NOISE = SOUGHT[LOUDER] / WIDE_MARGIN
 LONGER_MEMORY = 6  # measured: a large fleet has many noisy racks, so it measures noise over this many times the losses
 BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
 LONGEST_BATCH_S = 0.6  # derived: after a longer tick a localizer counts as stalled
@@ -77,7 +80,7 @@ class Screen:
         nodes, rates, self._evidence, self._reviewed_at = evidence.site.nodes, evidence.baselines.rates, evidence, now
         self.tables = Tables(
             np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
-            np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(FEW)),
+            np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(LEAST_SUSPECT_ODDS)),
             evidence.site.scope.fleet_nodes > LARGE_FLEET, np.zeros(len(evidence.site.graph.nic_port), np.float32),
             np.isin(range(nodes), range(evidence.site.fabric.first_tor, len(evidence.site.fabric))),
         )  # fmt: skip
@@ -106,7 +109,7 @@ class Screen:
             elif self.tables.is_crowded:  # or one run that a shut link took would make suspects of its whole route
                 is_same_run[number] = key in runs
                 runs.add(key)
-        priors, most_leads = self._odds_of_routes(losses), MOST_LEADS * (FEW if self.tables.is_crowded else 1)
+        priors, most_leads = self._odds_of_routes(losses), MOST_LEADS * (SEARCH_STEP if self.tables.is_crowded else 1)
         if now > self._read_at and self.tables.is_crowded:  # a localizer that is behind reads many rounds at one moment
             self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
         seconds = now - self._reviewed_at
@@ -221,7 +224,7 @@ def _forget_loud(tests):
     was_loud = np.zeros(len(tests), np.bool_)
     for node in range(len(tests)):
         for test in tests[node]:
-            if test["lost"] > FEW + SOUGHT[LOUDER] * test["probed"]:
+            if test["lost"] > LEAST_EVENTS + SOUGHT[LOUDER] * test["probed"]:
                 test["lost"] = test["noise"] = test["spread"] = test["odds"][:] = 0
                 was_loud[node] = True
     return np.flatnonzero(was_loud)
@@ -229,7 +232,7 @@ def _forget_loud(tests):
 
 @inner
 def _noise(lost, probed):
-    return np.maximum(lost - FEW / 2, 0) / (probed + NOISE_PROBES / ENOUGH)
+    return np.maximum(lost - LEAST_EVENTS / 2, 0) / (probed + NOISE_PROBES / ENOUGH)
 
 
 @inner
@@ -245,7 +248,7 @@ def _advance(known, tables, hop, size, seconds, batch_s):
     more, test["at_probes"] = max(probes - test["at_probes"], 0.0), max(probes, test["at_probes"])
     test["gap"] = more
     memory = ENOUGH * (LONGER_MEMORY if tables.is_crowded else 1)
-    fade = math.exp(-more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * FEW / memory))
+    fade = math.exp(-more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * WIDE_MARGIN / memory))
     test["lost"], test["probed"] = test["lost"] * fade, (test["probed"] + more / 2) * fade + more / 2
     for tier in range(len(SOUGHT)):
         test["odds"][tier] = max(test["odds"][tier] - SOUGHT[tier] * more, -SOUGHT[tier] * batch)
@@ -313,7 +316,7 @@ def _gap_at_lowest(graph, tables, row):
 def _share(test, gap):
     """Of a loss, for a switch above its rack. A large fleet always has racks that lose many probes in a row. Were those
     also noise at the borders and probers, they would hide every other rack's losses."""
-    return min(FEW * gap * max(test["noise"], SOUGHT[LOUDER]), 1.0)
+    return min(WIDE_MARGIN * gap * max(test["noise"], SOUGHT[LOUDER]), 1.0)
 
 
 @hot
@@ -376,4 +379,4 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                         if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):
                             found["excess"], found["way"], found["at"] = excess, way, now
                             found["cell"] = hop["cell"] & ~LARGE | size
-                            found["loss"] = (test["lost"] - FEW / 2) / (test["probed"] + ENOUGH)
+                            found["loss"] = (test["lost"] - LEAST_EVENTS / 2) / (test["probed"] + ENOUGH)

@@ -10,7 +10,7 @@ import numpy as np
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY, PROBES, WAY
@@ -25,12 +25,15 @@ from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
+    BLOCKING_DEATHS,
     CLEAR_ODDS,
     ENOUGH,
-    FEW,
     FOCUS,
     FULL_RATE,
+    LEAST_EVENTS,
     QUIET_S,
+    SEARCH_STEP,
+    SMALL_SHARE,
     SOUGHT,
     TEST_RATE,
     WATCH_RATE,
@@ -39,6 +42,7 @@ from hopsight.plan.rounds import RUN
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
+CONTROL_TORS = 4  # chosen: racks to which routed controls are sent
 # To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn; from
 # it by way of a switch above, over that one's port.
 ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR = range(5)
@@ -159,7 +163,8 @@ class Streams:
             return []
         graph, port = self._site.graph, self._random.choice(ports)
         far_port = int(graph.far_port[port])
-        rate *= FEW if self._evidence.mirrors.is_heard(now, graph.peer[port]) else 1  # two losses must be told apart
+        # Two losses must be told apart.
+        rate *= SEARCH_STEP if self._evidence.mirrors.is_heard(now, graph.peer[port]) else 1
         others = [each for each in ports_of(graph, graph.peer[port], side_of(graph, far_port)) if each != far_port]
         links = [port, self._random.choice(others)] if others else []
         lower_ends = [each if side_of(graph, each) == UPPER else int(graph.far_port[each]) for each in links]
@@ -185,18 +190,18 @@ class Streams:
 
     def _rate(self, trial: Trial, now: float) -> float:
         if self._is_everyday(trial):
-            return FULL_RATE / FEW
+            return FULL_RATE / SEARCH_STEP
         if self._trials.is_crowded and self._site.graph.level[trial.node] <= 0 and not trial.is_promising:
             return WATCH_RATE  # the census and all other trials cross it too
         if trial.stage is Stage.quiet:
             return FULL_RATE / (1 if trial.is_promising else 2)
         if self._trials.is_crowded and not trial.is_promising and now - trial.began_at > FIRST_DOSE_S:
-            return FULL_RATE / (FEW - 1)  # what it needs has been sent, and more would only hold up the answer
+            return FULL_RATE / (SEARCH_STEP - 1)  # what it needs has been sent, and more would only hold up the answer
         if not trial.is_promising or trial.lead is None:
-            return FULL_RATE / (FEW if trial.stage is Stage.lingering else 1)
-        enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > FEW else np.inf
+            return FULL_RATE / (SEARCH_STEP if trial.stage is Stage.lingering else 1)
+        enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > LEAST_EVENTS else np.inf
         is_stuck = trial.is_everyday or (trial.wait is Wait.rival and now - trial.promising_since > ACTIVE_S)
-        return min(2 * FULL_RATE, enough) / (FEW if is_stuck or trial.wait is Wait.far_end else 1)
+        return min(2 * FULL_RATE, enough) / (SEARCH_STEP if is_stuck or trial.wait is Wait.far_end else 1)
 
     def _following(self, trial: Trial, now: float) -> Stream:
         """Enough to resolve its alert in time, and to see its fault about once a second."""
@@ -204,9 +209,9 @@ class Streams:
         rate = 3 * CLEAR_ODDS / (self._trials.sought_of(trial.fault) - 2 * BACKGROUND) / QUIET_S
         rate *= 1 / 2 if trial.clean > 3 * CLEAR_ODDS else 1 if trial.is_active(now) else 2
         # A localizer that takes over must gather its own odds, and may itself be gone in a few seconds.
-        rate *= FEW if trial.clean < 3 * CLEAR_ODDS and trial.clean_s > QUIET_S - ACTIVE_S else 1
+        rate *= SEARCH_STEP if trial.clean < 3 * CLEAR_ODDS and trial.clean_s > QUIET_S - ACTIVE_S else 1
         run = SHORT_RUN if trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
-        rate = max(rate, ENOUGH * run / FEW) * (run if run == SHORT_RUN else 1)
+        rate = max(rate, ENOUGH * run / SEARCH_STEP) * (run if run == SHORT_RUN else 1)
         aim = trial.fault_aim or trial.aim
         if self._evidence.only_looks_shut(trial.fault):
             return self._routed_over(int(trial.fault["port"]), rate * RUN / run, aim.cell & ~PINNED)
@@ -275,8 +280,8 @@ class Streams:
         if rival == NONE and aim.way in (DOWN, ACROSS) and aim.port == NONE and self._is_only_looped_leaf(node):
             # Only routed probes, by way of the other leaves, tell it from all of its ToRs alike.
             below = graph.peer[ports_of(graph, node, LOWER)].tolist()
-            below = self._random.sample(below, min(len(below), FEW))
-            return [Stream(ROUTED, tor, FEW * rate / len(below), aim.cell & ~PINNED) for tor in below]
+            below = self._random.sample(below, min(len(below), CONTROL_TORS))
+            return [Stream(ROUTED, tor, SEARCH_STEP * rate / len(below), aim.cell & ~PINNED) for tor in below]
         if aim.port != NONE and aim.side != NONE and graph.far_port[aim.port] != NONE:
             far_port = graph.far_port[aim.port]
             peer, others = (
@@ -354,7 +359,7 @@ class Streams:
         is_routed = self._is_tor(node) and way != BOUNCE
         is_mute = is_routed and self._evidence.baselines.is_mute(node)
         aim = Aim(way, SORTS * traffic + LARGE + PINNED * (not is_routed))
-        rate = WATCH_RATE / (max(self._evidence.baselines.passing, 1 / FEW) if is_routed and not is_mute else 1)
+        rate = WATCH_RATE / (max(self._evidence.baselines.passing, SMALL_SHARE) if is_routed and not is_mute else 1)
         return [self._aimed(node, aim, rate, RUN if is_mute else 1)] if is_routed or self._can_loop(node) else []
 
     def _detours(self, port: int, cell: int) -> list[Stream]:
@@ -379,10 +384,14 @@ class Streams:
         is_unsettled = links.table["state"][links.troubled] <= State.blocked
         unsettled, traffic = {*lower_ends[is_unsettled].tolist()}, self._random.randrange(self._site.classes)
         for port in np.unique(lower_ends).tolist():
-            rate = TEST_RATE * min(1, ENOUGH / len(unsettled)) if port in unsettled else TEST_RATE / ENOUGH * FEW
+            rate = (
+                TEST_RATE * min(1, ENOUGH / len(unsettled)) if port in unsettled else TEST_RATE / ENOUGH * SEARCH_STEP
+            )
             streams.append(Stream(BOUNCED, int(graph.owner[port]), rate, SORTS * traffic, SHORT_RUN, port))
         streams += [Stream(BOUNCED, tor, TEST_RATE, 0, 1) for tor in self._evidence.starved.untested]
         streams += [stream for port in links.out_of_reach() for stream in self._detours(port, SORTS * traffic)]
-        nodes = {*graph.owner[lower_ends[is_unsettled & (links.table["deaths"][links.troubled] >= FEW)]].tolist()}
-        rate = WATCH_RATE / max(2, len(nodes) / FEW)
+        nodes = {
+            *graph.owner[lower_ends[is_unsettled & (links.table["deaths"][links.troubled] >= BLOCKING_DEATHS)]].tolist()
+        }
+        rate = WATCH_RATE / max(2, len(nodes) / SEARCH_STEP)
         return streams + [Stream(ROUTED, self._tor_below(node), rate, SORTS * traffic, 1) for node in sorted(nodes)]

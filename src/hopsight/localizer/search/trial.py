@@ -8,15 +8,16 @@ import numpy as np
 
 from hopsight.base.records import Wait
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
+from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM
-from hopsight.localizer.inference.proof import Proof, odds_against
+from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.other_links import OtherLink
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
     CLEAR_ODDS,
-    FEW,
     HEALTHY_ODDS,
+    LEAST_EVENTS,
     LOUD,
     QUIET_S,
     RECENT_S,
@@ -25,6 +26,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.topology.graph import NONE
 
+OVERDUE_ODDS = 4  # chosen: that a fault is gone, if its alert is overdue to resolve
 LONGEST_QUIET_S = 50.0  # derived: the 60 s in which an alert is to resolve, less the 10 s in which loss may be noticed
 
 
@@ -133,7 +135,7 @@ class Trial:
         if lead["pattern"] == RANDOM and lead["rate"] < min(least / 2, SOUGHT[0]):
             self.surest = NONE, 0.0
             return True
-        if lead["pattern"] == RANDOM and lead["events"] > 2 * FEW:
+        if lead["pattern"] == RANDOM and lead["events"] > 2 * LEAST_EVENTS:
             self.surest = place, max(least, lead["rate"] * (1 - 2 / math.sqrt(lead["events"])))
         return False
 
@@ -178,7 +180,7 @@ class Trial:
     @property
     def is_doubted(self) -> bool:
         """It has lost too much to read healthy."""
-        return self.lead is not None and self.lead["events"] > FEW - 1 and self._odds_of_lead() > HEALTHY_ODDS
+        return self.lead is not None and self.lead["events"] > LEAST_EVENTS - 1 and self._odds_of_lead() > HEALTHY_ODDS
 
     def _odds_of_lead(self) -> float:
         assert self.lead is not None
@@ -264,7 +266,7 @@ class Trial:
         return (
             self.clean_s > QUIET_S
             and (self.clean_s - self.gaps[0] > QUIET_S or self.clean_s + self.gaps[1] > LONGEST_QUIET_S)
-            and self.clean >= (FEW if is_overdue else 3 * CLEAR_ODDS)
+            and self.clean >= (OVERDUE_ODDS if is_overdue else 3 * CLEAR_ODDS)
             and now - self.probed[1] < 1
             and not self.is_promising
             and all(link.is_over for link in self.links.values())

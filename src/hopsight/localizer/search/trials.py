@@ -9,42 +9,62 @@ import numpy as np
 import structlog
 
 from hopsight.base.records import Wait
-from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST
+from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY, FAULT
-from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import EATEN, HOST, take
-from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
-from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_PORT, BY_SIDE, LEAVING, PROBES, RUNS, SIDE, WAY
-from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
-from hopsight.localizer.inference.controls import lost_at_hosts
+from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.losses import EATEN, take
+from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, LEAVING, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.dead_twin import weigh_as_dead
-from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
-from hopsight.localizer.inference.fit import probed_at_port, probed_by
-from hopsight.localizer.inference.last_uplink import is_last_way_down
+from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere
+from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.neighbours import could_lose, hidden_links
+from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.inference.proof import Proof, check, may_be_policers, odds_against
+from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import one_link_of
-from hopsight.localizer.inference.weigh import Weighing, best_weighing, weigh
+from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.search.doubt import is_explained
-from hopsight.localizer.search.other_links import OtherLink
+from hopsight.localizer.search.leads import (
+    aim_at,
+    are_two_links,
+    has_lone_losses,
+    is_further_link,
+    is_past_burst,
+    may_be_worse_for_large,
+    needs_far_end,
+    note_recurrence,
+    put_by,
+    second_fault,
+)
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
+from hopsight.localizer.search.stopping import (
+    count_telling,
+    has_counted_a_gap,
+    has_enough,
+    has_overrun_mirror,
+    has_stopped,
+    is_due_second_count,
+    may_eat_replies,
+    may_go_on_unnamed,
+    odds_of_loss,
+    probes_through,
+    telling_probes,
+)
 from hopsight.localizer.search.trial import Aim, Stage, Trial, is_promising
+from hopsight.localizer.search.turns import claim_of, has_paged, is_lapsing
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
     CLEAR_ODDS,
-    COPY_MARGIN,
     ENOUGH,
-    FEW,
     FULL_RATE,
-    KNOWN_MARGIN,
     LARGE_FLEET,
-    LIMIT_SHARE,
+    LEAST_EVENTS,
     LOUD,
     PRECISE_ODDS,
     QUEUE_DROPS,
@@ -54,12 +74,14 @@ from hopsight.localizer.tuning import (
     RARE_COST,
     RECENT_S,
     RIVAL_ODDS,
+    SEARCH_STEP,
     SILENT_S,
     SOUGHT,
     WATCH_RATE,
+    WIDE_MARGIN,
 )
 from hopsight.plan.rounds import RUN
-from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, WAYS, ports_of, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, WAYS, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 MASKED_ODDS = RARE_COST + 1.5  # chosen: sound gear that fits just as well as a fault already wins by RARE_COST
@@ -110,8 +132,8 @@ class Trials(dict[int, Trial]):
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
             blamed = {trial.rival for trial in order if trial.is_promising and trial.wait is Wait.rival}
-            order.sort(key=lambda trial: -_claim(trial, by_news[trial.node], trial.node in blamed, now))
-            order.sort(key=lambda trial: is_crowded or not _is_lapsing(trial, by_news[trial.node], now))
+            order.sort(key=lambda trial: -claim_of(trial, by_news[trial.node], trial.node in blamed, now))
+            order.sort(key=lambda trial: is_crowded or not is_lapsing(trial, by_news[trial.node], now))
             order.sort(key=lambda trial: is_crowded and not trial.may_page and now - trial.weighed_at < ACTIVE_S)
         self._is_short, self._was_late = self._was_late, False
         is_short_of_cpu = self.is_overloaded(now) or self.is_starved(now)
@@ -125,12 +147,13 @@ class Trials(dict[int, Trial]):
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
             is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_everyday)
-            is_bystander = trial.weighed > FEW and not trial.is_promising  # its losses were all given to others
+            # Its losses were all given to others.
+            is_bystander = trial.weighed > LEAST_EVENTS and not trial.is_promising
             rest_s = (RECENT_S if is_bystander else URGENT_REST_S) if is_urgent else 1 + trial.is_congested / 2
             rest_s = PAGE_REST_S if trial.may_page and trial.is_promising else rest_s
             if news < min(NEAR_PROOF, 2 * trial.weighed) and trial.is_promising:
                 rest_s = max(rest_s, IDLE_REST_S)
-            if is_short_of_cpu and news < ENOUGH and _has_paged(trial):
+            if is_short_of_cpu and news < ENOUGH and has_paged(trial):
                 rest_s = ACTIVE_S / 2
             if is_crowded and news > trial.weighed and now - trial.weighed_at < rest_s:
                 continue  # nor is it cleared, by probes whose losses have not been weighed
@@ -176,7 +199,7 @@ class Trials(dict[int, Trial]):
 
     def leisure_rate(self, now: float) -> float:
         """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
-        for_fleet = QUIET_RATE / FEW ** (self.is_crowded + self.is_starved(now))
+        for_fleet = QUIET_RATE / SEARCH_STEP ** (self.is_crowded + self.is_starved(now))
         if self._site.scope.share == 1:
             return for_fleet
         # A cell whose quiet suspects do lose probes may have more than its share.
@@ -210,7 +233,7 @@ class Trials(dict[int, Trial]):
     def note_foreign(self, node: int, fault: np.void | None, now: float) -> None:
         """Another cell has proved that fault in one of its switches, or no longer sees it."""
         before = self._evidence.known.faults["rate"][node]
-        if fault is not None and fault["rate"] > FEW * (SOUGHT[LOUDER] + before):
+        if fault is not None and fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + before):
             self._drop_bystanders(node)
         self._evidence.known.set(node, fault)
         if fault is not None and not before:
@@ -241,7 +264,7 @@ class Trials(dict[int, Trial]):
                 self._suspect(int(graph.owner[end]), Aim(DOWN, PINNED), now)
         for node in np.flatnonzero(self._evidence.is_missed & ~explained).tolist():
             self._suspect(node, Aim(DOWN, 0), now)
-        for trial in [trial for trial in self.values() if self._needs_far_end(trial)]:
+        for trial in [trial for trial in self.values() if needs_far_end(self._evidence, trial)]:
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
@@ -256,14 +279,16 @@ class Trials(dict[int, Trial]):
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             if self.is_crowded and not self._screen.is_strong(node):  # if it waits, boosts may yet make it strong
-                places = most_weak / (FEW - 1 if node in self._had_queue else 1)
+                places = most_weak / (SEARCH_STEP - 1 if node in self._had_queue else 1)
                 weak += weak < places and self._suspect(node, Aim(way, cell), now)
                 continue
             # One cause can make suspects of a whole pod, and its ToRs must keep no other switch waiting.
             beside = fresh[self._layer_of[node]] if self.is_crowded else math.inf
             is_loud = self._screen.tables.suspicions[node, LOUDER]["loss"] > LOUD  # so it needs few probes
             is_loud |= rates.marked < WATCH_RATE and self._screen.is_strong(node)  # so few probes show no other loss
-            if not beside or fresh.total() < max(most * (FEW if beside < MOST_IN_AREA else 1), 2 * FEW * is_loud):
+            if not beside or fresh.total() < max(
+                most * (SEARCH_STEP if beside < MOST_IN_AREA else 1), 2 * SEARCH_STEP * is_loud
+            ):
                 fresh[self._layer_of[node]] += self._suspect(node, Aim(way, cell), now)
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
@@ -273,14 +298,6 @@ class Trials(dict[int, Trial]):
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
                 room -= 1
-
-    def _needs_far_end(self, trial: Trial) -> bool:
-        """To name its link. A switch that has no other link from above could always have lost the same probes."""
-        lead, port = trial.lead, trial.aim.port
-        if lead is None or trial.wait is not Wait.rival:
-            return lead is not None and trial.wait is Wait.far_end
-        is_rivals = NONE != lead["port"] == port and self._site.graph.peer[port] == trial.rival
-        return bool(is_rivals and trial.is_doubted and is_last_way_down(self._evidence.known, port))
 
     def _suspect(self, node: int, aim: Aim, now: float) -> bool:
         """Whether that is news. A long count would hide a loss that has just begun, so it is counted afresh."""
@@ -305,7 +322,7 @@ class Trials(dict[int, Trial]):
         """The screen puts so much loss on it, and less on the others of its paths. In a large fleet a few leaves that
         are merely beside a fault would so hide every other fault in their pod."""
         is_bystander = self.is_crowded and trial.node < self._site.fabric.first_tor and not trial.is_doubted
-        self._screen.tables.suspected[trial.node] = min(rate, SOUGHT[LOUDER] / FEW) if is_bystander else rate
+        self._screen.tables.suspected[trial.node] = min(rate, SOUGHT[LOUDER] / WIDE_MARGIN) if is_bystander else rate
 
     # Weighing
 
@@ -328,7 +345,7 @@ class Trials(dict[int, Trial]):
                 break
         if weighing and self._shows_policer(weighing):
             evidence.policers.note_policing(weighing.rival)
-        if weighing and trial.fault is None and (_is_past_burst(weighing, now) or trial.has_fallen(weighing.fault)):
+        if weighing and trial.fault is None and (is_past_burst(weighing, now) or trial.has_fallen(weighing.fault)):
             self._aim_afresh(trial, now)
             return
         is_loud = weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2
@@ -345,14 +362,16 @@ class Trials(dict[int, Trial]):
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
             trial.is_masked = self._is_masked(trial, weighing, now)
-            self._note_recurrence(trial, trial.fault, weighing)
-            if weighing.is_queueing and self._has_lone_losses(trial.fault, trial.clean_s, now, trial.worked_on):
+            note_recurrence(self._evidence, trial, trial.fault, weighing)
+            if weighing.is_queueing and has_lone_losses(
+                self._evidence, trial.fault, trial.clean_s, now, trial.worked_on
+            ):
                 trial.clean_s = trial.clean = 0.0
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
             return
         if (lost_at := weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf)) > trial.lost_at:
-            trial.lost_at, trial.crossed_by_then = lost_at, self._crossed(node)
+            trial.lost_at, trial.crossed_by_then = lost_at, probes_through(self._evidence, node)
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
         lead, harmless = weighing.fault, QUIET_SHARE * self._site.promise.loss
         trial.outage_at = (
@@ -367,8 +386,8 @@ class Trials(dict[int, Trial]):
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
             trial.move(Stage.suspect, now)
         self._note_suspected(trial, weighing.fault["rate"] * (trial.fault is None and trial.stage is not Stage.quiet))
-        second = self._second_fault(trial, weighing.fault, rows, work)
-        is_by_size = self._may_be_worse_for_large(weighing)
+        second = second_fault(self._evidence, trial, weighing.fault, rows, work)
+        is_by_size = may_be_worse_for_large(self._evidence, weighing)
         match check(evidence, weighing, now):
             case Wait() as wait:
                 trial.wait = wait
@@ -416,31 +435,18 @@ class Trials(dict[int, Trial]):
         if peer >= len(self._site.fabric) or graph.chip[ports_of(graph, trial.node)].any():
             return False  # a prober has no alert, and a link of a line chip is named from this end
         lately = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
-        if not evidence.mirrors.is_heard(now)[peer] or could_lose(evidence.places, first, lately).sum() < FEW:
+        if not evidence.mirrors.is_heard(now)[peer] or could_lose(evidence.places, first, lately).sum() < LEAST_EVENTS:
             return False
         if peer in self and self[peer].wait is Wait.far_end and second["rate"] > 1 / 2:
             return False  # a dead link can be named from this end only
         trial.left_at = trial.left_at if now - trial.left_at < QUIET_S else now
         return now - trial.left_at < ACTIVE_S
 
-    def _may_be_worse_for_large(self, weighing: Weighing) -> bool:
-        """Bit errors take small probes too. Among many of those, a fault that is due a page reads as a warning's."""
-        fault, critical = np.array([weighing.fault])[0], self._site.alerting.critical
-        if fault["pattern"] != RANDOM or fault["rate"] > critical / 2 or fault["sort"] & LARGE:
-            return False
-        hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
-        if fault["node"] >= self._site.fabric.first_tor and (hops["way"] == UP).all():
-            return False  # a reply is always small
-        fault["sort"] |= LARGE
-        lost = weighing.rows["loss"]["probes"] @ (weighing.shares * (hops["cell"] & LARGE > 0))
-        spared = probed_by(self._evidence.places, fault) * (critical - fault["rate"])
-        return bool(lost * math.log(critical / fault["rate"]) - spared > -2 * CLEAR_ODDS)
-
     def _aim(self, weighing: Weighing) -> Aim:
         """In a large fleet a trial keeps to large probes while it loses far more of those. Bit errors take a few small
         ones too, and a trial that turned to those would be cleared, and seldom be opened again."""
         if not self.is_crowded:
-            return _aim_at(weighing)
+            return aim_at(weighing)
         hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
         counts = self._evidence.places.own(int(weighing.fault["node"]))[WAY : WAY + WAYS, :, PROBES]
         on_ways = counts[np.unique(hops["way"][weighing.shares > 0.5])]
@@ -451,7 +457,7 @@ class Trials(dict[int, Trial]):
         may_be_thinned = is_mostly_looped and weighing.fault["rate"] < SOUGHT[LOUDER]  # by the small probes so far
         if lost_large > 0.5 and (may_be_thinned or lost_large * small > WORSE_FOR_LARGE * lost_small * large):
             weighing = weighing._replace(shares=of_large)
-        return _aim_at(weighing)
+        return aim_at(weighing)
 
     def _aim_afresh(self, trial: Trial, now: float) -> None:
         found, trial.promising_since = self._screen.tables.suspicions[trial.node, LOUDER], math.inf
@@ -469,7 +475,9 @@ class Trials(dict[int, Trial]):
             return weighing
         if (trial.fault is not None and trial.fault["pattern"] != QUEUE) or not (rows["loss"]["together"] > 1).any():
             return weighing
-        queue = best_weighing(known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW), work)
+        queue = best_weighing(
+            known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > LEAST_EVENTS), work
+        )
         is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
@@ -488,47 +496,6 @@ class Trials(dict[int, Trial]):
             return weighing.margin < RIVAL_ODDS  # its own fault left other copies, so these would need a proof
         return weighing.margin < -MASKED_ODDS and (is_policed or is_faulty)
 
-    def _note_recurrence(self, trial: Trial, fault: np.void, weighing: Weighing) -> None:
-        """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
-        took a probe here and there going on, when a policer beside it takes whole runs."""
-        rows, events = weighing.rows, weighing.rows["loss"]["events"] * weighing.shares
-        is_there = may_be_there(self._evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
-        if trial.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
-            is_there &= could_lose(self._evidence.places, fault, rows)
-        if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
-            is_there &= events @ may_be_policers(self._evidence, rows) < (1 - 1 / FEW) * events.sum()
-        trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
-        if fault["node"] < self._site.fabric.first_tor and self._evidence.can_loop_at(fault):
-            # With its ToR's copies lost, a stalled host's probe seems lost here. A fault would take loopbacks too.
-            is_there &= rows["loss"]["flags"] & SLOW_HOST == 0
-        trial.recurred_at = rows["at"][is_there & (weighing.shares > 1 / FEW**2)].max(initial=-math.inf)
-
-    def _has_lone_losses(self, fault: np.void, seconds: float, now: float, worked_on: np.void | None = None) -> bool:
-        """In the last so many seconds, beyond background, and each the only one of a long run. A full queue seldom
-        takes so few, but among its many losses a weighing gives it these too, and a quiet fault seems to have ended."""
-        if fault["pattern"] != RANDOM or seconds < ACTIVE_S:
-            return False
-        rows = self._evidence.log.since(0)
-        rows = rows[np.searchsorted(rows["at"], now - seconds) :]
-        losses, step = rows["loss"], int(fault["mode"] == EATEN)
-        is_lone = (
-            (losses["together"] == 1) & (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
-        )
-        is_lone &= rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] < 0.5
-        if worked_on is not None:
-            is_lone &= ~could_lose(self._evidence.places, worked_on, rows)
-        rows = take(rows, np.flatnonzero(is_lone & (rows["explained"] < KNOWN_MARGIN * fault["rate"])))
-        probed = rows["probed"][could_lose(self._evidence.places, fault, rows), step, fault["slot"], :, PROBES]
-        share = (RECENT_S / probed.sum(axis=1).clip(RUN)).sum() / seconds
-        return bool(len(probed) >= 2 * FEW and share > SOUGHT[QUIETER])
-
-    def _second_fault(self, trial: Trial, lead: np.void, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-        """What a faulty switch seems to lose apart from the port or chip that fits best, if that may be due a page."""
-        if trial.fault is None or trial.aside is not None or not is_narrow(lead) or work[0] <= 0:
-            return None
-        found = weigh_elsewhere(self._evidence.known, trial.fault if is_narrow(trial.fault) else lead, rows, work)
-        return found if found and is_promising(found.fault) and found.fault["rate"] > SOUGHT[LOUDER] / 2 else None
-
     def _pursue(self, trial: Trial, second: Weighing, now: float) -> None:
         """Once it pages the trial follows it, and the first fault is set aside until it ends."""
         trial.lead, trial.aim, trial.rival, trial.second_at = second.fault, self._aim(second), second.rival, now
@@ -536,7 +503,7 @@ class Trials(dict[int, Trial]):
         match check(self._evidence, second, now):
             case Wait() as wait:
                 trial.wait = wait
-            case Proof() as proof if self._is_further_link(trial, proof.fault, now):
+            case Proof() as proof if is_further_link(self._evidence, trial, proof.fault, now):
                 if self._is_left_to_far_end(trial, proof.fault, now):
                     trial.wait = Wait.far_end
                     trial.worked_on = proof.fault if self._leads_to_work(proof.fault) else trial.worked_on
@@ -557,26 +524,26 @@ class Trials(dict[int, Trial]):
         if not is_precise and (waited_s < RECENT_S or trial.stage is Stage.followed):
             trial.wait = Wait.link
             return
-        is_new = trial.fault is None or not 1 / FEW < fault["rate"] / trial.fault["rate"] < FEW
+        is_new = trial.fault is None or not 1 / WIDE_MARGIN < fault["rate"] / trial.fault["rate"] < WIDE_MARGIN
         if is_new:
             log.info(
                 "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
             )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        if self._is_further_link(trial, fault, now) and (
+        if is_further_link(self._evidence, trial, fault, now) and (
             trial.links or trial.clean_s < ACTIVE_S or trial.is_active(now)
         ):
-            self._put_by(trial, now)
+            put_by(self._evidence, trial, now)
         trial.links.pop(int(fault["port"]), None)
         trial.placed_at = now if is_news or trial.fault is None or trial.needs_proof else trial.placed_at
-        takes_small = proof.extent.lost[..., 0].sum() >= FEW / 2 and not fault["sort"] & LARGE
+        takes_small = proof.extent.lost[..., 0].sum() >= LEAST_EVENTS / 2 and not fault["sort"] & LARGE
         trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
         trial.was_proved |= bool(fault["pattern"] != QUEUE)
         trial.was_critical = proof.is_critical or (trial.was_critical and not is_new)
         trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
-        if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
+        if fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._drop_bystanders(trial.node)
         if is_new:
             self._lift_doubts(trial.node, now)
@@ -594,20 +561,6 @@ class Trials(dict[int, Trial]):
             self._screen.clear(trial.node, LOUDER)
             self.count_afresh(trial, now)
 
-    def _is_further_link(self, trial: Trial, fault: np.void, now: float) -> bool:
-        """The last link of its side has no sound one beside it, so any fault of the switch may seem to be its own."""
-        if trial.fault is None or trial.aside is not None or not _are_two_links(trial.fault, fault):
-            return False
-        graph, bad = self._site.graph, {*trial.links, int(trial.fault["port"]), int(fault["port"])}
-        return trial.has_stood(now) or not bad.issuperset(ports_of(graph, trial.node, side_of(graph, fault["port"])))
-
-    def _put_by(self, trial: Trial, now: float) -> None:
-        """Its fault becomes one of its other links."""
-        assert trial.fault is not None
-        aim, row = trial.fault_aim or trial.aim, self._evidence.log.end
-        link = OtherLink(trial.fault, aim, row, now, clean_s=trial.clean_s, clean=trial.clean)
-        trial.links[int(trial.fault["port"])], trial.second_at = link, -math.inf
-
     def _follow_links(self, trial: Trial, now: float) -> None:
         """Once the link that it weighs has stopped losing, it turns to one that has not."""
         for link in trial.links.values():
@@ -617,8 +570,8 @@ class Trials(dict[int, Trial]):
         port, link = min(trial.links.items(), key=lambda item: item[1].clean_s)
         if trial.clean_s < link.clean_s + ACTIVE_S or trial.clean < 2 * CLEAR_ODDS or link.is_over:
             return
-        if _are_two_links(trial.fault, link.fault):
-            self._put_by(trial, now)
+        if are_two_links(trial.fault, link.fault):
+            put_by(self._evidence, trial, now)
         del trial.links[port]
         trial.fault, trial.fault_aim, trial.aim, trial.takes_small = link.fault, link.aim, link.aim, False
         trial.clean_s, trial.clean, trial.lost_at, trial.proof = link.clean_s, link.clean, now - link.clean_s, None
@@ -667,7 +620,7 @@ class Trials(dict[int, Trial]):
         if self._is_withdrawn(trial):
             self.end(node)
             return
-        if self._has_overrun_mirror(trial, now) or self._has_counted_a_gap(trial):
+        if has_overrun_mirror(self._evidence, trial, now) or has_counted_a_gap(self._evidence, trial):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead
@@ -677,12 +630,12 @@ class Trials(dict[int, Trial]):
         cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         bar = CLEAR_ODDS * (1 + (trial.is_strong and tier == LOUDER))  # once cleared, its loss is taken for noise
-        is_clear = (odds := _odds(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier])) < -bar
+        is_clear = (odds := odds_of_loss(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier])) < -bar
         # However many runs are sent, it takes time to show that outages have stopped: there may be only a few a second.
         is_clear &= tier == QUIETER or now - trial.outage_at > SILENT_S / 2
         is_clear &= tier == QUIETER or not self._loses_unmarked_bursts(trial, now)
         is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
-        if self._screen.are_probes_scarce and self._has_stopped(trial):
+        if self._screen.are_probes_scarce and has_stopped(self._evidence, trial):
             self.count_afresh(trial, now)
             return
         is_again = now - self._cleared_at[node, tier] < 2 * ACTIVE_S and tier == LOUDER
@@ -690,10 +643,10 @@ class Trials(dict[int, Trial]):
         if trial.stage is Stage.lingering and now - trial.staged_at > ACTIVE_S:
             self._cleared_at[node, tier] = -math.inf
             self.end(node)
-        elif is_clear and tier == LOUDER and self._is_due_second_count(trial):
+        elif is_clear and tier == LOUDER and is_due_second_count(trial):
             trial.was_recounted, trial.outage_at = True, now if trial.outage_at > -math.inf else -math.inf
             self._aim_afresh(trial, now)
-        elif is_clear and tier == LOUDER and self._may_eat_replies(trial):
+        elif is_clear and tier == LOUDER and may_eat_replies(self._evidence, trial):
             trial.aim, trial.aimed_until = Aim(BOUNCE, trial.aim.cell | PINNED), now + ACTIVE_S / 2
             self.count_afresh(trial, now)
         elif self._is_everyday_congestion(trial):
@@ -715,7 +668,7 @@ class Trials(dict[int, Trial]):
                 self.count_afresh(trial, now)
             else:
                 self.end(node)
-        elif is_stale or self._has_enough(trial, now):
+        elif is_stale or has_enough(self._evidence, trial, now):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
@@ -725,11 +678,6 @@ class Trials(dict[int, Trial]):
         found = self._screen.tables.suspicions[trial.node, LOUDER]
         is_recent = now - found["at"] < SILENT_S and now - trial.staged_at < ACTIVE_S
         return bool(trial.is_strong and not trial.is_congested and is_recent and found["excess"] > BURST_EXCESS)
-
-    def _is_due_second_count(self, trial: Trial) -> bool:
-        """Both the screen and its own first losses pointed to it. Its count may span a gap between two outages, or one
-        in the copies, as when an analyzer dies; and once it is cleared, its loss is taken for noise."""
-        return trial.is_strong and trial.lost_at > trial.staged_at and not (trial.was_recounted or trial.is_congested)
 
     def _was_doubted_for_known_fault(self, trial: Trial) -> bool:
         """In its present count, by losses that a faulty neighbour could have had. By chance those are now and then
@@ -763,105 +711,22 @@ class Trials(dict[int, Trial]):
         probes. After so many, a fault beside the queue would have become the trial's lead."""
         if not (self.is_crowded and trial.is_congested and trial.lead is not None):
             return False
-        enough = EVERYDAY_PROBES * (FEW if trial.is_strong else 1)
-        return bool(self._crossed(trial.node) > enough and trial.lead["rate"] < self._site.alerting.congestion)
-
-    def _may_eat_replies(self, trial: Trial) -> bool:
-        """Replies that a ToR drops with their copies look like its hosts' own losses. Only loopbacks can tell."""
-        if trial.aim.way == BOUNCE or trial.is_promising or not self._evidence.can_loop[trial.node]:
-            return False
-        fault = np.zeros(1, FAULT)[0]
-        fault["node"], fault["port"], fault["traffic"] = trial.node, NONE, ANY
-        return bool(FEW / 2 <= lost_at_hosts(fault, self._evidence.log.since(trial.first_row), 0.0) < ENOUGH)
-
-    def _crossed(self, node: int) -> float:
-        return float(self._evidence.places.own(node)[ALL, :, PROBES].sum())
-
-    def _has_overrun_mirror(self, trial: Trial, now: float) -> bool:
-        """Its count is of far more probes than can have been copied, as when a policer is first met. Those would clear
-        it, or make its loss read too low to page."""
-        limit = self._evidence.policers.limits[COPIES, trial.node]
-        if math.isinf(limit) or (trial.lead is not None and trial.lead["events"] > 2 * FEW):
-            return False
-        return bool(self._crossed(trial.node) > COPY_MARGIN * limit / LIMIT_SHARE * (now - trial.began_at + RECENT_S))
-
-    def _has_counted_a_gap(self, trial: Trial) -> bool:
-        """A mirror's first gap is taken for its end, and all probes are counted meanwhile. Once it is back, the losses
-        that its copies show would be set against those too, and read too low."""
-        mirrors, node = self._evidence.mirrors, trial.node
-        if not mirrors.is_flickering[node]:
-            trial.was_dark |= bool(
-                ((mirrors.shares[node, :, ANY_COPY] > DARK_SHARE) & (mirrors.in_view[node] == 1)).any()
-            )
-        return bool(trial.was_dark and mirrors.is_flickering[node] and trial.is_promising)
-
-    def _has_stopped(self, trial: Trial) -> bool:
-        """Its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would keep it
-        from being cleared, or hide a quiet fault."""
-        if trial.lead is None or not trial.is_promising or trial.lost_at < trial.began_at:
-            return False
-        missing = trial.lead["events"] * (self._crossed(trial.node) / (trial.crossed_by_then + 1) - 1)
-        gap_s = SILENT_S if trial.lead["pattern"] == OUTAGE else SILENT_S / 2  # a late prober's probes meet few outages
-        return bool(trial.weighed_at - trial.lost_at > gap_s and missing > 2 * FEW)
-
-    def _has_enough(self, trial: Trial, now: float) -> bool:
-        """More losses would add nothing, and the first may date from before a neighbour's fault was known."""
-        is_full = self._evidence.news[trial.node] > 2 * ENOUGH and now - trial.began_at > 2
-        return bool(is_full and trial.lead is not None and trial.lead["events"] > ENOUGH)
+        enough = EVERYDAY_PROBES * (SEARCH_STEP if trial.is_strong else 1)
+        return bool(
+            probes_through(self._evidence, trial.node) > enough and trial.lead["rate"] < self._site.alerting.congestion
+        )
 
     def sought_of(self, fault: np.void) -> float:
         """The loss whose absence shows that the fault has ended, in events for each probe or run."""
         graph, port, rate = self._site.graph, fault["port"], float(fault["rate"])
         if fault["pattern"] == QUEUE:
-            return max(rate / FEW, self._site.alerting.congestion / 2) / (RUN * QUEUE_DROPS[-1]) + 2 * BACKGROUND
+            return (
+                max(rate / WIDE_MARGIN, self._site.alerting.congestion / 2) / (RUN * QUEUE_DROPS[-1]) + 2 * BACKGROUND
+            )
         if self._site.rates.marked < WATCH_RATE:  # the census alone cannot show that the promised loss is absent
-            return max(rate / FEW, SOUGHT[QUIETER])
+            return max(rate / WIDE_MARGIN, SOUGHT[QUIETER])
         ports = 1 if port == NONE else max(width(graph, fault["node"], side_of(graph, port)) / 2, 1)
         return min(max(rate / 2, SOUGHT[QUIETER]), ports * self._site.promise.loss / 2)
-
-    def _telling(self, trial: Trial, fault: np.void) -> np.void:
-        """The fault, narrowed to the probes that can show its end. Without loopbacks only replies go up, which are
-        small, and it may have been shown on large probes alone."""
-        telling = np.array([fault])[0]
-        if not trial.takes_small and not self._evidence.can_loop_at(fault):
-            telling["sort"] |= (trial.fault_aim or trial.aim).cell & LARGE
-        return telling
-
-    def _count_telling(self, trial: Trial, fault: np.void, looks_shut: bool, now: float) -> float:
-        """The probes that have crossed the fault's place, each as far as its loss would have been told."""
-        evidence, looped = self._evidence, np.array([fault])[0]
-        is_silent = evidence.has_silent_host(int(fault["port"]), now)  # it may be off, and then carries nothing
-        count = probed_at_port if is_silent else probed_by
-        looped["sort"] |= PINNED
-        every, mirrors = np.array([fault])[0], evidence.mirrors
-        if not mirrors.is_heard(now, trial.node) and mirrors.in_view[trial.node].max() < 1:
-            every["mode"] = looped["mode"] = EATEN  # one that was a little lossy before it stopped reads as policed
-        probed, loopbacks = count(evidence.places, every), count(evidence.places, looped)
-        if (trial.fault_aim or trial.aim).way != UP and evidence.needs_replies(fault):
-            routed, (before, told) = probed - loopbacks, trial.routed
-            if abs(routed - before) > 1 / FEW:  # and not by rounding
-                told = min(told + max(routed - before, 0) * evidence.share_answering(fault, now), routed)
-                trial.routed = routed, told
-            probed = loopbacks + told
-        return probed - loopbacks * looks_shut
-
-    def _may_go_on_unnamed(self, trial: Trial, fault: np.void, probed: float, now: float) -> bool:
-        """Where only routed probes can show it, some losses are never weighed against it, while the probes that get
-        through are counted for it: runs that vanish at a ToR that sends no copies, and replies that a switch drops
-        without a copy, since none says where they went next."""
-        evidence, way, can_loop = self._evidence, (trial.fault_aim or trial.aim).way, self._evidence.can_loop_at(fault)
-        if can_loop and (trial.node < self._site.fabric.first_tor or way == BOUNCE):
-            return False
-        unplaced, logged = evidence.unplaced.since(trial.began_at), evidence.log.since(trial.first_row)
-        is_there, is_below = could_lose(evidence.places, fault, unplaced), np.zeros(len(logged), bool)
-        leaves_no_copy = fault["mode"] == EATEN or not evidence.mirrors.is_heard(now, trial.node)
-        if leaves_no_copy and not can_loop and way >> 1 == LOWER and fault["slot"] != BY_ALL:
-            is_there |= evidence.lost_below(fault, unplaced, now)
-            is_below = evidence.lost_below(fault, logged, now)
-        found = (unplaced, is_there), (logged, is_below)
-        events = sum(float(rows["loss"]["events"] @ is_so) for rows, is_so in found)
-        is_beyond_chance = events > 1.5 and odds_against(events / max(probed, events), BACKGROUND, events) > CLEAR_ODDS
-        return is_beyond_chance and any((rows["at"][is_so] > now - RECENT_S).any() for rows, is_so in found)
 
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
@@ -889,12 +754,14 @@ class Trials(dict[int, Trial]):
             trial.fault = np.array([trial.fault])[0]
             trial.fault["sort"] &= ~PINNED  # routed probes must do
         known, before = self._evidence.known, trial.odds
-        probed = self._count_telling(trial, self._telling(trial, trial.fault), looks_shut, now)
+        probed = count_telling(
+            self._evidence, trial, telling_probes(self._evidence, trial, trial.fault), looks_shut, now
+        )
         if probed > trial.probed[0]:
             trial.note_probes(probed, self._evidence.baselines.lapses.last_at(trial.node), now)
         sought = self.sought_of(trial.fault)
-        trial.odds = _odds(trial, probed, sought)
-        trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
+        trial.odds = odds_of_loss(trial, probed, sought)
+        trial.clean = min(max(trial.clean + before - trial.odds, 0), WIDE_MARGIN * CLEAR_ODDS)
         # Old losses may also count for a little more when they are weighed again.
         if trial.odds > before and trial.clean < CLEAR_ODDS and now - trial.recurred_at < SILENT_S:
             is_going_on = (
@@ -906,7 +773,7 @@ class Trials(dict[int, Trial]):
                 trial.break_spell(now)
         may_be_up = trial.fault["mode"] == EATEN or trial.fault["slot"] == BY_ALL
         may_eat_runs = self._evidence.may_eat_runs(trial.node, bool(may_be_up))
-        if self._may_go_on_unnamed(trial, trial.fault, probed, now) or may_eat_runs:
+        if may_go_on_unnamed(self._evidence, trial, trial.fault, probed, now) or may_eat_runs:
             trial.clean_s = trial.clean = 0.0
         # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
         trial.needs_proof |= trial.clean_s > 2 * ACTIVE_S and not trial.is_active(now)
@@ -921,72 +788,5 @@ class Trials(dict[int, Trial]):
         is_old = now - max(trial.lost_at, trial.began_at) > ACTIVE_S * SOUGHT[LOUDER] / min(
             SOUGHT[LOUDER], trial.fault["rate"]
         )
-        if trial.odds < -CLEAR_ODDS or is_old or self._has_enough(trial, now):
+        if trial.odds < -CLEAR_ODDS or is_old or has_enough(self._evidence, trial, now):
             self.count_afresh(trial, now)
-
-
-def _are_two_links(first: np.void | None, second: np.void) -> bool:
-    return first is not None and bool(NONE != first["port"] != second["port"] != NONE)
-
-
-def _has_paged(trial: Trial) -> bool:
-    """Its fault is only followed, and is loud enough that more weighing could not raise its alert's severity."""
-    return trial.stage is Stage.followed and trial.fault is not None and trial.fault["rate"] > SOUGHT[LOUDER]
-
-
-def _is_lapsing(trial: Trial, news: float, now: float) -> bool:
-    """Its loud fault seems to go on, and will explain nothing more unless it is weighed. Its neighbours would then all
-    be suspects, and take all the work. In a large fleet there may be too many such to put them first."""
-    is_loud = trial.fault is not None and trial.fault["rate"] > LOUD and news > trial.weighed + ENOUGH
-    return bool(is_loud and now - trial.weighed_at > SILENT_S / 2 and trial.weighed_at - trial.lost_at < SILENT_S)
-
-
-def _claim(trial: Trial, news: float, is_blamed: bool, now: float) -> float:
-    """To be weighed next: its wait, for what it costs. A loud fault makes suspects of all its neighbours. Its own
-    weighing is the dearest and must not be put last for that; it stands out by how its losses have grown, and by
-    being the rival that the others wait for. Its own last weighing may be from before it had lost much."""
-    is_likely = trial.is_promising or (is_blamed and trial.fault is None)
-    signs = int(trial.stage is Stage.suspect) + int(is_likely) - int(trial.is_congested)
-    growth = min(max(news / (trial.weighed + ENOUGH), 1), FEW**2)
-    waited_s = now - (trial.weighed_at if trial.cost_s else trial.staged_at - RECENT_S)
-    return waited_s * growth * FEW**signs / min(max(trial.cost_s, PASS_WORK / ENOUGH), PASS_WORK / FEW)
-
-
-def _is_past_burst(weighing: Weighing, now: float) -> bool:
-    """Whole runs that another cause explains better, as a policer does when it is first met, and that have all but
-    stopped. They would go on being the best fit, and hide a quiet fault for as long as they were counted."""
-    if weighing.margin >= 0 or weighing.fault["pattern"] != OUTAGE or not is_promising(weighing.fault):
-        return False
-    events = weighing.rows["loss"]["events"] * weighing.shares
-    return bool(events[weighing.rows["at"] > now - SILENT_S / 2].sum() < (events.sum() - FEW / 2) / FEW)
-
-
-def _odds(trial: Trial, probed: float, sought: float) -> float:
-    events = 0 if trial.lead is None else trial.lead["events"] * trial.share_at_fault
-    if (
-        trial.lead is not None
-        and trial.fault is not None
-        and (trial.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM)
-    ):
-        events /= RUN  # these are of single probes, and are set against runs
-    return float(events * math.log(sought / BACKGROUND) - probed * (sought - BACKGROUND))
-
-
-def _aim_at(weighing: Weighing) -> Aim:
-    """At probes like the last that it surely lost, and small ones if it has lost some."""
-    fault, number = weighing.fault, np.flatnonzero(weighing.shares >= weighing.shares.max() / 2)[-1]
-    row, at = weighing.rows[number], weighing.hops[number]
-    hop, stage = row["path"][at], int(fault["slot"]) & 1
-    way, cell = int(hop["way"]), int(hop["cell"])
-    if fault["slot"] >= BY_SIDE and cell & PINNED and way >> 1 - stage & 1 == UPPER:
-        way = BOUNCE  # which is enough to test the side that faces the probers
-    is_large = (
-        np.average(weighing.rows["loss"]["large"], weights=weighing.shares + 1e-9) > 0.75 or fault["sort"] & LARGE
-    )
-    side = int(hop["way"]) >> 1 if fault["mode"] == EATEN else int(hop["way"]) & 1
-    is_shared = (
-        row["path"][at + (-1 if fault["mode"] == EATEN else 1) if at < row["hops"] - 1 else at]["weights"][:2].max()
-        > 0.5
-    )
-    port = int(hop["ports"][stage]) if fault["slot"] >= BY_CHIP and fault["events"] > FEW - 1 else NONE
-    return Aim(way, cell if is_large else cell & ~LARGE, port, side if is_shared else NONE)

@@ -9,7 +9,7 @@ from hopsight.localizer.coverage.notices.check import Finding, Rival
 from hopsight.localizer.coverage.notices.spans import spans
 from hopsight.localizer.evidence.baseline import MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.tuning import ACTIVE_S, SHUT_S, SILENT_S
 from hopsight.topology.graph import LOWER, NONE, ports_of

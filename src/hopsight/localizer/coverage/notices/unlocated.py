@@ -9,7 +9,7 @@ from hopsight.cluster.messages import PINNED
 from hopsight.localizer.coverage.notices.check import Finding
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.pods import Kind, Outage
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM

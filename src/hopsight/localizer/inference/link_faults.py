@@ -1,0 +1,101 @@
+"""Whether a fault that was found on links is theirs, the whole switch's or the far end's."""
+
+import numpy as np
+
+from hopsight.base.records import Wait
+from hopsight.cluster.messages import CORRUPTED
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, SIDE
+from hopsight.localizer.inference.located import may_be_eaten_as_they_turn
+from hopsight.localizer.inference.neighbours import odds_of_hidden_links
+from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import RIVAL_ODDS, SHUT_S, SURE, WIDE_MARGIN
+from hopsight.topology.graph import NONE, ports_of, side_of
+
+
+def _dead_ports(evidence: Evidence, node: int) -> list[int]:
+    graph, dead = evidence.site.graph, evidence.links.having(State.dead)
+    return sorted({*dead[graph.owner[dead] == node].tolist(), *graph.far_port[dead[graph.peer[dead] == node]].tolist()})
+
+
+def is_on_dead_links(evidence: Evidence, weighing: Weighing) -> bool:
+    """No policer and no shut link took those. But a dead neighbour says nothing of what is lost on the other links."""
+    rows = weighing.rows
+    looped = rows["loss"]["events"] * (weighing.shares > SURE) * (rows["loss"]["nic"] < 0)
+    is_most = 2 * looped @ rows["is_on_dead_link"] >= looped.sum()
+    return bool(is_most and _dead_ports(evidence, int(weighing.fault["node"])))
+
+
+def widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
+    """Dead links to switches that have no other are one fault of this switch, or of a chip, if they are most of its
+    links. So is one lossy link, if the links that are hidden beside it lose too."""
+    graph, places, fault = evidence.site.graph, evidence.places, np.array([weighing.fault])[0]
+    ports, by_detour = _dead_ports(evidence, fault["node"]), evidence.links.out_of_reach()
+    ports = [at for at in ports if len(_dead_ports(evidence, graph.peer[at])) == 1 or graph.far_port[at] in by_detour]
+    ports = [at for at in ports if at == fault["port"] or graph.peer[at] not in evidence.lifeless]
+    if _is_still_dead(evidence, fault):
+        fault["place"] = places.first[fault["node"]]
+        fault["slot"], fault["port"], fault["precise"] = BY_ALL, NONE, np.inf
+    elif len(ports) > 1 and fault["port"] in ports and _are_most_links(evidence, ports):
+        is_chip = graph.chip[ports_of(graph, fault["node"])].any() and len({*graph.chip[ports].tolist()}) == 1
+        stage, port = fault["slot"] & 1, fault["port"]
+        whole_side = places.first[fault["node"]] + SIDE + 2 * stage + side_of(graph, port)
+        fault["place"] = places.of_port[port, 1] + stage if is_chip else whole_side
+        fault["slot"], fault["port"], fault["precise"] = (BY_CHIP if is_chip else BY_SIDE) + stage, NONE, np.inf
+    elif (odds := odds_of_hidden_links(evidence, weighing, now)) > RIVAL_ODDS:
+        stage, side = fault["slot"] & 1, side_of(graph, fault["port"])
+        fault["place"] = places.first[fault["node"]] + SIDE + 2 * stage + side
+        fault["slot"], fault["port"], fault["precise"] = BY_SIDE + stage, NONE, np.inf
+    elif odds >= 0:
+        fault["precise"] = 0
+    elif fault["port"] in ports and _do_detours_pass(evidence, int(fault["port"]), now):
+        fault["precise"] = np.inf
+    return fault
+
+
+def _are_most_links(evidence: Evidence, ports: list[int]) -> bool:
+    """More than half of those that their line chips have on the first one's side."""
+    graph = evidence.site.graph
+    beside = ports_of(graph, graph.owner[ports[0]], side_of(graph, ports[0]))
+    return bool(2 * len(ports) > np.isin(graph.chip[beside], graph.chip[ports]).sum())
+
+
+def _is_still_dead(evidence: Evidence, fault: np.void) -> bool:
+    """A switch that was proved dead, and has shown no sign of life. A neighbour's fault that begins now takes over the
+    losses on one of its links, and what is left fits the other. That does not show that the switch is back."""
+    before = evidence.known.faults[fault["node"]]
+    was_dead = (before["mode"], before["port"]) == (EATEN, NONE) and before["rate"] > 1 / 2
+    return bool(was_dead and fault["mode"] == EATEN and fault["port"] != NONE and fault["node"] in evidence.lifeless)
+
+
+def _do_detours_pass(evidence: Evidence, port: int, now: float) -> bool:
+    """Into that port's switch, over links that nothing else tests. Too few are sent to count in a weighing."""
+    graph, links = evidence.site.graph, evidence.links
+    into = [at for at in links.out_of_reach() if graph.peer[at] == graph.owner[port]]
+    return bool(into and links.table["passed_at"][into].min() > now - SHUT_S)
+
+
+def doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait | None:
+    """One link of a line chip is not told from the chip, so such a link is named from the end that has chips."""
+    graph, fault, node = evidence.site.graph, weighing.fault, int(weighing.fault["node"])
+    if fault["slot"] >= BY_CHIP and evidence.links.is_unsettled(node):
+        return Wait.link
+    if not is_on_link.py_func(graph, fault) or (weighing.rows["loss"]["flags"] & CORRUPTED).all():
+        return None
+    if not is_on_dead_links(evidence, weighing) and may_be_eaten_as_they_turn(evidence, weighing):
+        return Wait.link
+    far_port = graph.far_port[fault["port"]]
+    peer = int(graph.peer[fault["port"]])
+    if far_port in (dead := _dead_ports(evidence, peer)) and len(dead) > 1:
+        return Wait.far_end
+    theirs, has_chips = evidence.known.faults[peer], [graph.chip[ports_of(graph, end)].any() for end in (node, peer)]
+    if theirs["rate"] and theirs["port"] not in (NONE, far_port) and not has_chips[1]:
+        return None
+    if theirs["rate"] > fault["rate"] / WIDE_MARGIN**2 or (
+        has_chips == [False, True] and evidence.mirrors.is_heard(now)[peer]
+    ):
+        return Wait.far_end
+    return Wait.link if evidence.links.is_unsettled(peer) else None

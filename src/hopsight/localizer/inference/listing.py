@@ -1,0 +1,49 @@
+"""What a proof reports of its losses: the surest ones, and when they began."""
+
+import numpy as np
+
+from hopsight.cluster.messages import CORRUPTED
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.look_alikes import may_be_hosts
+from hopsight.localizer.inference.policed import fits_a_policer
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
+
+
+def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
+    """As many rows as can be listed with hardly a chance that two are another's; none if three cannot. Those that a
+    known policer may have taken give way to those that told the fault from it. So do those that may be from
+    before the fault began, and those that a known fault may have taken, whose rate is only an estimate."""
+    rows, mode, every = weighing.rows, weighing.fault["mode"], np.arange(len(weighing.rows))
+    weights, own = rows["path"]["weights"], rows["path"]["weights"][every, weighing.hops, mode]
+    doubts = 1 - weighing.shares * own + STRAY_SHAPE / WIDE_MARGIN * (weights.sum(axis=(1, 2)) - own)
+    is_clear, is_like = doubts < 2 * (1 - SURE), fits_a_policer(rows["loss"])
+    if np.count_nonzero(is_fit := is_clear & is_sure) < LEAST_EVENTS - 1:
+        return every[:0]
+    is_policed = is_like & np.isfinite(
+        evidence.policers.limits[LOOPBACKS, rows["path"]["node"][every, rows["seen_at"]]]
+    )
+    if (is_fit & is_policed).any():
+        is_fit |= is_clear & ~is_like & ~may_be_hosts(weighing) & (rows["at"] >= rows["at"][is_fit][0])
+    doubts += (1 - SURE) * (2 * is_policed + ~is_sure)
+    listed = max(
+        LEAST_EVENTS - 1, int(np.count_nonzero(np.cumsum(np.sort(doubts[is_fit])[:MOST_LISTED]) < STRAY_SHAPE / 2))
+    )
+    by_known = rows["explained"] / (rows["explained"] + weighing.fault["rate"])
+    doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known + _way_left(rows))
+    return np.sort(every[is_fit][np.argsort(doubts[is_fit], kind="stable")][:listed])
+
+
+def _way_left(rows: np.ndarray) -> np.ndarray:
+    """For damaged probes, the share of their way on which they may have been lost too, by another switch."""
+    losses = rows["loss"]
+    end = np.where(losses["nic"] < 0, 2 * losses["hops"], 2 * losses["outward_hops"] - 2)
+    return np.asarray((losses["flags"] & CORRUPTED > 0) * (1 - losses["first_lost_after"] / end).clip(0))
+
+
+def _likely_onset(times: np.ndarray) -> float:
+    """The end of the last lull among the first half of its losses, in which it should have had several more."""
+    later = np.arange(1, len(times) // 2 + 1)
+    is_lull = np.diff(times)[later - 1] * (len(times) - later) > WIDE_MARGIN / 2 * (times[-1] - times[later])
+    return float(times[later[is_lull]].max(initial=times[0]))

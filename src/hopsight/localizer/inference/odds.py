@@ -1,0 +1,31 @@
+"""The odds that a count of losses gives against a lower rate of loss."""
+
+import math
+
+import numpy as np
+
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import BACKGROUND, QUIET_SHARE, WIDE_MARGIN
+
+
+def odds_against(rate: float, other: float, events: float) -> float:
+    """Of so many losses at that rate, against a lower one."""
+    ratio = max(rate / other, 1.0)
+    return events * (math.log(ratio) - 1 + 1 / ratio)
+
+
+def odds_of_critical(critical: float, rate: float, events: float) -> float:
+    """For the critical loss or half of it, against what never pages. It is a true likelihood ratio, so it may be looked
+    at as often as one likes."""
+    quiet = QUIET_SHARE * critical
+    odds = [events * (math.log(loud / quiet) - (loud - quiet) / rate) for loud in (critical, critical / 2)]
+    return float(np.logaddexp.reduce(odds)) - math.log(2)
+
+
+def odds_of_own(weighing: Weighing) -> float:
+    """Against background. A small share of each of a known fault's many losses is only an error in that one's rate, and
+    would lift a sound switch's few above it. So would a row that stands for many, which may have been unlike it."""
+    fault, events = weighing.fault, weighing.rows["loss"]["events"] * weighing.shares
+    own = 1 - events[(weighing.rows["explained"] > 0) & (weighing.shares < 0.5)].sum() / events.sum()
+    most = WIDE_MARGIN / 2 * weighing.shares.sum()
+    return odds_against(own * float(fault["rate"]), BACKGROUND, own * min(float(fault["events"]), most))

@@ -1,0 +1,190 @@
+"""Whether a suspect's losses could be due to a link that is shut or flaps, or to a switch that is off or dead."""
+
+import numpy as np
+
+from hopsight.cluster.messages import SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.places import BY_PORT, LEAVING
+from hopsight.localizer.inference.controls import routed_lost_at
+from hopsight.localizer.inference.extent import extent_of
+from hopsight.localizer.inference.link_faults import is_on_dead_links
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
+from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import DEAD_ODDS, ENOUGH, LARGE_SHARE, LEAST_EVENTS, RECENT_S, SHUT_S, SURE, WIDE_MARGIN
+from hopsight.topology.graph import ACROSS, DOWN, NONE, ports_of, side_of
+
+
+def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
+    """A link that is shut for moments kills the loopbacks that are pinned to it, of every class and size, and nothing
+    else: routing goes round it."""
+    graph, rows, fault = evidence.site.graph, weighing.rows, weighing.fault
+    if fault["pattern"] != OUTAGE:
+        return False
+    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops - (fault["mode"] == EATEN), LEAVING]
+    by_port = np.bincount(ports + 1, rows["loss"]["events"] * weighing.shares)
+    is_on_one = by_port.max() > LARGE_SHARE * by_port.sum()
+    ports = np.flatnonzero(by_port > by_port.max() / (2 if is_on_one else LEAST_EVENTS**2)) - 1
+    if NONE in ports or NONE in graph.far_port[ports]:
+        return False
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
+    losses, last = logged["loss"], logged["path"][np.arange(len(logged)), logged["seen_at"]]
+    is_whole, left_by = losses["together"] == losses["arrived"], last["ports"][:, LEAVING]
+    at_tor = is_whole & (losses["nic"] >= 0) & (last["node"] >= evidence.site.fabric.first_tor)
+    at_tor &= np.isin(last["node"], graph.peer[ports])
+    is_across = rows["path"]["way"][np.arange(len(rows)), weighing.hops] == ACROSS
+    if is_on_one and fault["events"] > ENOUGH and is_across[weighing.shares > SURE].all():
+        # No routed probe turns there. But a link that flaps would also take the loopbacks that come down to it.
+        is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & np.isin(left_by, ports)
+        if fault["mode"] == SHOWN and np.count_nonzero(is_down) < LEAST_EVENTS:
+            return False
+    if not is_on_one:
+        # Several links may flap, and then loopbacks die on their way down too. No routed probe need show a fault
+        # across a switch, and those whose replies a ToR eats seem lost by its hosts.
+        is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & (left_by != NONE)
+        is_down &= (last["node"] == fault["node"]) | (graph.peer[left_by] == fault["node"])
+        by_hosts = np.count_nonzero(at_tor & (losses["flags"] & SLOW_HOST == 0))
+        # They would about as often. Missing copies put a few of any loss on the way down.
+        if (
+            fault["port"] != NONE
+            or np.count_nonzero(is_down) < max(LEAST_EVENTS, len(rows) / (2 * WIDE_MARGIN))
+            or by_hosts > LEAST_EVENTS
+        ):
+            return False
+        # Of a loud fault's runs only a few have rows, so there it is the runs that must be counted.
+        is_few = 2 * WIDE_MARGIN * (losses["runs"] @ is_down) < rows["loss"]["runs"] @ (weighing.shares * is_across)
+        if is_few and fault["rate"] > 1 / 2:
+            return False
+        ports = np.union1d(ports, left_by[is_down])
+    # What hosts drop seems lost on the link whenever their ToR's copies go missing.
+    missing = evidence.mirrors.shares[last["node"][at_tor], 0, ANY_COPY] ** np.minimum(losses["together"][at_tor], 2)
+    routed = sum(routed_lost_at(graph, port, logged, rows["at"][0]) for port in ports.tolist())
+    extent = extent_of(evidence, weighing)
+    is_by_chance = routed < LEAST_EVENTS / 2 + WIDE_MARGIN * (losses["events"][at_tor] @ missing)
+    return bool(is_by_chance and extent.traffic == ANY and not extent.spares_small)
+
+
+def is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
+    """Both take whole runs of loopbacks. But a policer that lets many through runs dry in mid-run about as often, and
+    it takes no routed probe. Those need not show whose fault they are: they may seem lost by hosts, or on any link."""
+    fault, rows = weighing.fault, take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
+    if fault["pattern"] != OUTAGE or fault["rate"] > LARGE_SHARE:
+        return False
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
+    losses, every, nodes = logged["loss"], np.arange(len(logged)), logged["path"]["node"]
+    is_there = np.isin(nodes[every, logged["seen_at"]], rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]])
+    if fault["mode"] == EATEN:
+        ahead = nodes[every, np.minimum(logged["seen_at"] + 1, logged["hops"] - 1)]
+        is_there &= (losses["nic"] < 0) | (ahead == NONE) | (ahead == fault["node"])
+    whole, tails, routed = (
+        np.count_nonzero(is_there & ((losses["nic"] < 0) == is_looped) & (losses["flags"] & shape > 0))
+        for is_looped, shape in ((True, WHOLE_RUN), (True, TAIL), (False, WHOLE_RUN))
+    )
+    return bool(whole > ENOUGH + WIDE_MARGIN**2 * tails and routed > ENOUGH / WIDE_MARGIN)
+
+
+def is_switched_off(evidence: Evidence, fault: np.void) -> bool:
+    """Routing goes round nearly all the links from above to the switch, or to the far end of its link. Those carry
+    many routed probes. Each of its other links carries few, and beside a loud fault some seem dead by chance. Or
+    it may be the one that is off, of two that stopped at once."""
+    return bool(np.isin(_ends_of(evidence, fault), [*evidence.links.avoided(), *evidence.twins.nodes()]).any())
+
+
+def _ends_of(evidence: Evidence, fault: np.void) -> list[int]:
+    graph = evidence.site.graph
+    return [int(fault["node"])] + [int(graph.peer[fault["port"]])] * bool(is_on_link.py_func(graph, fault))
+
+
+def died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The loopbacks that died on their way to a switch while routing went round it. Some of its links may have read as
+    dead then, and once it is back nothing else says that it was off."""
+    rows, losses = weighing.rows, weighing.rows["loss"]
+    back_by_s = RECENT_S / 2 * (not is_on_dead_links(evidence, weighing))  # its return is told of a review late
+    was_off = rows["sent_by"] < evidence.avoided_at[_ends_of(evidence, weighing.fault)].max() + back_by_s
+    return np.asarray(was_off & (losses["nic"] < 0) & (losses["together"] == losses["arrived"]))
+
+
+def would_die_on_any_link(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """For a fault on a link: the loopbacks, if they stopped passing it no later than all the others of its side, which
+    read as shut. Those switches end no IP-in-IP, and the routed probes that made it seem dead may have died on any."""
+    graph, fault = evidence.site.graph, weighing.fault
+    if not is_on_link.py_func(graph, fault):
+        return np.zeros(len(weighing.rows), bool)
+    port = int(fault["port"] if fault["slot"] & 1 == LEAVING else graph.far_port[fault["port"]])
+    table = evidence.links.table
+    others = table[[at for at in ports_of(graph, graph.owner[port], side_of(graph, port)) if at != port]]
+    is_so = len(others) > 1 and (others["state"] == State.shut).all()
+    is_so = is_so and table["passed_at"][port] < others["passed_at"].max() + SHUT_S
+    return np.asarray((weighing.rows["loss"]["nic"] < 0) & is_so)
+
+
+def may_be_twins(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The losses that were bound for other switches, or may have been, while those had stopped together. Until one of
+    them is proved, no known fault explains these."""
+    rows, losing_at = weighing.rows, evidence.twins.losing_at
+    is_so, twins = np.zeros(len(rows), bool), np.flatnonzero(losing_at >= rows["sent_by"].min())
+    if not len(twins) or weighing.fault["node"] in twins:
+        return is_so
+    for twin in twins.tolist():
+        is_so |= evidence.twins.may_have_gone_to(twin, rows) & (rows["sent_by"] <= losing_at[twin] + RECENT_S)
+    return is_so
+
+
+def were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The losses that the next switch may have had, and that are from a time when it showed no sign of life. Switches
+    that share their power die together, so it counts for nothing that one fault here would explain them all.
+    Nor is a port shown to eat a few of the probes that die one hop on in any case: only their copies are missing."""
+    graph, fault, rows = evidence.site.graph, weighing.fault, weighing.rows
+    is_to_a_switch = fault["slot"] == BY_PORT + LEAVING and graph.far_port[fault["port"]] != NONE
+    if fault["mode"] == EATEN and is_to_a_switch and fault["rate"] < 1 / 2:
+        return np.asarray(rows["sent_by"] < evidence.lifeless_at[graph.peer[fault["port"]]] + RECENT_S)
+    if fault["mode"] != SHOWN:
+        return np.zeros(len(rows), bool)
+    every, sent_by = np.arange(len(rows)), rows["sent_by"]
+    ahead = rows["path"][every, np.minimum(weighing.hops + 1, rows["hops"] - 1)]
+    peers, into = ahead["node"], graph.peer[evidence.links.having(State.dead)]
+    was_dead = sent_by < evidence.lifeless_at[peers] + RECENT_S
+    was_dead |= np.isin(peers, into) & (evidence.mirrors.passed_at[peers] < sent_by)  # its other links may be untried
+    was_dead &= fault["port"] == NONE or peers != graph.peer[fault["port"]]  # an alert for a link names its far end
+    return np.asarray(was_dead & (peers != NONE) & (ahead["weights"][:, EATEN] > 0.5))
+
+
+def were_lost_with_their_pod(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The losses between a leaf and a ToR, from a time when all of that pod lost such probes. A warning of
+    congestion pages nobody, and a full queue is known by other signs."""
+    rows, is_shown = weighing.rows, weighing.fault["mode"] == SHOWN
+    every, below = np.arange(len(rows)), np.minimum(weighing.hops + is_shown, rows["hops"] - 1)
+    weights = rows["path"]["weights"]
+    is_between = weights[every, below, EATEN] > weights[every, below - 1, SHOWN] / 2
+    is_so = is_between & evidence.pods.were_cut_off(rows, below)
+    # Some of so many lack the leaf's copy too, and so seem to end a hop sooner.
+    beyond = np.minimum(below + 1, rows["hops"] - 1)
+    is_so |= (weighing.fault["rate"] < WIDE_MARGIN * weights[every, beyond, EATEN]) & evidence.pods.were_cut_off(
+        rows, beyond
+    )
+    return np.asarray(is_so & (weighing.fault["pattern"] != QUEUE))
+
+
+def is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
+    """A link on which loopbacks die both ways is shut both ways, or dead both ways. If routing goes round it one way,
+    then the routed probes that seem to die the other way are those of another troubled link beside it."""
+    graph, table = evidence.site.graph, evidence.links.table
+    if not is_on_link.py_func(graph, fault):
+        return False
+    ends = int(fault["port"]), int(graph.far_port[fault["port"]])
+    for port, back in (ends, ends[::-1]):
+        beside = table[ports_of(graph, graph.owner[port], side_of(graph, port))]
+        is_avoided = table[back]["odds"] < -DEAD_ODDS / 2 and table[back]["state"] != State.dead
+        if (
+            is_avoided
+            and table[back]["shown"] >= LEAST_EVENTS
+            and np.count_nonzero(beside["state"] >= State.blocked) > 1
+        ):
+            return True
+    return False

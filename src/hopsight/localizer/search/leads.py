@@ -1,0 +1,155 @@
+"""What a trial's latest weighing says of where to look next."""
+
+import math
+
+import numpy as np
+
+from hopsight.base.records import Wait
+from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.losses import EATEN, HOST, take
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES
+from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
+from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.last_uplink import is_last_way_down
+from hopsight.localizer.inference.neighbours import could_lose
+from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
+from hopsight.localizer.inference.policed import may_be_policers
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.search.other_links import OtherLink
+from hopsight.localizer.search.screen import LOUDER, QUIETER
+from hopsight.localizer.search.trial import Aim, Trial, is_promising
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    CLEAR_ODDS,
+    KNOWN_MARGIN,
+    LARGE_SHARE,
+    LEAST_EVENTS,
+    RECENT_S,
+    SILENT_S,
+    SOUGHT,
+    TINY_SHARE,
+    WIDE_MARGIN,
+)
+from hopsight.plan.rounds import RUN
+from hopsight.topology.graph import BOUNCE, NONE, UP, UPPER, ports_of, side_of
+
+
+def are_two_links(first: np.void | None, second: np.void) -> bool:
+    return first is not None and bool(NONE != first["port"] != second["port"] != NONE)
+
+
+def is_past_burst(weighing: Weighing, now: float) -> bool:
+    """Whole runs that another cause explains better, as a policer does when it is first met, and that have all but
+    stopped. They would go on being the best fit, and hide a quiet fault for as long as they were counted."""
+    if weighing.margin >= 0 or weighing.fault["pattern"] != OUTAGE or not is_promising(weighing.fault):
+        return False
+    events = weighing.rows["loss"]["events"] * weighing.shares
+    return bool(
+        events[weighing.rows["at"] > now - SILENT_S / 2].sum() < (events.sum() - LEAST_EVENTS / 2) / WIDE_MARGIN
+    )
+
+
+def aim_at(weighing: Weighing) -> Aim:
+    """At probes like the last that it surely lost, and small ones if it has lost some."""
+    fault, number = weighing.fault, np.flatnonzero(weighing.shares >= weighing.shares.max() / 2)[-1]
+    row, at = weighing.rows[number], weighing.hops[number]
+    hop, stage = row["path"][at], int(fault["slot"]) & 1
+    way, cell = int(hop["way"]), int(hop["cell"])
+    if fault["slot"] >= BY_SIDE and cell & PINNED and way >> 1 - stage & 1 == UPPER:
+        way = BOUNCE  # which is enough to test the side that faces the probers
+    is_large = (
+        np.average(weighing.rows["loss"]["large"], weights=weighing.shares + 1e-9) > 0.75 or fault["sort"] & LARGE
+    )
+    side = int(hop["way"]) >> 1 if fault["mode"] == EATEN else int(hop["way"]) & 1
+    is_shared = (
+        row["path"][at + (-1 if fault["mode"] == EATEN else 1) if at < row["hops"] - 1 else at]["weights"][:2].max()
+        > 0.5
+    )
+    port = int(hop["ports"][stage]) if fault["slot"] >= BY_CHIP and fault["events"] > LEAST_EVENTS - 1 else NONE
+    return Aim(way, cell if is_large else cell & ~LARGE, port, side if is_shared else NONE)
+
+
+def needs_far_end(evidence: Evidence, trial: Trial) -> bool:
+    """To name its link. A switch that has no other link from above could always have lost the same probes."""
+    lead, port = trial.lead, trial.aim.port
+    if lead is None or trial.wait is not Wait.rival:
+        return lead is not None and trial.wait is Wait.far_end
+    is_rivals = NONE != lead["port"] == port and evidence.site.graph.peer[port] == trial.rival
+    return bool(is_rivals and trial.is_doubted and is_last_way_down(evidence.known, port))
+
+
+def may_be_worse_for_large(evidence: Evidence, weighing: Weighing) -> bool:
+    """Bit errors take small probes too. Among many of those, a fault that is due a page reads as a warning's."""
+    fault, critical = np.array([weighing.fault])[0], evidence.site.alerting.critical
+    if fault["pattern"] != RANDOM or fault["rate"] > critical / 2 or fault["sort"] & LARGE:
+        return False
+    hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
+    if fault["node"] >= evidence.site.fabric.first_tor and (hops["way"] == UP).all():
+        return False  # a reply is always small
+    fault["sort"] |= LARGE
+    lost = weighing.rows["loss"]["probes"] @ (weighing.shares * (hops["cell"] & LARGE > 0))
+    spared = probed_by(evidence.places, fault) * (critical - fault["rate"])
+    return bool(lost * math.log(critical / fault["rate"]) - spared > -2 * CLEAR_ODDS)
+
+
+def note_recurrence(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing) -> None:
+    """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
+    took a probe here and there going on, when a policer beside it takes whole runs."""
+    rows, events = weighing.rows, weighing.rows["loss"]["events"] * weighing.shares
+    is_there = may_be_there(evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
+    if trial.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
+        is_there &= could_lose(evidence.places, fault, rows)
+    if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
+        is_there &= events @ may_be_policers(evidence, rows) < LARGE_SHARE * events.sum()
+    trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
+    if fault["node"] < evidence.site.fabric.first_tor and evidence.can_loop_at(fault):
+        # With its ToR's copies lost, a stalled host's probe seems lost here. A fault would take loopbacks too.
+        is_there &= rows["loss"]["flags"] & SLOW_HOST == 0
+    trial.recurred_at = rows["at"][is_there & (weighing.shares > TINY_SHARE)].max(initial=-math.inf)
+
+
+def has_lone_losses(
+    evidence: Evidence, fault: np.void, seconds: float, now: float, worked_on: np.void | None = None
+) -> bool:
+    """In the last so many seconds, beyond background, and each the only one of a long run. A full queue seldom
+    takes so few, but among its many losses a weighing gives it these too, and a quiet fault seems to have ended."""
+    if fault["pattern"] != RANDOM or seconds < ACTIVE_S:
+        return False
+    rows = evidence.log.since(0)
+    rows = rows[np.searchsorted(rows["at"], now - seconds) :]
+    losses, step = rows["loss"], int(fault["mode"] == EATEN)
+    is_lone = (losses["together"] == 1) & (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
+    is_lone &= rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] < 0.5
+    if worked_on is not None:
+        is_lone &= ~could_lose(evidence.places, worked_on, rows)
+    rows = take(rows, np.flatnonzero(is_lone & (rows["explained"] < KNOWN_MARGIN * fault["rate"])))
+    probed = rows["probed"][could_lose(evidence.places, fault, rows), step, fault["slot"], :, PROBES]
+    share = (RECENT_S / probed.sum(axis=1).clip(RUN)).sum() / seconds
+    return bool(len(probed) >= 2 * LEAST_EVENTS and share > SOUGHT[QUIETER])
+
+
+def second_fault(
+    evidence: Evidence, trial: Trial, lead: np.void, rows: np.ndarray, work: np.ndarray
+) -> Weighing | None:
+    """What a faulty switch seems to lose apart from the port or chip that fits best, if that may be due a page."""
+    if trial.fault is None or trial.aside is not None or not is_narrow(lead) or work[0] <= 0:
+        return None
+    found = weigh_elsewhere(evidence.known, trial.fault if is_narrow(trial.fault) else lead, rows, work)
+    return found if found and is_promising(found.fault) and found.fault["rate"] > SOUGHT[LOUDER] / 2 else None
+
+
+def is_further_link(evidence: Evidence, trial: Trial, fault: np.void, now: float) -> bool:
+    """The last link of its side has no sound one beside it, so any fault of the switch may seem to be its own."""
+    if trial.fault is None or trial.aside is not None or not are_two_links(trial.fault, fault):
+        return False
+    graph, bad = evidence.site.graph, {*trial.links, int(trial.fault["port"]), int(fault["port"])}
+    return trial.has_stood(now) or not bad.issuperset(ports_of(graph, trial.node, side_of(graph, fault["port"])))
+
+
+def put_by(evidence: Evidence, trial: Trial, now: float) -> None:
+    """Its fault becomes one of its other links."""
+    assert trial.fault is not None
+    aim, row = trial.fault_aim or trial.aim, evidence.log.end
+    link = OtherLink(trial.fault, aim, row, now, clean_s=trial.clean_s, clean=trial.clean)
+    trial.links[int(trial.fault["port"])], trial.second_at = link, -math.inf

@@ -1,0 +1,145 @@
+"""Whether a trial has counted enough of the right probes to end, or to begin its count again."""
+
+import math
+
+import numpy as np
+
+from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY, FAULT
+from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
+from hopsight.localizer.evidence.places import ALL, BY_ALL, PROBES
+from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.inference.controls import lost_at_hosts
+from hopsight.localizer.inference.fit import probed_at_port, probed_by
+from hopsight.localizer.inference.neighbours import could_lose
+from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
+from hopsight.localizer.search.trial import Trial
+from hopsight.localizer.tuning import (
+    BACKGROUND,
+    CLEAR_ODDS,
+    COPY_MARGIN,
+    ENOUGH,
+    LEAST_EVENTS,
+    LIMIT_SHARE,
+    RECENT_S,
+    SILENT_S,
+    SMALL_SHARE,
+)
+from hopsight.plan.rounds import RUN
+from hopsight.topology.graph import BOUNCE, LOWER, NONE, UP
+
+
+def odds_of_loss(trial: Trial, probed: float, sought: float) -> float:
+    events = 0 if trial.lead is None else trial.lead["events"] * trial.share_at_fault
+    if (
+        trial.lead is not None
+        and trial.fault is not None
+        and (trial.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM)
+    ):
+        events /= RUN  # these are of single probes, and are set against runs
+    return float(events * math.log(sought / BACKGROUND) - probed * (sought - BACKGROUND))
+
+
+def is_due_second_count(trial: Trial) -> bool:
+    """Both the screen and its own first losses pointed to it. Its count may span a gap between two outages, or one
+    in the copies, as when an analyzer dies; and once it is cleared, its loss is taken for noise."""
+    return trial.is_strong and trial.lost_at > trial.staged_at and not (trial.was_recounted or trial.is_congested)
+
+
+def may_eat_replies(evidence: Evidence, trial: Trial) -> bool:
+    """Replies that a ToR drops with their copies look like its hosts' own losses. Only loopbacks can tell."""
+    if trial.aim.way == BOUNCE or trial.is_promising or not evidence.can_loop[trial.node]:
+        return False
+    fault = np.zeros(1, FAULT)[0]
+    fault["node"], fault["port"], fault["traffic"] = trial.node, NONE, ANY
+    return bool(LEAST_EVENTS / 2 <= lost_at_hosts(fault, evidence.log.since(trial.first_row), 0.0) < ENOUGH)
+
+
+def probes_through(evidence: Evidence, node: int) -> float:
+    return float(evidence.places.own(node)[ALL, :, PROBES].sum())
+
+
+def has_overrun_mirror(evidence: Evidence, trial: Trial, now: float) -> bool:
+    """Its count is of far more probes than can have been copied, as when a policer is first met. Those would clear
+    it, or make its loss read too low to page."""
+    limit = evidence.policers.limits[COPIES, trial.node]
+    if math.isinf(limit) or (trial.lead is not None and trial.lead["events"] > 2 * LEAST_EVENTS):
+        return False
+    return bool(
+        probes_through(evidence, trial.node) > COPY_MARGIN * limit / LIMIT_SHARE * (now - trial.began_at + RECENT_S)
+    )
+
+
+def has_counted_a_gap(evidence: Evidence, trial: Trial) -> bool:
+    """A mirror's first gap is taken for its end, and all probes are counted meanwhile. Once it is back, the losses
+    that its copies show would be set against those too, and read too low."""
+    mirrors, node = evidence.mirrors, trial.node
+    if not mirrors.is_flickering[node]:
+        trial.was_dark |= bool(((mirrors.shares[node, :, ANY_COPY] > DARK_SHARE) & (mirrors.in_view[node] == 1)).any())
+    return bool(trial.was_dark and mirrors.is_flickering[node] and trial.is_promising)
+
+
+def has_stopped(evidence: Evidence, trial: Trial) -> bool:
+    """Its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would keep it
+    from being cleared, or hide a quiet fault."""
+    if trial.lead is None or not trial.is_promising or trial.lost_at < trial.began_at:
+        return False
+    missing = trial.lead["events"] * (probes_through(evidence, trial.node) / (trial.crossed_by_then + 1) - 1)
+    gap_s = SILENT_S if trial.lead["pattern"] == OUTAGE else SILENT_S / 2  # a late prober's probes meet few outages
+    return bool(trial.weighed_at - trial.lost_at > gap_s and missing > 2 * LEAST_EVENTS)
+
+
+def has_enough(evidence: Evidence, trial: Trial, now: float) -> bool:
+    """More losses would add nothing, and the first may date from before a neighbour's fault was known."""
+    is_full = evidence.news[trial.node] > 2 * ENOUGH and now - trial.began_at > 2
+    return bool(is_full and trial.lead is not None and trial.lead["events"] > ENOUGH)
+
+
+def telling_probes(evidence: Evidence, trial: Trial, fault: np.void) -> np.void:
+    """The fault, narrowed to the probes that can show its end. Without loopbacks only replies go up, which are
+    small, and it may have been shown on large probes alone."""
+    telling = np.array([fault])[0]
+    if not trial.takes_small and not evidence.can_loop_at(fault):
+        telling["sort"] |= (trial.fault_aim or trial.aim).cell & LARGE
+    return telling
+
+
+def count_telling(evidence: Evidence, trial: Trial, fault: np.void, looks_shut: bool, now: float) -> float:
+    """The probes that have crossed the fault's place, each as far as its loss would have been told."""
+    looped = np.array([fault])[0]
+    is_silent = evidence.has_silent_host(int(fault["port"]), now)  # it may be off, and then carries nothing
+    count = probed_at_port if is_silent else probed_by
+    looped["sort"] |= PINNED
+    every, mirrors = np.array([fault])[0], evidence.mirrors
+    if not mirrors.is_heard(now, trial.node) and mirrors.in_view[trial.node].max() < 1:
+        every["mode"] = looped["mode"] = EATEN  # one that was a little lossy before it stopped reads as policed
+    probed, loopbacks = count(evidence.places, every), count(evidence.places, looped)
+    if (trial.fault_aim or trial.aim).way != UP and evidence.needs_replies(fault):
+        routed, (before, told) = probed - loopbacks, trial.routed
+        if abs(routed - before) > SMALL_SHARE:  # and not by rounding
+            told = min(told + max(routed - before, 0) * evidence.share_answering(fault, now), routed)
+            trial.routed = routed, told
+        probed = loopbacks + told
+    return probed - loopbacks * looks_shut
+
+
+def may_go_on_unnamed(evidence: Evidence, trial: Trial, fault: np.void, probed: float, now: float) -> bool:
+    """Where only routed probes can show it, some losses are never weighed against it, while the probes that get
+    through are counted for it: runs that vanish at a ToR that sends no copies, and replies that a switch drops
+    without a copy, since none says where they went next."""
+    way, can_loop = (trial.fault_aim or trial.aim).way, evidence.can_loop_at(fault)
+    if can_loop and (trial.node < evidence.site.fabric.first_tor or way == BOUNCE):
+        return False
+    unplaced, logged = evidence.unplaced.since(trial.began_at), evidence.log.since(trial.first_row)
+    is_there, is_below = could_lose(evidence.places, fault, unplaced), np.zeros(len(logged), bool)
+    leaves_no_copy = fault["mode"] == EATEN or not evidence.mirrors.is_heard(now, trial.node)
+    if leaves_no_copy and not can_loop and way >> 1 == LOWER and fault["slot"] != BY_ALL:
+        is_there |= evidence.lost_below(fault, unplaced, now)
+        is_below = evidence.lost_below(fault, logged, now)
+    found = (unplaced, is_there), (logged, is_below)
+    events = sum(float(rows["loss"]["events"] @ is_so) for rows, is_so in found)
+    is_beyond_chance = events > 1.5 and odds_against(events / max(probed, events), BACKGROUND, events) > CLEAR_ODDS
+    return is_beyond_chance and any((rows["at"][is_so] > now - RECENT_S).any() for rows, is_so in found)
