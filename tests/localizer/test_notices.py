@@ -145,6 +145,15 @@ def test_replies_that_seem_lost_at_the_hosts_as_a_leaf_dies_are_no_loss_at_the_l
     assert any(noticed) == is_lasting
 
 
+def test_a_standby_that_takes_over_has_forgotten_old_losses_at_hosts(bench) -> None:
+    bench.drop("host", 0.02, behind=TOR)
+    bench.probe(bench.to_hosts(TOR), seconds=2, rate=4000)
+    bench.drops.clear()
+    bench.probe(bench.to_hosts(TOR), seconds=20, rate=400)
+    for _ in bench.rounds(4):
+        assert not bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]]
+
+
 def test_so_it_is_every_time_with_few_probes(new_bench) -> None:
     for seed in range(6200000, 6200040):
         bench, is_noticed = new_bench(seed=seed), False

@@ -32,12 +32,19 @@ class LastHop(LastHopSource):
         self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
         # For each switch, by how many those losses exceed quiet loss: as they fade, and since they last did not.
         self._lately, self._excess = np.zeros((2, len(self._site.fabric)))
+        self._viewed_at = -math.inf
         self._leapt_at = np.full(len(self._site.fabric), -np.inf)  # when they last did so all at once
 
     def add(self, rows: np.ndarray) -> None:
         evidence, quiet = self._evidence, QUIET_SHARE * self._site.promise.loss
         _count_at_hosts(evidence.known, rows, evidence.mirrors.shares, quiet, self._at_hosts)
         self.ports.add(rows)
+
+    def review(self, now: float) -> None:
+        """A standby makes no views. Its sums must fade all the same, or it would take over with losses long past."""
+        self.ports.review(now)
+        if now - self._viewed_at > SILENT_S:
+            self._weigh(now)
 
     def _is_explained(self, nic: int) -> bool:
         evidence, tor = self._evidence, self._site.fabric.nic_switch[nic]
@@ -47,16 +54,19 @@ class LastHop(LastHopSource):
         return bool(is_proved or np.isfinite(evidence.policers.limits[REPLIES, tor]))
 
     def in_whole_rack(self, now: float) -> np.ndarray:
-        """For each switch, whether its hosts together lose more than quiet loss.
+        """For each switch, whether its hosts together lose more than quiet loss."""
+        seconds, self._viewed_at = min(now - self._viewed_at, SILENT_S), now
+        self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1] *= math.exp(-seconds / SILENT_S)
+        return self._weigh(now)
 
-        When a loud fault begins above it, the replies that lack its copy are told of at once, and
+    def _weigh(self, now: float) -> np.ndarray:
+        """When a loud fault begins above it, the replies that lack its copy are told of at once, and
         those that make up for them only at a second look. So a sudden excess must last."""
         places, seconds, self._faded_at = self._evidence.places, min(now - self._faded_at, SILENT_S), now
         self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
         news = self._beyond_quiet() - self._lately
         self._leapt_at[(news > EXCESS / 2) & (self._lately < EXCESS / 2)] = now
-        for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
-            counts *= math.exp(-seconds / SILENT_S)
+        self._at_hosts *= math.exp(-seconds / SILENT_S)
         is_lasting = now - self._leapt_at > SILENT_S
         self._at_hosts[: len(news)] /= np.maximum(is_lasting * self._beyond_quiet() / MOST_EXCESS, 1)[:, None]
         self._lately, if_due = self._beyond_quiet(), self._site.promise.loss * self._at_hosts[: len(news), 1]
