@@ -2,7 +2,7 @@
 
 An api node checks and builds only an excerpt round what differs from its last file, and the ledger stores only the difference.
 At 12,000 switches a changed host takes 0.7 s and under a kilobyte, where it took 6 s and 2.3 MB. Reading the file, and each node's tables, still cost by the fleet's size.
-A file that changes on the machines is applied by the first prober, so it restarts nothing either.
+A file that changes on the machines is applied by the first prober, so it restarts nothing either. Constant changes cost little at 1,200 switches, but too much at 12,000 on one machine.
 
 **The problem.** Larkfield changes a host every 2 s. [Live changes](live-topology.md) took 6 s each to apply, and would have archived 100 GB a day.
 
@@ -81,3 +81,21 @@ None of it came from the changes; whether a reading fell in that half second was
 The next run had 99.72%, against 99.16%. The racks do go unprobed for up to 0.45 s then, and for 0.4 to 0.8 s when a prober dies; that is so without changes too.
 
 One thing did come from the changes. A prober that restarts begins on the newest version, and took its racks before the others had fetched that, so its first rounds were not traced. It now rests until they have, for 5 s at most.
+
+## At 12,000 switches
+
+**The aim was missed:** alerts no later, and 99% of the untouched switches healthy. `drills/larkfield-changing.yaml` is 70 s of `larkfield`, with 37 changes, while a prober, an analyzer and a store are killed in turn.
+One commit, `83d62eaf`, ran it without and with the changes, alternately, on one machine of 32 cores. That machine's host was short of cores, by an amount that differed from run to run.
+
+| run | changes | seconds that its cores waited for the host | million probes a second | of 146 faults in 10 s | p50; p99 | false | healthy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | no | 505 | 12.5 | 146 | 3.1 s; 8.8 s | 0 | 62.3% |
+| 2 | yes | 1,650 | | | | | stopped at 200 s, with no record |
+| 3 | no | 542 | 11.9 | 145 | 3.2 s; 8.7 s | 0 | 62.6% |
+| 4 | yes | 607 | 10.3 | 140, and one never | 4.1 s; 13.8 s | 0 | 36.3% |
+| 5 | no | 128 | 23.5 | 146 | 2.2 s; 5.2 s | 0 | 99.6% |
+| 6 | yes | 259 | 14.4 | 145 | 3.3 s; 10.0 s | 0 | 54.9% |
+
+So the host cost much, but not all: run 6 waited half as long as runs 1 and 3, and did no better. It kept over 99.8% healthy until the prober's death at second 20, and lost that from the prober's return, when a successor was learning too.
+No 50 ms passed without probes. An `apply` took 2.2 and 2.8 s at the median, and the first 10 and 20 s. So the 37 took 112 and 126 s, and the changes really came only every 3 s or so. The probers took in 11 and 13 versions.
+[CHG6](bugs/CHG6.md) says what to try next.
