@@ -13,6 +13,9 @@ class Reach:
         graph, self._routing = site.graph, site.routing
         self._graph, self._prober, self._reached = graph, prober, reach_of(graph)
         self._is_whole = bool(self._reached.all())  # every prober reaches every switch
+        # For each node: no one prober's loopbacks can be relied on to cross all of its uplinks.
+        self._needs_all, up = np.zeros(len(graph.level), bool), np.flatnonzero(graph.peer < graph.owner)
+        self._needs_all[graph.owner[up[~self._reached.all(axis=0)[graph.peer[up]]]]] = True
         self._foreign_tops = np.flatnonzero(~self._reached[prober] & (graph.level == 0)).tolist()
 
     def avoiding_others(self, avoided: Avoided) -> Avoided:
@@ -23,11 +26,15 @@ class Reach:
 
     def share_out(self, rows: np.ndarray, is_mine: np.ndarray, senders: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Corrects, for each segment, whether this prober sends it and how many do. A loopback that some prober cannot
-        send is shared by all that can."""
+        send is shared by all that can; and so is one to a switch that they reach by different links."""
         if self._is_whole:
             return is_mine, senders
         can = np.asarray(self._reached[:, self._named_in(rows)].all(axis=1))
-        is_private = (rows["kind"] == SWITCHES) & (rows["span"] == 1) & ~can.all(axis=0)
+        is_private = (
+            (rows["kind"] == SWITCHES)
+            & (rows["span"] == 1)
+            & (~can.all(axis=0) | self._needs_all[self._named_in(rows)[0]])
+        )
         return np.where(is_private, can[self._prober], is_mine), np.where(is_private, can.sum(axis=0).clip(1), senders)
 
     def sendable(self, rows: np.ndarray, avoided: Avoided) -> np.ndarray:

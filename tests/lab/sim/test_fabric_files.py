@@ -96,6 +96,12 @@ def test_the_loss_of_a_prober_that_has_a_switch_to_itself_names_both_and_pages_n
     assert any("its NIC, its cable or svc2" in caveat for reading in record.coverage for caveat in reading.caveats)
 
 
+def test_a_spine_that_each_prober_reaches_by_another_link_is_tried_by_both() -> None:
+    loss = {"at": 1, "kind": "loss", "switch": "spine2", "rate": 0.001, "direction": "up", "stage": "egress"}
+    record = run_on("two-probers-each-under-own-leaf", 4, loss)
+    assert {(alert.switch, alert.peer) for alert in record.alerts} == {("spine2", None)}
+
+
 def test_a_dead_spine_is_named_though_no_loopback_may_take_another_probers_way_round_it() -> None:
     record = run_on("two-probers-each-under-own-leaf", 6, {"at": 2, "kind": "switch_down", "switch": "spine1"})
     assert {(alert.switch, alert.kind) for alert in record.alerts} == {("spine1", "down")}
