@@ -58,3 +58,20 @@ The four misses in the samples are all egress faults on a switch whose egress to
 The importer is a command that replaces the topology file, not a part of the nodes: they already reload a file, and a NetBox that is
 down or wrong then cannot reach them. It reads each interface's `connected_endpoints` rather than the cables, so that NetBox does the tracing.
 It has been tested against NetBox 4.7.3 with up to seven switches, and never with patch panels or at the size of a real site.
+
+## Six more sites
+
+They were written to be unlike the samples, and taken through `check`, `plan`, `mirror-config`, the lab's `preflight` and about 30 random faults in the simulator; two also through `up`.
+Between them they had MLAG with peer links and bundles, a bonded prober, borders below probers in racks, an empty pod, hosts on a spine, three probers, plain gear, and names with quotes, globs and accents.
+No sound switch was named.
+
+| what failed | now |
+| --- | --- |
+| A file from a spreadsheet was refused: YAML made numbers of `0102` and `1.10`, False of `no`, and a number in base 60 of a MAC without letters. MACs with dots or hyphens, and a lone address, were refused too | a topology's YAML is read as text, and those forms are accepted |
+| `check` warned every prober in a rack about the other pods | it no longer warns, since the sender keeps off such uplinks |
+| With a prober on one ToR of a pair, the peer link put the other ToR among the spines | that link counts for no level. Loopbacks test the other ToR |
+| A black hole at a spine below a prober's ToR was not paged | see [WIRE6](bugs/WIRE6.md) |
+| A page for an empty rack said that one server was affected, and `verify` asked for east-west probes there | neither does |
+| NetBox: a server with its address on a VLAN, a bridge or its loopback was left out. This was found by reading the importer | those are read. Tested against a stand-in only |
+
+Left as it is: where a prober sits on a pair of ToRs whose servers are bonded, both read `partial`, which is 20 to 30% of so small a site. A dead empty rack gets only a notice, which the lab's checks count as a missed page.

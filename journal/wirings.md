@@ -121,6 +121,8 @@ A border that ate 20% on the way up made 73% of the other switches `partial`.
 
 `tenth-production` on such gear, on real processes and 8 cores, once: all 50 faults that packets can decide were paged, p50 2.1 s and the slowest 5.3 s, with no false alert or notice. The ten between a ToR and its hosts
 each got `last_hop_loss` within 6.0 s. The drill still fails, since 13% of the sound switches read `partial`.
+A later run of the same drill paged 50 of 50, p50 1.7 s and the slowest 7.0 s, with nothing false and enough switches healthy; the ten notices took 5.5 s at most. It failed on one all-clear,
+which came 60.1 s after its fault, at a leaf with a second fault on one of its links.
 In a small cluster, 0.1% there reached a real Alertmanager as a warning after 3.1 s.
 
 ## Every switch in turn
@@ -136,5 +138,17 @@ In a small cluster, 0.1% there reached a real Alertmanager as a warning after 3.
 | `prober-under-leaf` | 6 of 6 | 2.3 | 83%: the prober's own ToR is `partial` |
 | `unlike-depth`, with racks of four hosts | 11 of 11 | 9.9 | 100% |
 | `probers-in-racks` | 19 of 20; the other is at unprobed hosts' ports | 7.8 | 90% |
+
+With empty racks and the hosts above the racks probed, `benchmarks/each_switch.py --seed 46000` ran all four ways. Every switch was healthy beforehand, and no sound one was named.
+
+| file | paged in time | slowest, s |
+| --- | --- | --- |
+| `empty-rack` | 26 of 26 | 5.5 |
+| `mlag-one-ip`, `one-uplink-missing`, `parallel-links`, `prober-under-leaf`, `two-ips-peer-link`, `two-nics-two-ips` | 144 of 144 | 7.3 |
+| `rail-with-spines` | 40 of 40 | 3.8 |
+| `two-probers-each-under-own-leaf` | 30 of 32; after the next change, on the same seeds, 32 | 8.0; 9.5 |
+
+One of those two came after 10.8 s. The other, at a spine on its way up, never came: one prober sent all of a trial's loopbacks, so they all crossed one uplink, whose far end could not be ruled out.
+A switch that the probers reach by different links is now tried by all of them. That mended the second; the first is within chance of the limit either way.
 
 At 12,000 switches, loading takes 8.9 s, against 8.2 before; and 15.7 s with every server bonded. With its probers in racks, 16 switches are left out, which are the borders; before, 408 were.
