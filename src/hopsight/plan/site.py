@@ -9,7 +9,6 @@ import numpy as np
 from hopsight.base.config import Alerting, Probing, Promise
 from hopsight.plan.rates import Rates, plan_rates
 from hopsight.plan.rounds import NICS, RACKS, Routing
-from hopsight.plan.shards import dealt_probers
 from hopsight.topology.cells import Cells, divide
 from hopsight.topology.fabric import TO_SWITCH, Fabric
 from hopsight.topology.graph import NONE, UPPER, Graph, build_graph
@@ -67,10 +66,6 @@ class Site:
         """A large fleet's follow-up rounds, shuffles and passes take so many times as long. Much of their cost is the
         same whatever their size (journal/one-machine.md)."""
         return 2 if self.rates.is_busy and len(self.cells) > 1 else 1
-
-    @cached_property
-    def dealt_probers(self) -> int:
-        return dealt_probers(len(self.fabric.prober_names), len(self.cells))
 
     @cached_property
     def rack_of(self) -> np.ndarray:

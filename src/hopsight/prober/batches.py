@@ -50,16 +50,8 @@ class Batch:
 
 class Batches:
     def __init__(
-        self,
-        prober: int,
-        peers: Peers,
-        ledger_client: LedgerClient,
-        follow_up_capacity: int,
-        counters: Counter[str],
-        dealt: int = 0,
+        self, prober: int, peers: Peers, ledger_client: LedgerClient, follow_up_capacity: int, counters: Counter[str]
     ) -> None:
-        """`dealt` is as for `shards.ranking`."""
-        self._owners = partial(owners, dealt=dealt)
         self._prober, self._peers, self._ledger_client, self._counters = prober, peers, ledger_client, counters
         self.follow_up_capacity = follow_up_capacity
         self._committed: list[Batch] = []
@@ -98,7 +90,7 @@ class Batches:
         """Only when `ready`. `then` is called if the ledger takes it."""
         assert self._next_id is not None
         live = self._peers.live(ANALYZER)
-        batch = Batch(self._next_id, capacity, now, live, self._owners(live, self._prober, self._next_id))
+        batch = Batch(self._next_id, capacity, now, live, owners(live, self._prober, self._next_id))
         self._asking, self._next_id = True, batch.id + MAX_BATCH
         if epoch_of(self._next_id) != epoch_of(batch.id):
             self._next_id, self._used_up = None, epoch_of(batch.id)
@@ -148,7 +140,7 @@ class Batches:
             batch
             for batch in self._for_follow_up
             if batch.has_room(1, now)
-            and (batch.analyzers == live or batch.owners[0] == self._owners(live, self._prober, batch.id)[0])
+            and (batch.analyzers == live or batch.owners[0] == owners(live, self._prober, batch.id)[0])
         ]
         newest = self._for_follow_up[-1] if self._for_follow_up else None
         if (
@@ -168,7 +160,7 @@ class Batches:
         for batch in [batch for batch in self._committed if now >= batch.over_at]:
             self._committed.remove(batch)
             report, live = Report(batch.id, [sum_up(sent) for sent in batch.rounds], False), self._peers.live(ANALYZER)
-            heirs = batch.owners + (self._owners(live, self._prober, batch.id) if live else [])
+            heirs = batch.owners + (owners(live, self._prober, batch.id) if live else [])
             for rank, owner in enumerate([owner for owner in dict.fromkeys(heirs) if owner in live][:2]):
                 self._peers.send(ANALYZER, owner, report._replace(standby=rank > 0))
         self._report_at = min([now + OPEN_S, *(batch.over_at for batch in self._committed)])
