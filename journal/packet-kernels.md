@@ -95,7 +95,7 @@ Three seeded simulations sent the same bytes at the same times. `--check` found 
 
 **`tenth` fails on veths.** The lab has one worker for each prober there, which forwards about 300,000 probes a second, and each prober plans over five times that.
 One run, on only three cores, paged 4 of 60 faults in time and none falsely. The lab's own sockets dropped 6.6 million packets. Of the 293,050 sampled probes that it never saw, 22 read `network_timeout`
-and the rest `insufficient_evidence`. The check counts those 22 as invented. Most likely they did leave the prober and died in the lab's socket; they were not traced one by one.
+and the rest `insufficient_evidence`. The check counts those 22 as invented. Most likely they did leave the prober and died in the lab's socket; they were not traced one by one ([LAB1](bugs/LAB1.md)).
 
 ## A small fabric
 

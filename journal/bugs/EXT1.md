@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_details_by_experiments.py::test_an_alert_comes_to_say_all_that_is_true_and_never_more[parts]`
+- **Test:** `tests/lab/sim/test_details.py::test_an_alert_comes_to_say_all_that_is_true_and_never_more[parts]`, which now holds the remaining decider to this case
 
 **How it showed.** A leaf's link and a server's cable each lose 2%. At a563796c, with the run made longer, the cable was paged 3.3 s after the link, and its direction came 1.6 s later.
 The link's direction came 4.5 s after its page. All that was said was true, but the test allows five seconds for all of it. It passed when it was written.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/topology/test_reload.py::test_an_alert_stays_open_when_its_tors_hosts_are_taken_out_of_the_topology`
+- **Test:** `tests/topology/test_reload.py::test_an_alert_stays_open_when_the_topology_puts_its_tor_where_it_is_not_probed`. An empty rack is now probed, so it leaves the ToR out in another way
 - **Found by:** a tester of the core
 
 **How it showed.** The ToR still lost 1%, and the note said that the topology no longer had it.

@@ -1,0 +1,19 @@
+# LAB1: `tenth` fails on veths, where the lab drops probes that it then has no record of
+
+- **State:** open
+- **Kind:** other
+- **Test:** none; `hopsight drill drills/tenth.yaml --wire veth`, as root
+
+**How it showed.** In [one run on three cores](../packet-kernels.md#veths), 4 of 60 faults were paged in time, and none falsely. The lab's sockets dropped 6.6 million packets.
+Of the 293,050 sampled probes that the lab never saw, 22 read `network_timeout`. The judge calls those invented, since a probe that never left can only be `insufficient_evidence`.
+
+**Cause, by reading.** The record was not kept, so the 22 were not traced one by one.
+
+1. On veths the lab has one worker for each prober, which forwards under a fifth of what that prober plans. Its packet ring fills, and the kernel drops the rest frame by frame.
+2. Those probes have left the prober, whose sends succeed. The lab only counts them, as `overflows`. They get no row in its ground truth, so the checks take them as never sent.
+3. Such a probe has no copy. `analyzer/verdict.py` then gives a definite outcome in only one case: the prober dropped nothing and was not held up, and either the probes on both sides of the run
+   left a trace, or some run of the round lost probes one by one. A ring that is full for a moment can give either pattern. A long overflow holds the prober up, which would explain why the others were undecided.
+
+If so, the 22 were lost between the prober and its first switch, and `network_timeout` is true of them. The checks accept it for the lab's own `prober_loss`, which does leave a row.
+
+**What would mend it.** Several lab workers for each veth, so that nothing overflows. The check should stay as it is. No fix was tried.
