@@ -47,7 +47,7 @@ def check_out(commit: str, folder: Path) -> Path:
     """Returns the folder to import that commit's `hopsight` from. Its compiled code is kept for the next time."""
     source = folder / short_hash(commit)
     with tarfile.open(fileobj=BytesIO(_git("archive", f"{commit}:src"))) as archive:
-        archive.extractall(source, filter="data")
+        archive.extractall(source)  # our own code, which is then run. Before 3.11.4 there is no `filter`
     simulator = source / "hopsight_lab/sim"
     if not simulator.exists():
         print(f"{commit} has another layout, so it runs with its own lab and checks", file=sys.stderr)
