@@ -2,7 +2,7 @@
 
 Each test and checker that changed between `e90436e4` and `47bb90b4` was read by someone who wrote none of the changes, as were some earlier ones.
 Five had become weaker, and all five were mended. The rest are as strict, or follow a change of design that is named below.
-This was reading only: no test was run against code with its fix taken out.
+This was reading only: no test was run against code with its fix taken out. [Another reader](#since-2a57ba4d) did the same for the changes since `2a57ba4d`.
 
 ## Weaker
 
@@ -43,3 +43,33 @@ The new test of a repair in `test_night_shift` asks `verify` up to five times wh
 | `prober_loss` at a prober's only switch | true if its words name that switch too, which the checker does not read |
 | a bundle's rate, between one member's and the mean | true to the manual, but wider than P18's factor of 4; the list of promises says so |
 | a bond's two NICs share their count of probes | true: the wire shows only the address. It cannot show that one cable is neglected |
+
+## Since 2a57ba4d
+
+No test of today's core that passed has another seed or limit, or has become an expected failure. No checker has a new excuse.
+
+| what changed | verdict |
+| --- | --- |
+| `test_ledger`, the watch that missed an event | as strict: the event is now sure to have been missed |
+| `test_quota`, brief seals | as strict: the same 2.5 MB, limits and assertions. It no longer shows that values of 0.5 MB count twice for a moment |
+| `test_stale_reads` | as strict: it carries the stores' bytes itself, and holds back the same ones |
+| `test_warnings`, restarted localizers | stricter: it reads what Alertmanager is sent, where it asked one predicate. It was an expected failure |
+| `test_flapping_last_hop` ([N544](bugs/N544.md)) | rightly replaced. It demanded a page, and was an expected failure. The same bytes are shown for its first three spells, on a fabric without noise |
+| `checks/load`, `checks/outcomes` | they know the NICs above the racks, and hold those to `nic_cap` too |
+| `test_left_out`, `test_check`, `test_port_numbers`, `test_fabric_files`, `test_gear` | they follow the design: empty racks and hosts above the racks are probed, more spellings are read, and a warning went with its cause. Each still has a part that is left out, or a mistake that is refused |
+| `test_reload`, a ToR whose hosts leave the file | it now has a ToR that is left out. **Its old case has no test.** That held by hand: the alert stayed open for the 52 s in which the rack was empty |
+| `test_on_linux`, a pair of ToRs | it asserts more. Two of its three servers are now bonded, so a pair with no bond is not run on Linux |
+| `test_above_the_pods` | one test went, whose stricter twin passes |
+| `test_evidence`, `test_bounded_work`, `test_what_is_said`, `test_large_probes`, `test_changing_topology`, `test_warm_up`, `test_process`, `conftest` | only how they reach the code, or more assertions |
+
+**The deleted decider's simulations** were first deleted with it. Run on today's core, 31 of their 37 cases passed. The other six:
+
+| case | now |
+| --- | --- |
+| a second class begins to lose | a wrong answer: the alert went on naming one class. Mended ([TRU7](bugs/TRU7.md)) |
+| a ToR dies during a restart; a black hole for replies without IP-in-IP | expected failures ([CORE1](bugs/CORE1.md), [CORE2](bugs/CORE2.md)). The other decider passed the first |
+| a ToR that drops everything | due in the promised 10 s, where that decider was held to 5. It took 6.1 |
+| east-west loss on a chip's only link | may be named as its switch within those 5 s |
+| few marked probes at a lightly congested ToR | dropped: it was that design's own. Today's core sends 18,000 a second there, against its limit of 4,000. The page is still checked |
+
+Eleven of the 31 were not kept: five of stopped switches, four of notices, the census alone, and the warning for 0.01%. Their subjects have other tests.
