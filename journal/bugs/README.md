@@ -56,7 +56,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (630)
+## Fixed (631)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -646,6 +646,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [TRU8](TRU8.md) | A congested spine that polices IP-in-IP is paged for 97% loss | wrong answer | `localizer/test_overrun_policer.py` |
 | [TRU9](TRU9.md) | East-west loss is said to be on the way up, beside a lossy neighbour | wrong answer | `localizer/test_shown_details.py` |
 | [TRU10](TRU10.md) | A localizer that takes over gives a `last_hop_loss` notice for a fault long past | wrong answer | `localizer/test_notices.py` |
+| [TRU11](TRU11.md) | Below a dead switch, a sound host's port gets a `last_hop_loss` notice | wrong answer | `localizer/test_notices.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |

@@ -5,6 +5,7 @@ import pytest
 
 from hopsight.base.records import Wait
 from hopsight.cluster import messages
+from hopsight.localizer.coverage.notices.ports import PortLoss
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
@@ -307,3 +308,14 @@ def test_probes_that_are_too_large_to_copy_do_not_make_a_dead_switch_seem_off(be
         bench.send(routes, 100, run=2)
         found |= noticed(bench)
     assert (("out_of_service", spine) in found) == is_off
+
+
+@pytest.mark.parametrize("is_leaf_dead", [False, True])
+def test_replies_that_a_dead_leaf_takes_uncopied_do_not_count_against_their_hosts_ports(new_bench, is_leaf_dead):
+    bench, dead = new_bench(mirror_egress=False, erspan=1), np.zeros(1, FAULT)[0]
+    dead["rate"], bench.missing[TOR], ports = is_leaf_dead, 0.1, PortLoss(bench.evidence, bench.now)
+    bench.evidence.known.set(bench.number["leaf-1-0"], dead)
+    bench.drop("leaf-1-0", 1, behind=TOR, eats_copy=True)
+    bench.probe(bench.to_hosts(TOR), seconds=1, rate=2000, run=1)
+    ports.add(bench.evidence.log.since(0))
+    assert ports._new.any() != is_leaf_dead

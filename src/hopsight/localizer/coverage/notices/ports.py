@@ -6,8 +6,10 @@ from hopsight.base.jit import hot
 from hopsight.cluster.messages import SLOW_HOST, TAIL, UNMARKED
 from hopsight.localizer.coverage.notices.port_test import PORT_RATE, PortTest
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.losses import HOST, is_placed
 from hopsight.localizer.evidence.places import LEAVING, PROBES, WAY
+from hopsight.localizer.tuning import LOUD
 from hopsight.plan.rounds import NICS, SEGMENT, segment
 from hopsight.topology.graph import DOWN
 
@@ -18,7 +20,7 @@ class PortLoss(PortTest):
         self._evidence = evidence
 
     def add(self, rows: np.ndarray) -> None:
-        _count(rows, self._new, self._slow_at)
+        _count(self._evidence.known, rows, self._new, self._slow_at)
 
     def streams(self) -> np.ndarray:
         """Marked probes, as SEGMENT, for the ports that are to be followed."""
@@ -33,11 +35,13 @@ class PortLoss(PortTest):
 
 
 @hot
-def _count(rows, new, slow_at):
-    """Not those that copies show to have been lost elsewhere, nor the ends of runs, which a host's policer takes."""
+def _count(known, rows, new, slow_at):
+    """Not those that copies show to have been lost elsewhere, nor the ends of runs, which a host's policer takes. Nor
+    replies that a known loud fault further on would often take, and leave with no copy."""
     for row in rows:
         loss = row["loss"]
         is_here = not is_placed(row) or row["path"][row["seen_at"]]["weights"][HOST] == 1
+        is_here = is_here and not (is_placed(row) and unnamed_rate(known, row) > LOUD)
         if loss["nic"] >= 0 and loss["flags"] >= SLOW_HOST:
             slow_at[loss["nic"]] = row["at"]
         elif loss["nic"] >= 0 and not loss["flags"] & TAIL and is_here:
