@@ -79,7 +79,9 @@ def test_what_is_excluded_is_unobserved_and_a_host_is_not_vouched_for(desk, clie
     pod_1 = [name for name in desk.fabric.names if name.startswith(("tor-1", "leaf-1"))]
     desk.until(lambda: sorted(client.coverage().unobserved) == sorted([*pod_1, "tor-0-3"]), 2)
     assert client.status().ready and client.switch("leaf-1-0").reason == "excluded"
-    pages = [httpx.get(f"http://{desk.addresses[0]}/console/host?name=host-0-1-{n}").json() for n in (0, 1)]
+    urls = [f"http://{desk.addresses[0]}/console/host?name=host-0-1-{n}" for n in (0, 1)]
+    desk.until(lambda: httpx.get(urls[1]).json()["verdict"] == "clear", 60)  # none is for 10 s after an earlier pause
+    pages = [httpx.get(url).json() for url in urls]
     assert [page["verdict"] for page in pages] == ["unknown", "clear"]
     assert "The host host-0-1-0 is excluded, by ada." in pages[0]["answer"]
     assert [rule.name for rule in ask(client, "lift", pods=["pod-0"], racks=["tor-0-3"]).rules] == [
