@@ -24,6 +24,7 @@ cell pays for all that is above the pods. So the default is 2,000, and the two `
 | 58,400 | 39 | 16.83 | **0.86** | 116 of 116 | 98.6% |
 
 In the largest, a cell of pods takes 0.36 of a core, against 0.28. But the nine above the pods take 0.59 to 0.86, so the busiest cell does grow with the fleet.
+At b13a591c the busiest took 0.26, 0.23 and 0.49, in one run each. That is 1.9 times, where the aim was 1.5. [On real processes](million.md) the borders' took 0.9.
 
 `tests/localizer/test_cell.py` counts a pod cell's work in fleets of 24 and 192 pods. Some work still grows with the fleet: a cell of spines has a link
 to every pod, an analyzer folds every mirror's health, a prober opens a round for every rack, and every node sends heartbeats to every other.

@@ -1,8 +1,83 @@
 # A million NICs
 
+`million` ran on 42 machines of 8 cores, with one lost at peak. Four runs paged 294 to 300 of 300 faults in time, with no false alert. **None passed.**
+16 to 20% of sound switches read `partial`, outcomes were late in three, and a probe cost about 1.45 times Larkfield's cores, where the aim was 1.15.
+The network was not the limit. Two costs that grew with the fleet were bounded; sharing batches evenly showed no sure gain, and was not kept.
+
 ## The question for separate machines
 
 `million` has 58,400 switches and needs five times Larkfield's probes, which fill 32 cores. Does anything that goes with the square of the nodes give way there:
 the shuffle among analyzers, heartbeats, or the evidence that the nine cells above the pods get from all? No smaller cluster has those costs.
 A prober sends at most 5 million probes a second, and with its analyzer, two localizers and its share of the lab it takes five to six cores. So the smallest
 cluster has 40 edges of 8 cores, a machine for the stores and one for the API.
+
+## The runs
+
+Virtual machines (AMD EPYC), joined by tunnels that use their cores. Probes and copies went by shared rings. Their hosts withheld 0 to 50% of their time, a few of them over 20% in every run,
+so **no difference between two rows is sure.** All had the drill's own seed, 40 probers, 40 analyzers and 80 localizers for 39 cells. Besides the drill's two kills, `prober-1` was killed with
+`analyzer-1` at second 50, so all of that machine's nodes were gone for 10 s. Fewer machines were not tried.
+
+| run, and what it had | in time | p50, p99, worst s | `partial` | sampled outcomes | million probes a second | system cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1: all three stores on one machine; each prober's own lots (below) | 299 | 3.1, 8.0, 18.3 | 18%, and 13% `unobserved` | **28% not read by the end; up to 102 s** | 149 | 98 |
+| 2: the stores apart; fewer analyzers give batches up; batches shared evenly | 300 | 2.7, 7.9, 8.8 | 16% | all within 7.8 s | 156 | 98 |
+| 3: own lots again; shorter pages of outcomes; nodes run before the lab | 294 | 2.6, 11.3, 12.4 | 18% | 1.8% late, up to 13.6 s | 151 | 99 |
+| 4: the same, with lots drawn as they always were, **which is what was kept** | 298 | 2.7, 9.9, 19.4 | 20% | **43% late, up to 29 s** | 150 | 98 |
+
+These are by the acceptance checks. In no run was an alert false, imprecise, lost, out of order or open too long, a faulty switch called healthy, or an outcome repeated or changed. Runs 1 and 4 lacked a reading of coverage for 3 to 4 s.
+Three things limit what the records show:
+
+- The lab began the 130 conditions of second 0 up to 1.5 s late, and ended those of the last second up to 2.8 s late (in run 2). So `events_ran` fails in each. Run 2's other events began within 0.2 s.
+- Run 1 recorded for 154 s, not 150, and the checker refused it. Its row is from a copy of the checker without those two conditions on the record's length.
+- The 170 million unsampled probes to servers that are off were counted, and left out of the ground truth, so that it fitted one machine. So `conditions_bit` fails for that one event.
+
+An edge used 4 to 5 cores and 5 to 7 GB, and sent 30 to 48 MB/s: 0.7 of a core for its analyzer, 0.9 for its prober and 1.2 for the lab. Most localizers took 0.2 to 0.4, those of the spines 0.5 to 0.7, and that of the borders 0.88 to 0.96.
+
+`larkfield-production` then ran on the same machines with run 4's code, four at once, each judged on its whole record. **None passed.** None had a false alert or a late outcome.
+
+| edges; seed | in time | p50, p99, worst s | `partial` | million probes a second | system cores | busiest localizer |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8; 4101 | 296 | 2.6, 10.0, 21.7 | 5.5% | 35.8 | 17.2 | 0.50 |
+| 8; 4102 | 297 | 2.4, 9.5, 14.5 | 8.2% | 36.2 | 16.1 | 0.42 |
+| 8; 4103 | 298 | 2.4, 7.7, never | 2.0% | 37.8 | 15.9 | 0.38 |
+| 10; 4104 | 300, but [two alerts stayed open](bugs/N966.md) | 2.4, 7.6, 9.6 | 2.4% | 41.2 | 19.3 | 0.44 |
+
+So a million probes a second take 0.42 to 0.48 cores at Larkfield, and 0.63 to 0.66 at five times its size.
+
+## What gave way
+
+**Coverage** ([MIL1](bugs/MIL1.md)). In one look at each of runs 2 and 3, nearly nine in ten `partial` ToRs had `too_few_probes`, and belonged to nine probers. A pace under about 67% turns all of a
+prober's racks `partial`, and many probers were waiting for a core. Forty probers have no slack: `hopsight plan` would ask for 55. Besides, all 16 borders read `loss_not_located` in every look, which was not traced.
+And whenever any one capture is 0.3 s behind, all 58,400 switches turn `partial` for some seconds. Among 40 analyzers that happens more often than among 6.
+
+**The feed of outcomes** ([MIL2](bugs/MIL2.md)). In runs 3 and 4 the analyzers wrote their 120 seals a second throughout, and the one reader fell behind. One api process decodes every seal, and the views of 39 cells with 9,000 notices.
+A page of a sample could hold 1,024 seals, while a client waits one second and then asks again. In run 1 the reader got nothing for up to 25 s at a time, which fits that.
+A page now ends after 3 million lost probes. The reader then caught up each time, but run 2 was in time without it, so no gain is proved.
+
+**A slow ledger was made slower.** In run 1 the stores' machine lost half its time, and batches became overdue. All but two analyzers had the same deadline for giving one up, so all read it at once: 164 a second, beside 44 seals.
+From the fifth on, each now waits 0.6 s longer than the last. A test shows that by itself. The later runs gave up 19 to 25 batches each, against 24,500, but their stores were also apart.
+
+**The lab.** Each event's start or end walked all 2.6 million links. It now touches its own. And a share of the lab spaced its copies as if it sent to every analyzer, which with 40 would have held each for 107 ms. It now counts those that it sends to,
+so on separate machines a copy waits 8 ms, where 8 edges had 21.
+
+## A wrong guess: that drawing lots would swamp an analyzer
+
+A batch's owner is drawn by lot, so among 40 analyzers one should have four times its share at any moment, and every look waits for the slowest. Also there are only 1,024 shards, so probers 0, 16 and 32 draw alike.
+That was the only fixed limit that the fleet passed: no number, message or request to etcd overflowed.
+
+| way | readings in which a capture was behind | |
+| --- | --- | --- |
+| 1,024 shards | 5 of 139 | kept |
+| each prober its own lots | 12 of 138; 5 of 147 | |
+| shared evenly | 4 of 149 | its run was the best, but it is one run; and a lost analyzer moves 2.3 probers' batches, not one's. The code is in ab700573 |
+
+## Building the fabric
+
+| | before | after |
+| --- | --- | --- |
+| loading the 81 MB topology file, in CPU-seconds; one run each, side by side | 44 | 20 |
+| builds on one edge before its nodes start | the lab's, and then one in each process, of 1.4 GB | the lab's, and beside it one for all |
+| an analyzer's tables for 39 cells | 6.5 s | 4.9 s |
+| dividing its mirrors' health among them, twice a second | 9 ms | 1.4 ms |
+
+The garbage collector took 12 s of the 44, and a search of each switch's ports for each of its ports about 5. A process reads the built fabric in 0.2 s. Give `hopsight fleet plan` a `--starts-in` of 90 or more.

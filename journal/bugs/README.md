@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (48)
+## Open, or partly fixed (51)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -55,6 +55,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
+| [MIL1](MIL1.md) | At a million NICs, a fifth of sound switches read partial | other | none yet |
+| [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind | late or missed | none yet |
+| [CELL5](CELL5.md) | While owners keep failing at full size, a false all-clear and weak evidence | wrong answer | none yet |
 
 ## Fixed (631)
 

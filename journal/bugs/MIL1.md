@@ -1,0 +1,9 @@
+# MIL1: At a million NICs, a fifth of sound switches read partial
+
+- **State:** open
+- **Kind:** other
+- **Test:** none yet
+
+**How it showed.** In all four runs of `million` on 42 machines, 16 to 20% of undisturbed switches read `partial`, where 5% is allowed. So did the borders. [The runs](../million.md).
+
+**Cause.** Most were the racks of probers that were short of CPU. Why all 16 borders read `loss_not_located` was not traced.
