@@ -96,7 +96,7 @@ Few runs finished, since a run with many cells takes twice the CPU.
 
 So cells are worse, and in all three `production` runs too few sound switches read healthy, most often borders. One run was looked into: see [the bug](bugs/CELL1.md).
 
-Later, after the fixes for the outside audit, other seeds still showed that. In `production` one cell paged 58 of 64 faults in time, and `cells-1` 54 (seeds 9400003-5). In three runs of `failures` both paged all 15 or 16 that were due, and cells
+Later, other seeds still showed that. In `production` one cell paged 58 of 64 faults in time, and `cells-1` 54 (seeds 9400003-5). In three runs of `failures` both paged all 15 or 16 that were due, and cells
 failed `healthy_when_quiet` once more. In six of `innocent` cells had one more late notice; seed 9400004 had the same false page with and without them.
 
 ## Owners that fail, at full size
@@ -108,12 +108,12 @@ One of six analyzers' machines fails for 6 s in every 19. A virtual machine of 3
 
 | commit; seed | the pod's owner killed, paused, cut: s | the spine's | in time, of 249 | p50, p99, worst s | also failed |
 | --- | --- | --- | --- | --- | --- |
-| b13a591c; 4001 | 5.0, 4.3, 4.8 | 2.1, 8.3, 3.4 | 243 | 4.4, 13.1, 20.3 | [a faulty spine read healthy](bugs/CELL5.md); the lab began three events late |
+| b13a591c; 4001 | 5.0, 4.3, 4.8 | 2.1, 8.3, 3.4 | 243 | 4.4, 13.1, 20.3 | [a false all-clear](bugs/CELL5.md); the lab began three events late |
 | b13a591c; 4002 | 6.3, 3.4, 2.9 | 3.7, 4.3, 3.2 | 244 | 4.0, 11.2, never | |
 | b13a591c; 4003 | 4.3, 2.8, 4.7 | 3.1, 5.4, 3.8 | 244 | 3.9, 12.4, 14.3 | one alert [open too long](bugs/N966.md) |
 | 185706a1; 4001 | 3.0, 3.5, 3.7 | 2.4, 6.1, 6.7 | 243 | 4.1, 14.0, 17.0 | [only one of an alert's three probes bore it out](bugs/CELL5.md) |
 | 185706a1; 4002 | 3.1, 3.4, 3.4 | 3.1, 4.0, 3.1 | 243 | 3.9, 12.9, never | |
 | 185706a1; 4003 | 2.6, 4.5, 3.6 | 2.7, 3.8, 3.2 | 243 | 3.7, 15.8, never | four alerts open too long |
 
-The machine was full, and sent only 23 to 25 million probes a second. Of each run's four slowest faults, ten of 24 were outages of 2 ms. The four alerts that are known to have stayed open were of faults that ended in or just around the pause at second 31.
+The machine was full, and sent only 23 to 25 million probes a second. Of each run's four slowest faults, 12 of 24 were outages of 2 ms. The four alerts that are known to have stayed open were of faults that ended in or just around the pause at second 31.
 On `tenth-production` with cells of 600 switches and eight cores, one run passed: 66 of 66, the six under a failure in 1.0 to 2.7 s.

@@ -29,7 +29,7 @@ At 12,000 switches that relay [hung](bugs/OUT12.md): it had two threads for each
 | --- | --- | --- |
 | threads in the runner | 48 µs | on one core they do not fight for the interpreter's lock; in a full-size drill they took 1.5 cores |
 | asyncio | 39 µs | |
-| **uvloop** | 31 µs | a cut means exactly what it did |
+| **uvloop** | 31 µs | a cut means what it did. In a full-size drill it takes 0.6 of a core, of 32 |
 | firewall rules in a network namespace | not built | free, but needs root, so a second mechanism would remain for everyone else |
 | filters on the nodes' own sockets, through `pidfd_getfd` | not built | a listener cannot tell a cut node's new call from any other |
 

@@ -24,10 +24,10 @@ so **no difference between two rows is sure.** All had the drill's own seed, 40 
 | 3: own lots again; shorter pages of outcomes; nodes run before the lab | 294 | 2.6, 11.3, 12.4 | 18% | 1.8% late, up to 13.6 s | 151 | 99 |
 | 4: the same, with lots drawn as they always were, **which is what was kept** | 298 | 2.7, 9.9, 19.4 | 20% | **43% late, up to 29 s** | 150 | 98 |
 
-These are by the acceptance checks. In no run was an alert false, imprecise, lost, out of order or open too long, a faulty switch called healthy, or an outcome repeated or changed. Runs 1 and 4 lacked a reading of coverage for 3 to 4 s.
+These are by the acceptance checks. In no run was an alert false, imprecise, lost, out of order or open too long, an all-clear false, or an outcome repeated or changed. Runs 1 and 4 lacked a reading of coverage for 3 to 4 s.
 Three things limit what the records show:
 
-- The lab began the 130 conditions of second 0 up to 1.5 s late, and ended those of the last second up to 2.8 s late (in run 2). So `events_ran` fails in each. Run 2's other events began within 0.2 s.
+- The lab began the conditions of second 0 up to 1.5 s late, and ended those of the last second up to 2.8 s late (in run 2). So `events_ran` fails in each. Run 2's other events began within 0.2 s.
 - Run 1 recorded for 154 s, not 150, and the checker refused it. Its row is from a copy of the checker without those two conditions on the record's length.
 - The 170 million unsampled probes to servers that are off were counted, and left out of the ground truth, so that it fitted one machine. So `conditions_bit` fails for that one event.
 
@@ -47,7 +47,7 @@ So a million probes a second take 0.42 to 0.48 cores at Larkfield, and 0.63 to 0
 ## What gave way
 
 **Coverage** ([MIL1](bugs/MIL1.md)). In one look at each of runs 2 and 3, nearly nine in ten `partial` ToRs had `too_few_probes`, and belonged to nine probers. A pace under about 67% turns all of a
-prober's racks `partial`, and many probers were waiting for a core. Forty probers have no slack: `hopsight plan` would ask for 55. Besides, all 16 borders read `loss_not_located` in every look, which was not traced.
+prober's racks `partial`, and many probers were waiting for a core. Forty probers have no slack: `hopsight plan` asks for 11 at Larkfield, so about 55 here. Besides, all 16 borders read `loss_not_located` in every look, which was not traced.
 And whenever any one capture is 0.3 s behind, all 58,400 switches turn `partial` for some seconds. Among 40 analyzers that happens more often than among 6.
 
 **The feed of outcomes** ([MIL2](bugs/MIL2.md)). In runs 3 and 4 the analyzers wrote their 120 seals a second throughout, and the one reader fell behind. One api process decodes every seal, and the views of 39 cells with 9,000 notices.
