@@ -59,7 +59,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind | late or missed | none yet |
 | [CELL5](CELL5.md) | While owners keep failing at full size, a false all-clear and weak evidence | wrong answer | none yet |
 
-## Fixed (631)
+## Fixed (632)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -650,6 +650,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [TRU9](TRU9.md) | East-west loss is said to be on the way up, beside a lossy neighbour | wrong answer | `localizer/test_shown_details.py` |
 | [TRU10](TRU10.md) | A localizer that takes over gives a `last_hop_loss` notice for a fault long past | wrong answer | `localizer/test_notices.py` |
 | [TRU11](TRU11.md) | Below a dead switch, a sound host's port gets a `last_hop_loss` notice | wrong answer | `localizer/test_notices.py` |
+| [TRU12](TRU12.md) | Silent hosts are called off while their ToR's copies come late | wrong answer | `localizer/test_notices.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
@@ -695,7 +696,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X11](X11.md) | A line chip that drops everything one way, with its copies, is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
 
-## Shown to be no bug, or gone with their code (6)
+## Shown to be no bug (6)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |

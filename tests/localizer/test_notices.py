@@ -319,3 +319,17 @@ def test_replies_that_a_dead_leaf_takes_uncopied_do_not_count_against_their_host
     bench.probe(bench.to_hosts(TOR), seconds=1, rate=2000, run=1)
     ports.add(bench.evidence.log.since(0))
     assert ports._new.any() != is_leaf_dead
+
+
+@pytest.mark.parametrize(("undelivered", "is_off"), [(1, True), (6, False)])
+def test_a_silent_host_is_not_called_off_while_its_neighbours_egress_copies_are_missing_too(
+    new_bench, undelivered: int, is_off: bool
+) -> None:
+    bench, found = new_bench(hosts_per_tor=8), set()
+    nics, tallies = first_nic(bench) + np.arange(8), bench.evidence.mirrors.tallies[bench.number[TOR]]
+    for _ in bench.rounds(6):
+        report(bench, tuple(nics))
+        tallies[[messages.DELIVERED, messages.UNDELIVERED]] += 8 - undelivered, undelivered
+        bench.evidence.links.table["passed_at"][bench.site.graph.nic_port[nics[1:]]] = bench.now
+        found |= noticed(bench)
+    assert (("hosts_off", TOR) in found) == is_off

@@ -8,7 +8,7 @@ import numpy as np
 from hopsight.localizer.coverage.notices.check import STEADY_S, Finding
 from hopsight.localizer.coverage.notices.spans import spans
 from hopsight.localizer.evidence.baseline import Baselines
-from hopsight.localizer.tuning import ACTIVE_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, COPY_MARGIN, SILENT_S
 from hopsight.plan.site import Site
 from hopsight.prober.losses import LOOPBACKS_MS, SENT, SLOW_MS, TO_SLOW
 from hopsight.topology.fabric import EGRESS_NONE, Fabric
@@ -128,6 +128,9 @@ class Hosts:
         sizes = np.diff(fabric.rack_start)[tors - fabric.first_tor]
         are_most = 2 * np.bincount(tors)[tors] > sizes + 1  # so many do not stall twice running by chance
         is_off = is_probed & has_egress & ~is_reached & (undelivered > 2 * np.bincount(tors, ~is_reached)[tors])
+        # If far more probes lack that copy than those ports were sent, the mirror is missing or delaying it.
+        unreached_share = np.bincount(tors, ~is_reached)[tors] / np.bincount(tors)[tors]
+        is_off &= undelivered < COPY_MARGIN * unreached_share * (delivered + undelivered)
         is_silent = is_probed & is_sure & (~has_egress | (is_reached & (self._off_at[nics] < now - WAKING_S)))
         self._off_at[nics[is_off]] = now
         self._note_other_ports(nics, now)
