@@ -84,3 +84,26 @@ Sixteen runs had a late notice, and 31 too few switches that read healthy.
 **What the causes had in common.** Three came from judging old evidence by what is known now: a fault that had lapsed (CELL2), links that still read as dead (N998), a count from before the fault (N990).
 Three came from a wider fault winning only because it is cheaper to suppose (N4, N981, [N991](bugs/N991.md)); an alert now widens only by losses that lie off what it names.
 Two came from loopbacks that shrink on their way (N993, N994). None of the tests that had become expected failures was traced to a changed rule; no commit was bisected.
+
+## The sweep from 9100000
+
+At 376c569a, 88 runs. **It does not meet issue 39:** three runs said something false, and there was time for only 16 of its 40 `production` runs.
+
+| job | runs | faults due | in time | at 5743450, on other seeds |
+| --- | --- | --- | --- | --- |
+| `production` | 16 | 259 | 92.7% | 87.0% |
+| `real-gear` | 16 | 249 | 91.6% | 89.5% |
+| `beside-loud` | 16 | 16 | 100% | 93.8% |
+| `flickering-mirrors` | 16 | | | |
+| `innocent` | 24 | | | |
+
+| seed | what was wrong | bug | replayed with its mend |
+| --- | --- | --- | --- |
+| `innocent:9100013` | four sound switches were paged | [TRU13](bugs/TRU13.md) | **not mended** |
+| `innocent:9100014` | a false `hosts_off` | [TRU12](bugs/TRU12.md) | right |
+| `beside-loud:9100011` | a false `last_hop_loss` | [TRU11](bugs/TRU11.md) | right |
+
+No overdue fault read healthy. `real-gear:9100001` failed the lab's check that its noise had an effect: a stall was behind a host's firewall. The sweep was not run again after the mends.
+
+On real processes at the same commit, `tenth-production` with seed 9100101 passed the drill's own checks: 60 of 60 faults, none false, median 1.55 s, worst 4.13 s. The outside judge was not run on it.
+Seed 9000101 at 5db2fba5 also had 60 of 60 and none false, but one all-clear took 72 s ([N966](bugs/N966.md)). A dead switch reached a real Alertmanager in 0.81 s and 1.06 s, in two runs.

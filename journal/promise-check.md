@@ -204,3 +204,5 @@ A drill cannot cut an analyzer's control network alone, or the path between two 
 
 **A second reading of the audit's new rules** found no earlier rule weakened. It found that the audit ignored the drill's own verdict for any run with a change of topology,
 which was too wide; that is undone, so `changes` fails until the drill's checks know of those two gaps.
+
+Since this audit, [OUT11](bugs/OUT11.md), the ToR that read healthy ([TRU1](bugs/TRU1.md)) and one `hosts_silent` ([TRU2](bugs/TRU2.md)) have mends, shown on small cases only. The two missing `last_hop_loss` notices are not traced.

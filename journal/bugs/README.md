@@ -3,13 +3,14 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (51)
+## Open, or partly fixed (52)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
+| [CELL5](CELL5.md) | While owners keep failing at full size, a false all-clear and weak evidence | wrong answer | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late (partly fixed) | late or missed | none yet |
 | [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | none yet |
@@ -21,6 +22,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of | other | none yet |
+| [MIL1](MIL1.md) | At a million NICs, a fifth of sound switches read partial | other | none yet |
+| [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind | late or missed | none yet |
 | [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | other | `lab/sim/test_claims.py` |
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_policed_fabrics.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
@@ -50,14 +53,12 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | none yet |
+| [TRU13](TRU13.md) | Sound switches are paged for a prober's own loss, where mirrors cannot be measured | wrong answer | `lab/sim/test_unmeasured_mirrors.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
-| [MIL1](MIL1.md) | At a million NICs, a fifth of sound switches read partial | other | none yet |
-| [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind | late or missed | none yet |
-| [CELL5](CELL5.md) | While owners keep failing at full size, a false all-clear and weak evidence | wrong answer | none yet |
 
 ## Fixed (632)
 
