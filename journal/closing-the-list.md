@@ -11,7 +11,7 @@ Seeds from 7800000, at the release (`5743450`) and at `3093722b`. Each cell give
 | `production` | 40 | 661 | 86.99, 86.69 | 21, 23 | 65, 65 | 1.29, 1.32 | |
 | `real-gear` | 16 | 237 | 89.45, 88.61 | 4, 5 | 21, 22 | 1.14, 1.04 | |
 | `beside-loud` | 16 | 16 | 93.75, 93.75 | | | 0.62, 0.68 | |
-| `innocent` | 24 | | | | | | 0, 1 |
+| `innocent` | 12 | | | | | | 0, 1 |
 | `flickering-mirrors` | 16 | | | | | | 1, 0 |
 
 No faulty switch read healthy past its deadline in either. The 30 runs that were also made just before the layout move were identical but for CPU time.
@@ -87,7 +87,7 @@ Two came from loopbacks that shrink on their way (N993, N994). None of the tests
 
 ## The sweep from 9100000
 
-At 376c569a, 88 runs. **It does not meet issue 39:** three runs said something false, and there was time for only 16 of its 40 `production` runs.
+At 376c569a, 76 runs. **It does not meet issue 39:** three runs said something false, and there was time for only 16 of its 40 `production` runs and 12 of its 24 `innocent` ones.
 
 | job | runs | faults due | in time | at 5743450, on other seeds |
 | --- | --- | --- | --- | --- |
@@ -95,7 +95,7 @@ At 376c569a, 88 runs. **It does not meet issue 39:** three runs said something f
 | `real-gear` | 16 | 249 | 91.6% | 89.5% |
 | `beside-loud` | 16 | 16 | 100% | 93.8% |
 | `flickering-mirrors` | 16 | | | |
-| `innocent` | 24 | | | |
+| `innocent` | 12 | | | |
 
 | seed | what was wrong | bug | replayed with its mend |
 | --- | --- | --- | --- |
