@@ -197,6 +197,7 @@ The last came from a rule that had just been added to gain a fault. **The causes
 places: total loss, replies, and fabrics that cannot be pinned. Most of its constants outside `verdict.py` are chosen, not derived.
 
 What is worth moving into the first, each to be measured alone: marks by segment, a twin as a last gate on a page, and sharing scarce probes by rank.
+[scarce-probes.md](scarce-probes.md) has what was moved.
 
 To win instead, this one would need:
 

@@ -15,3 +15,6 @@ Together they overrun those mirrors. Giving each cell the whole allowance of mar
 In that seed's first faults, cells then had 4 of 5 in time, as one cell had. Just before the fix, three whole days had 27 of 46 in time with cells, and 35 with one.
 With it, `production/cells-1:7800018` still had only 7 of 15 in time.
 At c68e358b that seed had 7 of 16 in time with cells, and 7 of 16 with one cell, though not the same ones. One seed does not show that the two are now alike.
+
+**Since [policers' drops are no evidence](../scarce-probes.md).** Five waves of faults from those two seeds have 18 due faults. With cells 10 are in time, against 7 before; with one cell 12, against 13.
+The gap is now within chance, but 18 faults do not show that it has closed.

@@ -32,3 +32,5 @@ Each of the 12 was of about 0.1%, and the ten that we followed had 400 to 4,000 
 With egress copies, a probe that crosses a switch east-west costs its mirror six. At 10,000 a second that leaves 1,600 probes, and a page needs 7 s of those with the mirror to itself.
 
 **Not tried.** Marking only one leg of a loopback would cost a third of the copies. Keeping learned limits over restarts, and for longer than 60 s, should spare a pod its false suspects.
+
+**A later fix.** [scarce-probes.md](../scarce-probes.md) gains 2.6 points on working days, and little where every mirror is policed. Both tests above still fail.
