@@ -31,6 +31,7 @@ def test_the_prober_has_its_ticks_while_the_kernel_takes_its_time(monkeypatch) -
         wire.sockets, wire.begin_flush = [], lambda: lambda: next(answers)
 
     monkeypatch.setattr(InterfaceWire, "__init__", open_wire)
+    monkeypatch.setattr(InterfaceWire, "follow", MagicMock())
     monkeypatch.setattr(process.sys, "setswitchinterval", lambda _: None)
     stand_ins = {"Node": node, "Prober": prober, "sending_threads": 0, "check_prober": None, "wake_punctually": None}
     stand_ins |= {"Ledger": MagicMock(), "topologies": None}
