@@ -1,7 +1,7 @@
 # Faults behind policers
 
 What an overrun policer may have dropped is now no evidence against any switch, and a policer's limit is learnt in one review.
-On unused seeds it pages 85.7% of `production` faults in time against 83.1%, and named no sound switch. It acts only once a policer has been met.
+On unused seeds it pages 85.7% of `production` faults in time against 83.1%. It acts only once a policer has been met.
 **It is half of what [the decider by experiments](experiments.md) gained.** Its marks by segment were not moved here, and quiet faults under policed mirrors are still missed.
 
 ## The problem
@@ -50,6 +50,7 @@ Each cell is old / new. Host ports are not among the due faults.
   Their p50 was 1.55 / 1.44 s, with 1,196 / 1,148 thousand copies a second.
 - Six old runs had a false kind, link, all-clear or `healthy`, or a storm of updates. None of the 24 new runs had one. Other fixes may share in that.
 - Twelve `innocent` runs of the new tree had no false statement. Five had a late notice, as they do with the old tree.
+  A later seed, `innocent:9100013`, pages sound switches with both trees, two with the old and four with the new: [TRU13](bugs/TRU13.md).
 - The runs in which every mirror is policed at 10,000 or 20,000 copies a second gained next to nothing. Three of them have 23 of the 56 misses.
 - `tenth-production`, which has no policer, passed once on real processes: 60 of 60, p50 1.6 s, worst 5.6 s, 4.0 cores.
 - The aims were 99% of `production` and 97% of `real-gear`. **Neither is met.** The other campaigns were not compared.
