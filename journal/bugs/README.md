@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (52)
+## Open, or partly fixed (53)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -16,6 +16,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | none yet |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE2](CORE2.md) | A black hole for replies at a ToR without IP-in-IP is not paged | late or missed | `lab/sim/test_hard_to_place.py` |
+| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged | late or missed | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
@@ -697,7 +698,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X11](X11.md) | A line chip that drops everything one way, with its copies, is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
 
-## Shown to be no bug (6)
+## Shown to be no bug, or gone with their code (6)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
