@@ -1,10 +1,102 @@
 # The promises, checked from outside
 
+The audit now finishes at 12,000 switches, and **fails** there and at 1,200: 49 of 56 and 42 of 51 faults were alerted in time, at 1,200 three never were, and a few notices and one rate were wrong ([OUT16](bugs/OUT16.md)).
+No page was false, every listed probe was true, no node crashed, and nothing that a disk had kept was lost or changed.
+An hour of failures and changes paged all 178 faults within 4 s, but five all-clears were late. It also found a leak, and cases by hand four more bugs; those five are mended.
+
+## The last check
+
+**The question.** Do the promises hold for outside clients while nodes fail, on the final code, at 12,000 switches, where no audit has ever finished, and at 1,200? That needs 32 cores with nothing else on them.
+
+One virtual machine of 32 EPYC cores ran all of it, clients included. The tester had written none of the system but the fixes for OUT13 to OUT15. `7e60993e` differs from `ef7045aa` only by [TRU12](bugs/TRU12.md)'s fix.
+
+| promises | `larkfield`: 12,000 switches, seed 470002, `ef7045aa`, 32 cores | `crowded`: 1,200, seed 470001, `ef7045aa`, 32 cores | the same at `7e60993e`, on 16 cores |
+| --- | --- | --- | --- |
+| failures of nodes; probes that waited for the lab | 46; 13.5% | 37; none | 37; 10.4% |
+| P14, P17, P20 no false page | held: 0 of 56 | held: 0 of 50 | held: 0 of 50 |
+| P15, P16 true evidence | held: 257 of 257 | held: 217 of 217 | held: 244 of 244 |
+| P5, P19 alerted in 10 s | **broken:** 49 of 56; p50 4.4 s, worst 14.5 s | **broken:** 42 of 51; p50 4.1 s, three never | **broken:** 41 of 51; p50 4.6 s, two never |
+| P5 one failed node blinds nothing | **broken:** 2 of 250 readings, in the second after five nodes had failed | held | held |
+| P1, P18 true details | **broken:** 1 of 55; a link that lost 3% was given 0.49% | held: 46 | held |
+| P48 intervals, on firing and once settled | **broken:** 36 and 35 of 44 | **broken:** 28 of 38, 26 of 35 | **broken:** 30 of 38, 29 of 36 |
+| P1, P21 resolved in 60 s | held: 26 | **broken:** 1 of 16 | **broken:** the same leaf, after 78 s |
+| P28 median healthy; half of them after a gap | held: 80%; 6.4 s | **broken:** 64%; 10.0 s | **broken:** 57%; 9.5 s |
+| P29 notices | **broken:** 1 false of 1,826; 16 `hosts_silent` with no event behind them; 1 missing | **broken:** 1 false of 187; 1 such `hosts_silent` | **broken:** 1 stale of 186; the same `hosts_silent` |
+| P2, P3, P8, P10 read again after everything was killed | held: 2.5 million outcomes, 194 events | held: 5.1 million, 164 | held: 4.7 million, 167 |
+| P4 no crash; ready again | held: 5.9 s | held: 5.1 s | held: 5.9 s |
+| P6, P7 one outcome; the slowest | held: 5,593 million; 8.4 s | held: 1,169 million; 5.9 s | held: 1,062 million; 6.4 s |
+| P9 dropped probes called answered | held: 0 of 44 million | held: 0 of 18 million | held: 0 of 17 million |
+| P11 lookups | held: 332 | held: 506 | held: 395 |
+| P22 to P24 order, racing acknowledgements, lists | held: 146 requests | held: 118 | held: 130 |
+| P25 to P27, P30, P47 coverage and status | held: 322 readings | held: 479 | held: 417 |
+| P31, P34, P35 deliveries | held: 380 events, 42 pages | held: 328, 40 | held: 334, 38 |
+| P32, P42, P45, P49 | held | held | held |
+
+On that seed `47bb90b4` had 37 of 51 in time and one false page. Every ToR's mirror is policed in these runs, as in [N5](bugs/N5.md) and [L15](bugs/L15.md); the late faults were not traced.
+At full size three of them had a warning first. The drill's own verdict also has a maintenance that ended 1.1 s late in the last run. The lab itself showed two faults ([OUT17](bugs/OUT17.md)).
+
+The smaller runs went side by side, on 8 cores each, with seeds 470003 to 470008. None had a false page or a wrong probe.
+
+| run | commit | faults in time | slowest outcome | median healthy | broken |
+| --- | --- | --- | --- | --- | --- |
+| `singles` | `ef7045aa` | 48 of 48 | 15.2 s | 91% | P5, P7; P28, as a ToR read healthy within 3 s of its mirror's return |
+| `stutters` | `ef7045aa` | 48 of 48 | 18.6 s | 92% | P5, P7 |
+| `together` | `ef7045aa` | 20 of 21 | 15.4 s | 95% | P5, P7, P19 |
+| `changes` | `ef7045aa` | 8 of 8 | 14.8 s | 89% | P4, P5, P7; P38, as the stores asked for `give-up-store` and then went on without it |
+| `restores` | `7e60993e` | 9 of 9 | | | P41 ([N318](bugs/N318.md)) |
+| `rollbacks` | `7e60993e` | 9 of 9 | | | none |
+
+Through the meant losses of `restores` and `rollbacks`, all 2.7 million sampled outcomes and 42 alert events that a disk had kept stood. With these runs P12, P13, P33, P36, P37, P39, P40, P44 and P50 held too.
+P46 is broken, as the first table shows. **Not checked:** P43; and from P51 on, all but the cases below.
+
+## An hour of failures and changes
+
+A drill of 3,600 s on real processes at `83825c25`, which is before the last fixes; seed 470100, 40 switches in several cells, on 4 cores of a machine whose load was 13 to 93.
+A fault of 0.1 to 2% began every 20 s. Every 30 s a node was killed, paused or cut off, 118 in all, with kept, old and empty disks. `topology_churn: {host_every: 2, switch_every: 30}` applied 1,920 topologies.
+
+| | |
+| --- | --- |
+| faults | 178 of 178 paged: p50 1.0 s, worst 4.0 s. None false, and no crash |
+| outcomes and alerts | all held, for 479 million probes, of which one in 211 was recorded |
+| untouched sound switches | 96.5% healthy |
+| all-clears | **five were late**, so the drill fails: after 61, 63, 68, 68 and 90 s, at loads of 48 to 93. Two or three nodes failed in each of those spans, in the last every analyzer in turn ([N966](bugs/N966.md)) |
+
+Private memory and disks were read every 30 s, in MB:
+
+| | after a minute | at most |
+| --- | --- | --- |
+| localizer | 200 | **2,615**, falling back now and then |
+| analyzer; prober | 170; 175 | 210; 192. Those that were never killed still crept up, by about 15 MB in the hour |
+| api node; its worker | 100 to 116; 51 | 149; 52 |
+| etcd; its guard | 40; 43 | 65; 46 |
+| the three stores' disks | 369 | 558; 437 near the end |
+| archive | | 28 after 56 minutes, evenly |
+
+No count of threads or open files grew. The localizer's replaced deciders sat in reference cycles. With that mended, at `579d2484`, the first ten minutes were run again on two cores:
+localizers stayed at 280 to 360 MB from the third minute on, where they had reached 580. **The whole hour was not run again.**
+That starved run paged 28 of 28 faults within 8.4 s, but one alert gave 0.044% for 0.3%, and 12% of the undisturbed switches did not read healthy.
+
+## Changed files, empty racks and gaps, by hand
+
+Four scripts on real processes, with 14 to 20 switches and a real Alertmanager, once each. Clients asked both api nodes in turn. The first and the last row ran on two crowded cores, so they show only what is said, and not how soon.
+
+| case | promises | result |
+| --- | --- | --- |
+| A file changes as the first prober is killed, beside a paused analyzer and store, and in a pause of probing; beside a lossy link, a shut one, a policer and maintenance | P69, P72, P74, P82 | one page, and never `clear` or `safe`. **Broken:** a file that was changed just before an `apply` overwrote it. Mended, and held in the next run |
+| Nine files in turn: old ones again, a broken one, two within 2 s, and two while all nodes are down; beside a bundle's dead member and a policed pod | P82, P86, P29 | each sound file was in use within 6 s, unless a later one replaced it, with no restart. One page, on the bundle, in 0.8 s. **Broken** by false notices ([OUT15](bugs/OUT15.md), mended) |
+| Probers in racks. An empty rack loses 0.2%, is verified, excluded, and dies; a faulty ToR's hosts leave the topology; a server beside a prober loses, and one is excluded | P52, P78, P84, P85 | held: pages in 0.9 s, notices in 2.6 and 4.1 s, and no server error in 72 requests about them. `drain-check` and `verify` say that such a server's link does not exist |
+| Drains at a prober's ToR, on made-up views | P74 | **broken** ([OUT14](bugs/OUT14.md), mended) |
+| Both api nodes restart as a pause or an exclusion ends | P72, P87 | **broken** ([OUT13](bugs/OUT13.md), mended) |
+
+Left as it is: where a starved cluster went blind for 3 s, within 10 s of a `resume`, `HopsightPaused` fired again for those seconds. And beside an alerted link, its leaf still gets a needless `ambiguous_loss` warning now and then. The console was not opened in a browser.
+
+## The check at `47bb90b4`
+
 At `47bb90b4` and 1,200 switches the audit **fails**: a sound ToR was paged ([OUT11](bugs/OUT11.md)), only 37 of 51 faults were alerted in time, and the median reading was 61% healthy.
 Nothing that was confirmed was lost, repeated or changed, through 37 failures of nodes. At 12,000 switches the lab hung, so there is no verdict ([OUT12](bugs/OUT12.md)).
-Cases by hand found ten more bugs in the newest features, of which OUT8 to OUT10 are open.
+Cases by hand found ten more bugs in the newest features, OUT1 to OUT10, which are all mended by now.
 
-## At scale
+### At scale
 
 **The question.** Do the promises hold for outside clients while nodes fail at 1,200 switches, and at 12,000, where no audit has been run? The larger run needs 32 cores with nothing else on them.
 
@@ -35,7 +127,7 @@ The drill's own check also found that one maintenance ended 1.7 s late.
 **`larkfield`**, seed 470002, became ready, but the lab never ended the cuts of second 38, so no record was made and no promise was checked. The clients' own notes have 43 alerts, each at a switch with a planned fault.
 Eleven faults that began before the planned end of all nodes had none. When it was looked at, six minutes later, a prober and three of the six analyzers were still away.
 
-## Repairs and live changes, by hand
+### Repairs and live changes, by hand
 
 Three scripts on real processes, at `ed741240`, with 6 to 21 switches and a real Alertmanager; once each, side by side on 8 cores. Clients asked both api nodes in turn, and kept every answer:
 3,368 of `drain-check`, 1,723 of `between`, 1,179 of `/alerts` and 1,230 readings of Alertmanager. Five more bugs came from reading the code first ([OUT1](bugs/OUT1.md) to [OUT5](bugs/OUT5.md)).

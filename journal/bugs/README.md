@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (53)
+## Open, or partly fixed (55)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -53,6 +53,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N966](N966.md) | Behind policers, a mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
+| [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | see its file |
+| [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | see its file |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | none yet |
 | [TRU13](TRU13.md) | Sound switches are paged for a prober's own loss, where mirrors cannot be measured | wrong answer | `lab/sim/test_unmeasured_mirrors.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
