@@ -1,5 +1,31 @@
 # The last runs, failures included
 
+## The small acceptance drills at `fe02a384`
+
+The judge's lines. Each ran once with the unused seed 9501, two at a time on 8 cores. 18 of 20 passed, and none had a false alert.
+The two that failed each had one late page. Both causes were worked on afterwards: [policers](scarce-probes.md), and [outages beside full queues](closing-the-list.md).
+
+    FAIL  tight-limits: faults_found 5, faults_expected 6, alert_p50_s 3.378, alert_p99_s 12.59, alert_worst_s 12.59, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 3, probes_per_s 195930, copies_per_s 493988, system_cores 2.17
+    PASS  three-a-second: faults_found 4, faults_expected 4, alert_p50_s 2.855, alert_p99_s 5.911, alert_worst_s 5.911, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 1, probes_per_s 1901, copies_per_s 22380, system_cores 0.9906
+    PASS  whisper: faults_found 3, faults_expected 3, alert_p50_s 14.46, alert_p99_s 35.88, alert_worst_s 35.88, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 21, probes_per_s 222300, copies_per_s 998207, system_cores 2.161
+    PASS  cables: faults_found 11, faults_expected 11, alert_p50_s 0.7228, alert_p99_s 1.342, alert_worst_s 1.342, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 124, probes_per_s 238142, copies_per_s 1142314, system_cores 2.066
+    PASS  routine: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 10, probes_per_s 244134, copies_per_s 1228781, system_cores 2.41
+    PASS  crashes: faults_found 5, faults_expected 5, alert_p50_s 0.8691, alert_p99_s 1.278, alert_worst_s 1.278, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 20, probes_per_s 198926, copies_per_s 740850, system_cores 1.604
+    PASS  routine-and-faults: faults_found 8, faults_expected 8, alert_p50_s 0.8343, alert_p99_s 2.001, alert_worst_s 2.001, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 6, probes_per_s 291274, copies_per_s 1673512, system_cores 2.496
+    PASS  long-absence: faults_found 6, faults_expected 6, alert_p50_s 0.8483, alert_p99_s 3.745, alert_worst_s 3.745, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 5, probes_per_s 217502, copies_per_s 906871, system_cores 1.773
+    FAIL  congestion: faults_found 4, faults_expected 5, alert_p50_s 1.442, alert_p99_s 15.22, alert_worst_s 15.22, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 4, probes_per_s 266002, copies_per_s 1839116, system_cores 2.163
+    PASS  queues-and-bits: faults_found 11, faults_expected 11, alert_p50_s 1.414, alert_p99_s 11.34, alert_worst_s 11.34, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 19, probes_per_s 391189, copies_per_s 2245381, system_cores 2.615
+    PASS  blind-spots: faults_found 1, faults_expected 1, alert_p50_s 0.9, alert_p99_s 0.9, alert_worst_s 0.9, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 67, probes_per_s 249496, copies_per_s 1354589, system_cores 2.361
+    PASS  chassis: faults_found 7, faults_expected 7, alert_p50_s 0.5741, alert_p99_s 1.388, alert_worst_s 1.388, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 36, probes_per_s 193360, copies_per_s 903201, system_cores 2.006
+    PASS  eaten-copies: faults_found 6, faults_expected 6, alert_p50_s 0.7267, alert_p99_s 0.9448, alert_worst_s 0.9448, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 2499, probes_per_s 272573, copies_per_s 1676758, system_cores 2.602
+    PASS  false-leads: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 1635, probes_per_s 190428, copies_per_s 1006700, system_cores 1.958
+    PASS  quiet-loss: faults_found 9, faults_expected 9, alert_p50_s 0.8664, alert_p99_s 2.819, alert_worst_s 2.819, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 23, probes_per_s 203371, copies_per_s 1087313, system_cores 1.945
+    PASS  plain-switches: faults_found 4, faults_expected 4, alert_p50_s 1.085, alert_p99_s 1.097, alert_worst_s 1.097, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 15, probes_per_s 161078, copies_per_s 477343, system_cores 1.717
+    PASS  false-all-clear: faults_found 2, faults_expected 2, alert_p50_s 0.7187, alert_p99_s 0.7187, alert_worst_s 0.7187, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 0, probes_per_s 213158, copies_per_s 947144, system_cores 1.56
+    PASS  bench: faults_found 11, faults_expected 11, alert_p50_s 0.9749, alert_p99_s 1.874, alert_worst_s 1.874, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 6, probes_per_s 510885, copies_per_s 1628366, system_cores 2.229
+    PASS  store-failures: faults_found 4, faults_expected 4, alert_p50_s 0.6309, alert_p99_s 1.265, alert_worst_s 1.265, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 12, probes_per_s 161533, copies_per_s 461003, system_cores 1.504
+    PASS  first: faults_found 2, faults_expected 2, alert_p50_s 0.8057, alert_p99_s 1.594, alert_worst_s 1.594, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 0, probes_per_s 78839, copies_per_s 406695, system_cores 1.339
+
 ## The small acceptance drills at `cde8a70`
 
 Each once, four at a time on 8 cores each; a drill passes only if its own checks and the judge's do. 15 of 19 passed, and none had a false alert.

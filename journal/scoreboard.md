@@ -28,6 +28,24 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 7514a2cd, against 2a57ba4d, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails.** None had a false alert.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | also failed | CPU-seconds withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2a57ba4d | 9701 | 299 | 3.2, 8.0, 14.0 | 66% | 23.7 | 18.8 | an alert open too long; five lab events late | 84 |
+| 2a57ba4d | 9702 | 298 | 3.4, 8.7, 12.2 | 76% | 22.9 | 19.6 | | 28 |
+| 2a57ba4d | 9703 | 297 | 3.2, 9.6, 15.2 | 44% | 24.3 | 19.6 | a ToR's fault put on one link | 3 |
+| 7514a2cd | 9701 | 297 | 3.1, 8.4, 15.9 | 39% | 23.3 | 18.6 | | 18 |
+| 7514a2cd | 9702 | 298 | 3.0, 7.8, 15.7 | 46% | 23.8 | 18.6 | | 7 |
+| 7514a2cd | 9703 | 299 | 3.5, 8.8, 11.8 | 79% | 18.2 | 17.6 | an alert open too long | 347 |
+
+**No more faults are in time than before.** The new commit takes one core less; its other figures overlap the old one's.
+The one run that [passed](even-sending.md) was on another machine, where nearly the same code sent 31 million probes a second. Why this one fits only 24 was not traced.
+The README's `larkfield` and half-size rows are from that entry, `tenth-production` from [scarce-probes.md](scarce-probes.md), and `make bench` from [packet-kernels.md](packet-kernels.md):
+all from commits between these two. The first version's `make bench` is from [results.md](results.md), on another day.
+
 ### 47bb90b4, against e90436e4, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails.** None had a false alert.
