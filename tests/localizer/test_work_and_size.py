@@ -12,12 +12,14 @@ from functools import partial
 import numpy as np
 import pytest
 
+import hopsight
 from hopsight.cluster import messages
 from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import DOWN, WAYS
 
 PODS = 26, 104  # both are large fleets, so the same rules apply
 RACK = "tor-0-1"
+PACKAGE = f"{hopsight.__path__[0]}/"  # the checkout, which holds the tests and NumPy too, may have the same name
 
 
 def lines_run(work: Callable[[], object]) -> int:
@@ -26,7 +28,7 @@ def lines_run(work: Callable[[], object]) -> int:
     def count(frame, event, _):
         nonlocal lines
         lines += event == "line"
-        return count if "/hopsight/" in frame.f_code.co_filename else None
+        return count if frame.f_code.co_filename.startswith(PACKAGE) else None
 
     before = sys.gettrace()
     sys.settrace(count)
