@@ -46,3 +46,13 @@ One run failed three tests whose names were lost: sixty expected failures were p
 Wrong guesses for `test_slow_ledger`: a full collection in the worker, and another test's client calling a reused port.
 
 With the [quicker lab](lab-speed.md), two runs in fresh clones took 12 min 12 s and 10 min 17 s for the tests alone. Set-up and lint take about three more.
+
+## In fresh clones, with and without root
+
+| commit; user | cores | time | passed | skipped | expected failures | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ef7045aa`; root | 28 | 12:23 | 3,781 | 6 | 43 | 1: a stand-in in `test_held_messages` lacked a call that the real wire had gained |
+| `335d0629`; `nobody`, with Debian's Python 3.11.2 | 32 | 10:30 | 3,735 | 44 | 44 | 1: `test_work_and_size` counted lines in any path with `/hopsight/`, so in a clone of that name it counted the tests' own |
+
+Neither failure came by chance. Both tests were mended, with the same assertions, and passed by themselves.
+`make demo` showed its alert without root. That Python's `tarfile` has no `filter`, which `make score` passed it until then.
