@@ -45,6 +45,14 @@ The smaller runs went side by side, on 8 cores each, with seeds 470003 to 470008
 | `changes` | `ef7045aa` | 8 of 8 | 14.8 s | 89% | P4, P5, P7; P38, as the stores asked for `give-up-store` and then went on without it |
 | `restores` | `7e60993e` | 9 of 9 | | | P41 ([N318](bugs/N318.md)) |
 | `rollbacks` | `7e60993e` | 9 of 9 | | | none |
+| `singles` | `7e60993e` | 48 of 48 | 7.4 s | 92% | none |
+| `stutters` | `7e60993e` | 48 of 48 | 8.1 s | 92% | P29, by one `hosts_silent` with no event behind it |
+| `together` | `7e60993e` | 21 of 21 | 7.9 s | 95% | only by the drill's own checks, as before: late outcomes, and 9% of the undisturbed not healthy |
+| `changes` | `7e60993e` | 8 of 8 | 11.1 s | 89% | P7, by 3,508 sampled outcomes as all the stores were killed; P40 by the audit's check, wrongly |
+
+The first four all had their late outcomes and blind spells in the same half minute, in which the host took 11 to 21% of the machine's CPU and the tester was also reading two large records on it.
+To test that cause they were run once more, with the same seeds and nothing beside them; both sets count. The check of P40 misses a link's alert that is filed at its other end, and that alert did stay open.
+In `changes` the drill's own checks fail too, since they know nothing of the meant gaps. In its second run a host port's alert resolved rightly, but only 9 s after its host came back on, where the runbook says 30.
 
 Through the meant losses of `restores` and `rollbacks`, all 2.7 million sampled outcomes and 42 alert events that a disk had kept stood. With these runs P12, P13, P33, P36, P37, P39, P40, P44 and P50 held too.
 P46 is broken, as the first table shows. **Not checked:** P43; and from P51 on, all but the cases below.
