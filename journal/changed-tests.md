@@ -60,6 +60,7 @@ No test of today's core that passed has another seed or limit, or has become an 
 | `test_reload`, a ToR whose hosts leave the file | it now has a ToR that is left out. **Its old case has no test.** That held by hand: the alert stayed open for the 52 s in which the rack was empty |
 | `test_on_linux`, a pair of ToRs | it asserts more. Two of its three servers are now bonded, so a pair with no bond is not run on Linux |
 | `test_probing`, what is excluded; read by a third reader | the same assertions, after a wait that an earlier test's pause rightly needs since [OUT9](bugs/OUT9.md). It no longer shows that a host is clear at once after its neighbour is excluded |
+| `test_work_and_size` | as strict: it counts the lines of the package, whatever the checkout is called |
 | `test_all_clear` | one test came and went with its rule |
 | `test_above_the_pods` | one test went, whose stricter twin passes |
 | `test_evidence`, `test_bounded_work`, `test_what_is_said`, `test_large_probes`, `test_changing_topology`, `test_warm_up`, `test_process`, `test_proof`, `test_loud_neighbours`, `test_sealer`, `test_held_messages`, `conftest` | only how they reach the code, or more assertions |
