@@ -1,5 +1,33 @@
 # The last runs, failures included
 
+## The acceptance drills at `d7eea17f`
+
+The judge's lines. Each ran once with seed 9501, two at a time on 8 cores. All 21 passed. `congestion` and `tight-limits` had failed on that seed before their mends, so for them it is not a new one.
+The larger drills ran at earlier commits: `tenth`, `half-production`, `larkfield` and `larkfield-census` [passed](even-sending.md); [`larkfield-production`](scoreboard.md) and [`million`](million.md) fail.
+`larkfield-day` last ran, and passed, [before 2a57ba4d](one-machine.md).
+
+    PASS  bench: faults_found 11, faults_expected 11, alert_p50_s 0.9019, alert_p99_s 2.959, alert_worst_s 2.959, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 4, probes_per_s 538408, copies_per_s 1473137, system_cores 2.004
+    PASS  blind-spots: faults_found 1, faults_expected 1, alert_p50_s 0.9539, alert_p99_s 0.9539, alert_worst_s 0.9539, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 47, probes_per_s 269734, copies_per_s 1381792, system_cores 2.028
+    PASS  cables: faults_found 11, faults_expected 11, alert_p50_s 0.7091, alert_p99_s 2.038, alert_worst_s 2.038, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 207, probes_per_s 248591, copies_per_s 1219778, system_cores 1.883
+    PASS  chassis: faults_found 7, faults_expected 7, alert_p50_s 0.776, alert_p99_s 1.248, alert_worst_s 1.248, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 24, probes_per_s 228185, copies_per_s 1099782, system_cores 1.816
+    PASS  congestion: faults_found 5, faults_expected 5, alert_p50_s 1.341, alert_p99_s 4.157, alert_worst_s 4.157, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 9, probes_per_s 343489, copies_per_s 2283076, system_cores 1.964
+    PASS  crashes: faults_found 5, faults_expected 5, alert_p50_s 0.8808, alert_p99_s 2.177, alert_worst_s 2.177, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 8, probes_per_s 188686, copies_per_s 628007, system_cores 1.428
+    PASS  eaten-copies: faults_found 6, faults_expected 6, alert_p50_s 0.8103, alert_p99_s 1.339, alert_worst_s 1.339, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 2767, probes_per_s 291594, copies_per_s 1637897, system_cores 2.331
+    PASS  false-all-clear: faults_found 2, faults_expected 2, alert_p50_s 0.6749, alert_p99_s 0.6749, alert_worst_s 0.6749, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 0, probes_per_s 211510, copies_per_s 860227, system_cores 1.54
+    PASS  false-leads: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 1045, probes_per_s 208611, copies_per_s 958402, system_cores 1.68
+    PASS  first: faults_found 2, faults_expected 2, alert_p50_s 0.8031, alert_p99_s 1.405, alert_worst_s 1.405, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 0, probes_per_s 76398, copies_per_s 357297, system_cores 1.348
+    PASS  long-absence: faults_found 6, faults_expected 6, alert_p50_s 1.568, alert_p99_s 3.53, alert_worst_s 3.53, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 5, probes_per_s 205848, copies_per_s 669888, system_cores 1.439
+    PASS  plain-switches: faults_found 4, faults_expected 4, alert_p50_s 0.9758, alert_p99_s 1.079, alert_worst_s 1.079, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 8, probes_per_s 195386, copies_per_s 481197, system_cores 1.492
+    PASS  queues-and-bits: faults_found 11, faults_expected 11, alert_p50_s 1.324, alert_p99_s 9.727, alert_worst_s 9.727, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 7, probes_per_s 458955, copies_per_s 2170719, system_cores 2.098
+    PASS  quiet-loss: faults_found 9, faults_expected 9, alert_p50_s 0.8732, alert_p99_s 1.835, alert_worst_s 1.835, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 24, probes_per_s 232059, copies_per_s 944926, system_cores 1.571
+    PASS  routine-and-faults: faults_found 8, faults_expected 8, alert_p50_s 0.7566, alert_p99_s 1.876, alert_worst_s 1.876, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 7, probes_per_s 289674, copies_per_s 1534385, system_cores 2.04
+    PASS  routine: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 2, probes_per_s 239529, copies_per_s 1155182, system_cores 1.865
+    PASS  store-failures: faults_found 4, faults_expected 4, alert_p50_s 0.6974, alert_p99_s 0.9566, alert_worst_s 0.9566, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 16, probes_per_s 166207, copies_per_s 510869, system_cores 1.347
+    PASS  tenth-production: faults_found 60, faults_expected 60, alert_p50_s 1.596, alert_p99_s 3.886, alert_worst_s 3.886, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 3, probes_per_s 7797936, copies_per_s 3154712, system_cores 4.069
+    PASS  three-a-second: faults_found 4, faults_expected 4, alert_p50_s 2.26, alert_p99_s 4.303, alert_worst_s 4.303, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 2, probes_per_s 1901, copies_per_s 22287, system_cores 0.8223
+    PASS  tight-limits: faults_found 6, faults_expected 6, alert_p50_s 2.427, alert_p99_s 4.342, alert_worst_s 4.342, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 7, probes_per_s 189453, copies_per_s 464235, system_cores 1.591
+    PASS  whisper: faults_found 3, faults_expected 3, alert_p50_s 10.99, alert_p99_s 52.11, alert_worst_s 52.11, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 29, probes_per_s 210308, copies_per_s 847813, system_cores 1.792
+
 ## The small acceptance drills at `fe02a384`
 
 The judge's lines. Each ran once with the unused seed 9501, two at a time on 8 cores. 18 of 20 passed, and none had a false alert.

@@ -43,8 +43,8 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 **No more faults are in time than before.** The new commit takes one core less; its other figures overlap the old one's.
 The one run that [passed](even-sending.md) was on another machine, where nearly the same code sent 31 million probes a second. Why this one fits only 24 was not traced.
-The README's `larkfield` and half-size rows are from that entry, `tenth-production` from [scarce-probes.md](scarce-probes.md), and `make bench` from [packet-kernels.md](packet-kernels.md):
-all from commits between these two. The first version's `make bench` is from [results.md](results.md), on another day.
+The README's `larkfield` and half-size rows are from that entry, and `make bench` from [packet-kernels.md](packet-kernels.md):
+all from commits between these two. `tenth-production` is of d7eea17f. The first version's `make bench` is from [results.md](results.md), on another day.
 
 ### 47bb90b4, against e90436e4, at full size
 

@@ -54,3 +54,22 @@ The day's timeline is made up. Four clients each ask again about a second after 
 | the same with them | 106, 134, 118 | 237, 273, 205 | 295, 379, 306 |
 
 So pages are no later, within the spread of the runs, but the slowest answers miss their second: [REP1](bugs/REP1.md). At 1,200 switches the worst were 297 and 71 ms.
+
+**Mended.** The guess was that `between` waits for the ledger. A profile of the api node showed that it waits for the interpreter, which 3,000 standing notices kept half busy.
+The steps were measured one on top of another, in one run each on two shared cores, with no probers:
+
+| step | median `between`, about | the node's CPU in 32 s |
+| --- | --- | --- |
+| before | 530 ms | 13 to 16 s, of which collections 2 |
+| decoded notices and stretches are kept; a drain finds each absent part once | 290 ms | 11.3 s |
+| a notice's tag and places are kept, and equal spans are joined once | 170 ms | 8.8 s |
+
+The first question still took 0.94 s, so a node now reads the last day ahead once a minute. That was not measured alone, and costs some 60 MB by estimate.
+Under real load again, at d7eea17f, in turn with 7514a2cd and no questions; every run paged all 104 switches, and no other:
+
+| ms, in each of three runs | median | p90 | worst |
+| --- | --- | --- | --- |
+| `between` (231) | 240, 289, 250 | 435, 441, 386 | 696, 750, 878 |
+| `drain-check` (263) | 107, 119, 121 | 240, 260, 243 | 579, 451, 678 |
+| onset to pager, with no questions | 1,852, 1,810, 1,819 | 2,495, 2,719, 2,679 | 6,343, 5,472, 3,632 |
+| the same with them | 1,810, 1,849, 1,821 | 2,434, 2,687, 2,499 | 3,605, 3,995, 3,393 |

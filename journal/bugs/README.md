@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (55)
+## Open, or partly fixed (54)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -55,7 +55,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | see its file |
 | [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | see its file |
-| [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | none yet |
 | [TRU13](TRU13.md) | Sound switches are paged for a prober's own loss, where mirrors cannot be measured | wrong answer | `lab/sim/test_unmeasured_mirrors.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
@@ -63,7 +62,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (632)
+## Fixed (633)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -604,6 +603,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT13](OUT13.md) | At an api node that starts just after probing resumes, `between` is clear for a host that is off | wrong answer | `api/repair/test_gaps.py` |
 | [OUT14](OUT14.md) | `drain-check` lets all the links of a prober's ToR be drained, though it has servers | wrong answer | `api/repair/test_drains.py` |
 | [OUT15](OUT15.md) | Sound leaves get `ambiguous_loss` where their ToRs police IP-in-IP harshly | wrong answer | `lab/sim/test_policed_fabrics.py` |
+| [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | `api/repair/test_timeline_store.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |
