@@ -57,7 +57,7 @@ No test of today's core that passed has another seed or limit, or has become an 
 | `test_flapping_last_hop` ([N544](bugs/N544.md)) | rightly replaced. It demanded a page, and was an expected failure. The same bytes are shown for its first three spells, on a fabric without noise |
 | `checks/load`, `checks/outcomes` | they know the NICs above the racks, and hold those to `nic_cap` too |
 | `test_left_out`, `test_check`, `test_port_numbers`, `test_fabric_files`, `test_gear` | they follow the design: empty racks and hosts above the racks are probed, more spellings are read, and a warning went with its cause. Each still has a part that is left out, or a mistake that is refused |
-| `test_reload`, a ToR whose hosts leave the file | it now has a ToR that is left out. **Its old case has no test.** That held by hand: the alert stayed open for the 52 s in which the rack was empty |
+| `test_reload`, a ToR whose hosts leave the file | it now has a ToR that is left out. Its old case is now simulated, with the rack empty for 70 s where it was 2: `sim/test_changing_topology.py` |
 | `test_on_linux`, a pair of ToRs | it asserts more. Two of its three servers are now bonded, so a pair with no bond is not run on Linux |
 | `test_probing`, what is excluded; read by a third reader | the same assertions, after a wait that an earlier test's pause rightly needs since [OUT9](bugs/OUT9.md). It no longer shows that a host is clear at once after its neighbour is excluded |
 | `test_work_and_size` | as strict: it counts the lines of the package, whatever the checkout is called |

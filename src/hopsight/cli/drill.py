@@ -104,7 +104,7 @@ def verdict(record: Annotated[Path, typer.Argument(help="The folder of a drill's
         if len(problems) > PROBLEMS_SHOWN:
             typer.echo(f"         and {len(problems) - PROBLEMS_SHOWN} more, in {record / files.VERDICT}")
     for log in sorted(set(found.crashes)):
-        typer.secho(f"a process crashed: see {record / files.LOGS / log}", fg="yellow")
+        typer.echo(f"{typer.style('BROKEN', fg='red')} a process crashed: see {record / files.LOGS / log}")
     typer.echo(found.summary(found.held))
     raise typer.Exit(0 if found.held else 1)
 

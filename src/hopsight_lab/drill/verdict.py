@@ -27,7 +27,7 @@ class Verdict(BaseModel):
 
     @property
     def held(self) -> bool:
-        return not any(self.problems.values())
+        return not (any(self.problems.values()) or self.crashes)
 
     @property
     def failed_checks(self) -> set[str]:

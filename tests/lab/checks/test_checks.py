@@ -358,6 +358,12 @@ def test_a_sound_record_passes():
     assert verdict.summary(True).endswith("system 2.00 cores; time to alert p50 4.50 s, p99 4.50 s, worst 4.50 s")
 
 
+def test_a_crashed_process_fails_a_drill_that_kept_every_promise():
+    record = sound_record()
+    record.run.crashes.append("prober-0.log")
+    assert not verdict_on(record).held
+
+
 def test_every_check_is_shown_to_fail():
     assert {check for check, _, _ in BREAKAGES} == set(CHECKS)
 

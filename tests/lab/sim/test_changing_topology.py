@@ -86,6 +86,16 @@ def test_a_faulty_switch_that_is_removed_loses_its_alert_and_is_not_healthy_when
 
 
 @pytest.mark.usefixtures("no_tail")
+def test_an_alert_stays_open_when_all_its_tors_hosts_leave_the_topology():
+    """The fault is on the way down to the hosts, so the loopbacks that still visit the ToR all come home."""
+    run = simulation(75, ONE_CELL, loss(0, 75, "tor-1-1") | {"stage": "egress"})
+    run.change_topology(4, *(Edit(gone=f"host-1-1-{host}") for host in range(FABRIC["hosts_per_tor"])))
+    told = [(alert.switch, alert.state) for alert in run.run().alerts if alert.state != "updated"]
+    watched = run.localizers["analyzer-0"].cells[0].decider.watch.evidence.site.fabric
+    assert watched.is_empty_rack[watched.number["tor-1-1"]] and told == [("tor-1-1", "firing")]
+
+
+@pytest.mark.usefixtures("no_tail")
 def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is_watched_again():
     fields = {"duration": 26, "fabric": FABRIC | {"pods": 4}, "probing": ONE_CELL | {"cell_size": 14}}
     run = Simulation(Scenario.model_validate(fields | {"topology_churn": {}, "events": [loss(0, 26, "tor-2-1")]}))
