@@ -22,7 +22,8 @@ lint: .venv/dev-installed
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: setup lint
+test:
+	@$(MAKE) --no-print-directory -j2 setup lint
 	$(BIN)/pytest --all-cores
 
 bench: runtime

@@ -56,3 +56,15 @@ With the [quicker lab](lab-speed.md), two runs in fresh clones took 12 min 12 s 
 
 Neither failure came by chance. Both tests were mended, with the same assertions, and passed by themselves.
 `make demo` showed its alert without root. That Python's `tarfile` has no `filter`, which `make score` passed it until then.
+
+## What is left to cut
+
+At `148eb055` the tests took 11:38 for 335 CPU-minutes, nearly all of it simulations. Their profile is flat: the lab's forwarding is 9%, reading copies 7%, writing probes 6%,
+and nothing else over 5%. So the suite gets quicker only as the system does.
+
+| option | result |
+| --- | --- |
+| no collector while each of 64 workers loads the tests | it was 4.5 of 17 s. Kept |
+| lint while the kernels compile | kept |
+| Debian's Python, built with profile-guided optimization, in place of a plain build | 17% less for pure Python and 10% for small NumPy calls, but 1% for a simulation, in two pairs of runs. Not kept |
+| keeping freed memory, as the nodes do; huge pages for `malloc` | 30.8 and 30.1 s for a simulation, against 30.0. Not kept |

@@ -78,6 +78,7 @@ class Worker:
     def __init__(self, config: pytest.Config) -> None:
         self._name, self._folder = config.workerinput["workerid"], Path(config.workerinput["schedule"])
         self._lease = CoreLease(self._folder, os.sched_getaffinity(0))
+        gc.disable()  # loading the tests leaves little garbage, and looking for it takes a quarter of the time
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_collection_finish(self, session: pytest.Session) -> None:
@@ -89,6 +90,7 @@ class Worker:
         if is_background(self._name):
             os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         gc.freeze()  # or each full collection would walk every test, and stall one that runs against the clock
+        gc.enable()
 
     @pytest.hookimpl(wrapper=True)
     def pytest_runtest_protocol(self, item: pytest.Item, nextitem: pytest.Item | None) -> Generator[None, bool, bool]:
