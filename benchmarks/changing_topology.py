@@ -7,8 +7,9 @@ python benchmarks/changing_topology.py RECORD    # what a drill with a `topology
 import gc
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from types import SimpleNamespace
@@ -18,8 +19,9 @@ import numpy as np
 
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.base.config import Promise
+from hopsight.cluster.node import keep_freed_memory
 from hopsight.cluster.versions import Versions
-from hopsight.ledger import codec, differences
+from hopsight.ledger import differences
 from hopsight.localizer.cell import site_of
 from hopsight.localizer.seat import Seat
 from hopsight.localizer.watch import Watch
@@ -27,7 +29,7 @@ from hopsight.plan.site import Site
 from hopsight.prober.prober import Prober
 from hopsight.topology.builder import Builder
 from hopsight.topology.load import build_fabric
-from hopsight.topology.steps import divided, is_small_step
+from hopsight.topology.steps import is_small_step
 from hopsight_lab.checks.detection import times_to_alert
 from hopsight_lab.checks.limits import NOTICE_S, RESOLVE_S
 from hopsight_lab.network.churn import Edit, edited, steps_of
@@ -37,6 +39,7 @@ from hopsight_lab.record.reading import read_record, read_rows
 from hopsight_lab.scenario.schema import load_scenario
 
 SPAN_S = 0.05
+REMOVED = "host-0-0-0", "host-0-2-0", "tor-0-1"  # one after another; the first only warms up
 COUNTED = (
     "topology_changes",
     "deciders_replaced",
@@ -46,48 +49,50 @@ COUNTED = (
 Result = TypeVar("Result")
 
 
-def timed(what: str, work: Callable[..., Result], *args: Any) -> Result:
+def timed(spent_s: dict[str, float], what: str, work: Callable[..., Result], *args: Any) -> Result:
     began, result = time.process_time(), work(*args)
-    print(f"{1000 * (time.process_time() - began):7.0f} ms  {what}", flush=True)
+    spent_s[what] += time.process_time() - began
     return result
 
 
-def time_one_change() -> None:
+def time_changes() -> None:
     scenario = load_scenario(Path(__file__).parents[1] / "drills" / "larkfield.yaml")
     whole, probing = topology_of(scenario), scenario.system_probing
-    before = edited(whole, (Edit("host-0-0-0"), Edit("tor-0-1")))
     gc.disable()  # as in the api node's process; no other holds a parsed file for it to walk
-    old = Site.of(build_fabric(before), Promise(), probing, b"key")
-    with TemporaryDirectory() as folder:
-        builder, file = Builder(None), Path(folder, "topology.json")
-        file.write_text(before.model_dump_json())
-        timed("api: checking and building a first file, in another process", builder.build, file)
-        file.write_text(whole.model_dump_json())
-        new = timed("api: the next file", builder.build, file)
-    columns = differences.columns_of(old.fabric)
-    changes = timed("api: its difference", lambda: differences.difference(columns, differences.columns_of(new)))
-    what = f"every node, in the background: decoding {len(codec.pack(changes=changes))} bytes"
-    new = timed(what, lambda: differences.fabric_from(differences.patched(columns, changes)))
-    divided(old.fabric, probing.cell_size)
-    timed("api: telling that it is a small step", is_small_step, old.fabric, new, probing.cell_size)
-    site = timed("every node, in the background: its tables", Site.of, new, Promise(), probing, b"key")
+    keep_freed_memory()
+    first = Site.of(build_fabric(whole), Promise(), probing, b"key")
+    columns, builder, cell = differences.columns_of(first.fabric), Builder(None), first.cells.uppers
     idle: Any = SimpleNamespace(now=float, send=print, name="node")
+    prober, analyzer = Prober(first, 0, idle, idle, idle), Analyzer(first, idle, idle, idle)
+    seat = Seat(seated := Versions(first), cell, 0.0)
+    seated.prepare = seat.prepare
 
-    prober = Prober(old, 0, idle, idle, idle, versions=(versions := Versions(old)))
-    version = timed("prober, in the background", versions.build, site)
-    timed("prober, between two slices, with no probe in flight", prober._change, version, version.prepared, 0.0)
+    def take_in(file: Path, *edits: Edit) -> dict[str, float]:
+        step = partial(timed, spent_s := defaultdict[str, float](float))
+        file.write_text(step("lab: writing the file", lambda: edited(whole, edits).model_dump_json()))
+        new = step("api: checking and building it, in another process", builder.build, file)
+        step("api: telling that it is a small step", is_small_step, first.fabric, new, probing.cell_size)
+        changes = step("api: its difference", lambda: differences.difference(columns, differences.columns_of(new)))
+        new = step("every node: decoding", lambda: differences.fabric_from(differences.patched(columns, changes)))
+        step("every node: decoding", lambda: new.fingerprint)
+        site = step("every node: its ports and cells", Site.of, new, Promise(), probing, b"key")
+        step("every node: its ports and cells", lambda: site.cells)
+        version = step("prober: its tables", prober._versions.build, site)
+        step("prober, between two slices, with no probe in flight", prober._change, version, version.prepared, 0.0)
+        analyzer._versions.current = version = step("analyzer: its tables", analyzer._versions.build, site)
+        analyzer._current = step("analyzer, between two ticks", analyzer._tracing_of, version)
+        analyzer._tracings = {version.fingerprint: analyzer._current}
+        seated.current = version = step("localizer: the tables for the changed cell", seated.build, site)
+        step("localizer, between two passes", lambda: seat.drift)
+        step("localizer, as a successor begins", lambda: Watch(site_of(site, cell, version.folding), 0.0))
+        return spent_s
 
-    analyzer = Analyzer(old, idle, idle, idle, versions=(versions := Versions(old)))
-    version = timed("analyzer, in the background", versions.build, site)
-    timed("analyzer, between two ticks", analyzer._tracing_of, version)
-
-    seat = Seat(versions := Versions(old), cell := old.cells.uppers, 0.0)
-    versions.prepare, _ = seat.prepare, Watch(site_of(old, cell, versions.current.folding), 0.0)
-    versions.current = timed("localizer, in the background, for each cell", versions.build, site)
-    timed("localizer, between two passes: what has changed in a cell", lambda: seat.drift)
-    timed(
-        "localizer, between two passes: a successor", lambda: Watch(site_of(site, cell, versions.current.folding), 0.0)
-    )
+    with TemporaryDirectory() as folder:
+        file, gone = Path(folder, "topology.json"), [Edit(name) for name in REMOVED]
+        spent = [take_in(file, *gone[: count + 1]) for count in range(len(gone))][1:]
+    print(*(f"{name.partition('-')[0]:>6}" for name in REMOVED[1:]), " ms of CPU, for one that is removed")
+    for what in spent[0]:
+        print(*(f"{1000 * each[what]:6.0f}" for each in spent), "", what)
 
 
 def report(folder: Path) -> None:
@@ -121,4 +126,4 @@ def report(folder: Path) -> None:
 
 
 if __name__ == "__main__":
-    report(Path(sys.argv[1])) if sys.argv[1:] else time_one_change()
+    report(Path(sys.argv[1])) if sys.argv[1:] else time_changes()

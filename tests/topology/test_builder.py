@@ -4,6 +4,7 @@ import copy
 import json
 import random
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -100,7 +101,8 @@ def compare_changes(first: dict, chance: random.Random, count: int) -> Counter[s
         ways["spliced"] += 1
         assert spliced.fingerprint == build_fabric(TopologyFile.model_validate(new)).fingerprint
         changes = differences.difference(before := differences.columns_of(fabric), differences.columns_of(spliced))
-        assert differences.fabric_from(differences.patched(before, changes)).fingerprint == spliced.fingerprint
+        read = differences.fabric_from(differences.patched(before, changes))
+        assert read.fingerprint == replace(read).fingerprint == spliced.fingerprint  # a copy works its own out afresh
         old, fabric = (new, spliced) if chance.random() < 0.8 else (first, first_fabric)
     return ways
 

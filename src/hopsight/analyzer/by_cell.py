@@ -38,9 +38,9 @@ class Tables(NamedTuple):
 
 
 class EvidenceByCell:
-    def __init__(self, site: Site, summarizer: Summarizer) -> None:
+    def __init__(self, site: Site, summarizer: Summarizer, foldings: list[Folding] | None = None) -> None:
         self._site, self._cells, self._summarizer = site, site.cells, summarizer
-        self._foldings = foldings_of(site.fabric, site.graph, site.cells)
+        self._foldings = foldings or foldings_of(site.fabric, site.graph, site.cells)
         self._tables = [_tables_of(folding, cell < site.cells.uppers) for cell, folding in enumerate(self._foldings)]
 
     def evidence(self, plan: Plan, traces: np.ndarray, *look: Any) -> dict[int, Evidence]:

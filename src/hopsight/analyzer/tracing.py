@@ -18,7 +18,7 @@ class Tracing:
         self.capture = Capture(site, counters)
         self.join: Join = Join(site, counters, beside.join if beside else None)
         self.summarizer, self.mirrors = Summarizer(site), Mirrors(site.fabric)
-        self.by_cell = EvidenceByCell(site, self.summarizer)
+        self.by_cell = EvidenceByCell(site, self.summarizer, version.foldings())
         self.bonds = Bonds(site) if site.fabric.has_bonds else None
 
     def take_over(self, old: "Tracing", change: Renumbering) -> None:

@@ -19,6 +19,8 @@ from hopsight.analyzer.verdict import Round, doubt_at_pairs, doubt_in_gaps, judg
 from hopsight.base.config import Probing, Promise
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COPY, CROSSING, LOSS, LOST, SCATTERED
+from hopsight.cluster.translation import segments_in
+from hopsight.ledger.differences import columns_of, fabric_from
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.losses import ROW
@@ -45,6 +47,7 @@ from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.topology.folding import Folding
 from hopsight.topology.load import build_fabric
+from hopsight.topology.renumbering import Renumbering
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.wire import shared_rings, tap, trains, uplinks
 from hopsight.wire.xdp import opening
@@ -73,7 +76,15 @@ def _site_of_two_cells() -> Site:
     return Site.of(build_fabric(described), Promise(), Probing(max_rate=100, cell_size=1), b"rehearsal")
 
 
+def warm_up_changes() -> None:
+    """What every node needs to take in another version of the topology."""
+    site = _site_of_two_cells()
+    fleet = fabric_from(columns_of(site.fabric)), site.graph, site.cells
+    segments_in(Renumbering.of_fleets(fleet, fleet), PLAN.segments)
+
+
 def warm_up_prober() -> None:
+    warm_up_changes()
     site = rehearsal_site()
     caps = NicCaps(site, BaselinePlanner(site, Random(0)).load)
     flights, follow_up = Flights(site, 0), FollowUpPlanner(site, caps, 0, Counter())
@@ -102,6 +113,7 @@ def warm_up_prober() -> None:
 
 
 def warm_up_analyzer() -> None:
+    warm_up_changes()
     site = rehearsal_site()
     capture, join, egress = Capture(site, Counter()), Join(site, Counter()), site.fabric.egress
     capture.read(trains.pack([bytes(100)]))
@@ -128,6 +140,7 @@ def warm_up_analyzer() -> None:
 
 
 def warm_up_localizer() -> None:
+    warm_up_changes()
     watch, losses, none = Watch(rehearsal_site(), 0.0), np.zeros(PROBES, LOSS), np.zeros(0, CROSSING)
     fields = ["probes", "runs", "events", "flags", "arrived", "together", "outward_hops", "hops", "last", "limit"]
     losses[fields], losses["path"][:, :4] = (1, 1, 1, SCATTERED, 24, 1, 2, 4, 2, 3), (0, TOR, TOR, 0)
@@ -172,6 +185,7 @@ def warm_up_controls(evidence: Evidence) -> None:
 
 def warm_up_lookups() -> None:
     """What an API node needs to say where a probe went."""
+    warm_up_changes()
     PLAN.probes(rehearsal_site().routing, np.arange(PROBES))
 
 

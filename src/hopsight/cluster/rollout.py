@@ -1,6 +1,6 @@
 """How running nodes come to a new version of the topology. It has no socket or clock.
 
-The first live prober picks the version that was last applied, and every node fetches and prepares it. Each prober
+The first live prober picks the version that was last applied, and the nodes in turn fetch and prepare it. Each prober
 changes to it once all the nodes that it reaches say that they hold it. Versions that are applied meanwhile are passed
 over for the newest. A node that starts, or comes back, fetches whatever the probers say that they run.
 """
@@ -19,6 +19,9 @@ REVIEW_S = 0.05  # chosen: a change of version takes three of these
 KEPT_S = 10.0  # derived: after a prober has left a version, its last round is looked at for 8 s
 LEAST_REST_S, LONGEST_REST_S = 0.5, 10.0  # chosen: between one change and the choice of the next
 REST_PER_PREPARING = 4  # chosen: so that preparing takes at most a fifth of any node's time
+# Measured: on one machine, a large fleet's nodes that all prepare at once take the cores from the probers. So they
+# begin in turn, over this long for each switch, and at most the second (journal/cost-of-a-change.md).
+TURNS_S_PER_SWITCH, LONGEST_TURNS_S = 0.0002, LONGEST_REST_S / REST_PER_PREPARING
 LONGEST_WAIT_S = 5.0  # chosen: after its start, for the others to fetch a prober's version. It then probes anyway
 ROLES = PROBER, ANALYZER, LOCALIZER
 
@@ -50,7 +53,8 @@ class Rollout:
             self._choose(applied, now)
         elif first and first.wanted != self.wanted:
             self.wanted, self._chosen_at = first.wanted, now
-        self._hold([*(said.current for said in probers), self.wanted], now)
+        is_due = self.wanted in versions.held or now + REVIEW_S > self._chosen_at + self._turn_s()
+        self._hold([said.current for said in probers] + ([self.wanted] if is_due else []), now)
         versions.is_settled = len(probers) == len(live) and all(said.current in versions.held for said in probers)
         followed = versions.held.get(first.current, versions.current) if first else versions.current
         if self._role == PROBER:
@@ -65,6 +69,12 @@ class Rollout:
             self._rests_until = now + min(max(REST_PER_PREPARING * self._preparing_s, LEAST_REST_S), LONGEST_REST_S)
         elif applied not in (0, self.wanted) and now >= self._rests_until:
             self.wanted, self._chosen_at = applied, now
+
+    def _turn_s(self) -> float:
+        """How long after a version is chosen this node begins to prepare it."""
+        nodes = [(role, name) for role in ROLES for name in self._peers.live(role)]
+        share = sum(node < (self._role, self._peers.name) for node in nodes) / max(len(nodes), 1)
+        return share * min(TURNS_S_PER_SWITCH * len(self._versions.current.site.fabric), LONGEST_TURNS_S)
 
     def _hold(self, needed: list[int], now: float) -> None:
         """The most urgent come first."""

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from hopsight.base.jit import hot, signed
 from hopsight.base.records import Coverage, Reason
 from hopsight.cluster.messages import (
     SORTS,
@@ -22,7 +23,7 @@ from hopsight.cluster.messages import (
     Orders,
 )
 from hopsight.cluster.shared import Shared
-from hopsight.plan.rounds import NICS, RACKS, SWITCHES, Avoided, join, pick
+from hopsight.plan.rounds import NICS, RACKS, SEGMENT, Avoided, join, pick
 from hopsight.topology.graph import NONE, WAYS
 from hopsight.topology.renumbering import Renumbering, carry, remaining, renumbered
 
@@ -40,10 +41,10 @@ def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int
             return message._replace(
                 losses=with_paths(_rows(message.losses, nic=fleet.nics), path=fleet),
                 crossings=_counts(message.crossings, cell, cell.places, WAYS * sorts),
-                looped=remaining(cell.ports, message.looped),
+                looped=message.looped if cell.keeps_all else remaining(cell.ports, message.looped),
                 tallies=_counts(message.tallies, cell, cell.nodes, TALLIES),
             )
-        case MirrorHealth():
+        case MirrorHealth() if message.moved or not cell.keeps_nodes:
             copies = np.zeros(np.count_nonzero(cell.target.level >= 0), message.copies.dtype)
             moved = _pairs(message.moved, cell.nics, fleet.nodes)
             return message._replace(copies=carry(cell.switches, message.copies, copies), moved=moved)
@@ -85,18 +86,26 @@ def segments_in(change: Renumbering, segments: np.ndarray) -> np.ndarray:
 
 def renumber_segments(change: Renumbering, segments: np.ndarray) -> np.ndarray:
     """In place. Returns whether the target has what each is for."""
-    if not len(segments):
-        return np.zeros(0, bool)
-    first, span, via = segments["first"], segments["span"], segments["via"]
-    for kind, table in ((NICS, change.nics), (RACKS, change.racks), (SWITCHES, change.switches)):
-        is_single = (segments["kind"] == kind) & (span == 1)
-        for row in np.flatnonzero((segments["kind"] == kind) & (span > 1)):
-            items = remaining(table, np.arange(first[row], first[row] + span[row]))
-            first[row], span[row] = (items.min(), np.ptp(items) + 1) if len(items) else (NONE, 1)
-        first[is_single] = renumbered(table, first[is_single])
-    has_port = via != NONE
-    via[has_port] = renumbered(change.ports, via[has_port])
-    return np.asarray((first != NONE) & ~(has_port & (via == NONE)))
+    rows, is_kept = np.frombuffer(bytearray(segments.tobytes()), SEGMENT), np.zeros(len(segments), bool)
+    if len(rows):  # a copy, since a loop is compiled anew for rows that lie apart, which would stall a prober
+        _renumber_segments(rows, change.nics, change.racks, change.switches, change.ports, is_kept)
+        for field in ("first", "span", "via"):
+            segments[field] = rows[field]
+    return is_kept
+
+
+@hot
+def _renumber_segments(segments, nics, racks, switches, ports, is_kept):
+    for number, row in enumerate(segments):
+        table = nics if row["kind"] == NICS else racks if row["kind"] == RACKS else switches
+        first, last = NONE, NONE
+        for item in table[row["first"] : row["first"] + signed(row["span"])]:
+            if item != NONE:
+                first, last = item if first == NONE else min(first, item), max(last, item)
+        row["first"], row["span"], is_kept[number] = first, last - first + 1, first != NONE
+        if row["via"] != NONE:
+            row["via"] = ports[row["via"]] if 0 <= row["via"] < len(ports) else NONE
+            is_kept[number] &= row["via"] != NONE
 
 
 def with_paths(rows: np.ndarray, **changes: Renumbering) -> np.ndarray:
@@ -123,12 +132,16 @@ def _rows(rows: np.ndarray, **tables: np.ndarray) -> np.ndarray:
 
 def _counts(counts: np.ndarray, change: Renumbering, table: np.ndarray, keys: int) -> np.ndarray:
     """Each entry of the table has so many `keys` in a row."""
-    if change.keeps_all or (change.keeps_nodes and table is change.nodes):
+    if not len(counts) or change.keeps_all or (change.keeps_nodes and table is change.nodes):
         return counts
     entries = counts["key"] // keys
     found, counts = table.take(entries, mode="clip"), join([counts])
     counts["key"] += (found - entries) * keys
     return pick(counts, found != NONE)
+
+
+def _listed(table: np.ndarray, numbers: list[int] | tuple[int, ...]) -> list[int]:
+    return remaining(table, numbers).tolist() if numbers else []
 
 
 def _pairs(pairs: list[tuple[int, int]], first: np.ndarray, second: np.ndarray) -> list[tuple[int, int]]:
@@ -159,7 +172,7 @@ def _with_rules(orders: Orders, change: Renumbering) -> Orders:
     tables = zip((change.ports, change.nodes, change.nodes), orders.avoided, strict=True)
     limits = ((change.racks.item(rack), rate) for rack, rate in orders.limited_racks)
     return orders._replace(
-        avoided=Avoided(*(tuple(remaining(table, numbers).tolist()) for table, numbers in tables)),
+        avoided=Avoided(*(tuple(_listed(table, numbers)) for table, numbers in tables)),
         limited_racks=tuple(limit for limit in limits if limit[0] != NONE),
     )
 
@@ -167,15 +180,15 @@ def _with_rules(orders: Orders, change: Renumbering) -> Orders:
 def _shared(shared: Shared, fleet: Renumbering) -> Shared:
     nodes, faults = fleet.nodes, []
     for fault in shared.faults:
-        peers = remaining(fleet.peers, fault.peers).tolist()
+        peers = _listed(fleet.peers, fault.peers)
         if nodes[fault.switch] != NONE and bool(peers) == bool(fault.peers):
             faults.append(fault._replace(switch=nodes.item(fault.switch), peers=peers))
     referrals = [it._replace(switch=nodes.item(it.switch), peer=fleet.peers.item(it.peer)) for it in shared.referrals]
     return shared._replace(
         faults=faults,
         blocked=_pairs(shared.blocked, nodes, nodes),
-        spared=remaining(nodes, shared.spared).tolist(),
-        unsound=remaining(nodes, shared.unsound).tolist(),
+        spared=_listed(nodes, shared.spared),
+        unsound=_listed(nodes, shared.unsound),
         referrals=[referral for referral in referrals if NONE not in (referral.switch, referral.peer)],
-        tried=tuple(remaining(nodes, shared.tried).tolist()),
+        tried=tuple(_listed(nodes, shared.tried)),
     )

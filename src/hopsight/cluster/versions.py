@@ -9,7 +9,7 @@ from typing import Any
 
 from hopsight.cluster.translation import translated
 from hopsight.plan.site import Site
-from hopsight.topology.folding import Folding
+from hopsight.topology.folding import Folding, differs_only_in_hosts
 from hopsight.topology.renumbering import Renumbering
 
 
@@ -24,6 +24,16 @@ class Version:
         if cell not in self._foldings:
             self._foldings[cell] = Folding.of(self.site.fabric, self.site.graph, self.site.cells, cell)
         return self._foldings[cell]
+
+    def foldings(self) -> list[Folding]:
+        """As `foldings_of`."""
+        return [self.folding(cell) for cell in range(len(self.site.cells)) if len(self.site.cells) > 1]
+
+    def reuse(self, old: "Version") -> None:
+        """Takes over as much of that version's foldings as the change has left alone."""
+        foldings, fabric = old._foldings.copy(), self.site.fabric  # the node's own thread may be adding one
+        if foldings and differs_only_in_hosts(old.site.fabric, fabric):
+            self._foldings = {cell: it.with_hosts_of(fabric, self.site.graph) for cell, it in foldings.items()}
 
 
 class Versions:
@@ -40,6 +50,7 @@ class Versions:
     def build(self, site: Site) -> Version:
         """It takes long, so call it from another thread than the node's."""
         version = Version(site, self.base)
+        version.reuse(self.current)
         version.prepared = self.prepare(version)
         return version
 

@@ -10,8 +10,9 @@ from typing import Any
 
 import numpy as np
 
+from hopsight.base.jit import kernel, signed
 from hopsight.ledger.etcd.calls import LedgerUnavailable
-from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
+from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric, address_table, fingerprint_of, look_up
 
 TEXT_AT_ONCE = 1 << 17  # measured: splitting so many bytes into names holds the interpreter for under a millisecond
 KINDS, LEAST_ADDRESS = 4, 1 << 24  # no switch's address is in 0.0.0.0/8, which leaves room for the other kinds of port
@@ -21,6 +22,9 @@ MOST_PIECES = 5000  # chosen: with more, the whole column is stored instead
 Columns = dict[str, bytes]
 Piece = tuple[int, int, bytes]  # how many bytes to skip in the old column, how many to take, and the new ones after
 Changes = dict[str, tuple[int, list[Piece]]]  # with each new column's checksum
+
+# Each column of names as it was last read, in bytes and as a list. The next topology nearly always has most of them.
+_last_names: dict[str, tuple[bytes, list[str]]] = {}
 
 
 def columns_of(fabric: Fabric) -> Columns:
@@ -38,17 +42,27 @@ def columns_of(fabric: Fabric) -> Columns:
 
 def fabric_from(columns: Columns) -> Fabric:
     """It never holds the interpreter for long, so a node's other threads keep their pace."""
-    values = {name: _unpacked(column) for name, column in columns.items()}
-    values |= {name: np.cumsum(values[name], dtype=np.int32) for name in ("port_start", "nic_switch")}
-    to_switch, order = values["ports"] >= LEAST_ADDRESS, np.argsort(values["address"])
-    peer, kind = (values["ports"] // KINDS).view(np.int32), (values["ports"].astype(np.uint8) % KINDS).view(np.int8)
-    peer[to_switch], kind[to_switch] = (
-        order[values["address"][order].searchsorted(values["ports"][to_switch])],
-        TO_SWITCH,
-    )
-    peer[kind == TO_NIC] += np.arange(len(values["nic_switch"]), dtype=np.int32)
-    values |= {"port_kind": kind, "port_peer": peer}
-    return Fabric(**{field.name: values[field.name] for field in fields(Fabric) if field.name in values})
+    values = {name: _unpacked(name, column) for name, column in columns.items()}
+    built: dict[str, Any] = {name: np.cumsum(values[name], dtype=np.int32) for name in ("port_start", "nic_switch")}
+    built["port_kind"], built["port_peer"] = _read_ports(values["ports"], address_table(values["address"]))
+    names = [field.name for field in fields(Fabric)]
+    fabric = Fabric(**{name: value for name, value in (values | built).items() if name in names})
+    tables = (built[name].data if name in built else _as_hashed(columns.get(name, b" ")) for name in names)
+    fabric.fingerprint = fingerprint_of(tables)  # or it would join all the names again
+    return fabric
+
+
+@kernel
+def _read_ports(ports, switches):
+    kind, peer, nics = np.empty(len(ports), np.int8), np.empty(len(ports), np.int32), 0
+    for row in range(len(ports)):
+        port = signed(ports[row])
+        if port >= LEAST_ADDRESS:
+            kind[row], peer[row] = TO_SWITCH, look_up(switches, port)
+        else:
+            is_nic = port % KINDS == TO_NIC
+            kind[row], peer[row], nics = port % KINDS, port // KINDS + nics * is_nic, nics + is_nic
+    return kind, peer
 
 
 def difference(old: Columns, new: Columns) -> Changes:
@@ -104,13 +118,45 @@ def _packed(value: np.ndarray | list[str]) -> bytes:
     return b" %b" % text
 
 
-def _unpacked(column: bytes) -> Any:
-    dtype, _, items = column.partition(b" ")
-    if dtype:
-        return np.frombuffer(bytearray(items), dtype.decode())
+def _as_hashed(column: bytes) -> memoryview:
+    start = column.index(b" ") + 1
+    return memoryview(column)[start:] if start > 1 else memoryview(column)[1:-1]
+
+
+def _unpacked(name: str, column: bytes) -> Any:
+    if type_bytes := column.index(b" "):
+        return np.frombuffer(column, column[:type_bytes].decode(), offset=type_bytes + 1).copy()
+    names = _names_in(text := column[1:], *_last_names.get(name, (b"", [])))
+    _last_names[name] = text, names
+    return names
+
+
+def _names_in(text: bytes, old_text: bytes, old_names: list[str]) -> list[str]:
+    """Only the names that are not in a stretch of the old text are decoded."""
+    if text == old_text:
+        return old_names
+    names, unread, end, counted, row = list[str](), list[bytes](), 0, 0, 0
+    for skipped, taken, added in _pieces(old_text, text):
+        start, end = end + skipped, end + skipped + taken
+        first, last = old_text.find(0, start, end) + 1, old_text.rfind(0, start, end) + 1  # around its whole names
+        if first < last:
+            row, count = row + _count_names(old_text, counted, first), _count_names(old_text, first, last)
+            names += _split(b"".join([*unread, old_text[start:first]]))
+            names += old_names[row : row + count]
+            unread, start, counted, row = [], last, last, row + count
+        unread += old_text[start:end], added
+    names += _split(b"".join(unread))
+    return names
+
+
+def _count_names(text: bytes, start: int, end: int) -> int:
+    return end - start - int(np.count_nonzero(np.frombuffer(text, np.uint8)[start:end]))
+
+
+def _split(text: bytes) -> list[str]:
     names, start = list[str](), 0
-    while start < len(items):
-        end = items.index(0, min(start + TEXT_AT_ONCE, len(items) - 1))
-        names += items[start:end].decode().split("\0")
+    while start < len(text):
+        end = text.index(0, min(start + TEXT_AT_ONCE, len(text) - 1))
+        names += text[start:end].decode().split("\0")
         start = end + 1
     return names

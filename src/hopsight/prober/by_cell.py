@@ -9,14 +9,14 @@ from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import COUNT, SORTS, Baseline, Boosted
 from hopsight.plan.rounds import join, pick
 from hopsight.plan.site import Site
-from hopsight.topology.folding import foldings_of
+from hopsight.topology.folding import Folding, foldings_of
 from hopsight.topology.graph import WAYS
 
 
 class ReportsByCell:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, foldings: list[Folding] | None = None) -> None:
         self._site, self._cells = site, site.cells
-        self._foldings = foldings_of(site.fabric, site.graph, site.cells)
+        self._foldings = foldings or foldings_of(site.fabric, site.graph, site.cells)
         self._nics = [folding.nics for folding in self._foldings]
         self._cell_of_rack = site.cells.of_switch[site.fabric.first_tor :]
 

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from hopsight.base.jit import hot, inner, signed
+from hopsight.base.pages import untouched_zeros
 from hopsight.base.records import INDEX_BITS, MAX_BATCH
 from hopsight.base.repairs import DelayReport, StandingQueue
 from hopsight.cluster.messages import CHANGED, PROMPT
@@ -52,7 +53,7 @@ class Delays:
         self._kept = np.zeros((racks, site.classes), np.float32)  # how many of those are from before the last report
         self._slices, self._first_reply = np.zeros(SLICES_KEPT, SLICE), np.zeros(STEPS_KEPT)
         self._ports, self._witnesses = (
-            np.zeros((len(site.graph.peer), site.classes), PORT),
+            untouched_zeros((len(site.graph.peer), site.classes), PORT),
             np.zeros(WITNESSES, WITNESS),
         )
         self._totals, self._route = np.zeros(1, TOTALS), np.zeros(MAX_HOPS, np.int32)
@@ -64,8 +65,10 @@ class Delays:
         """From the one for the last version of the topology. `racks` are this prober's now."""
         carry(np.append(change.racks, len(self._kept)), old._counts, self._counts)
         carry(change.racks, old._kept, self._kept)
-        carry(change.ports, old._ports, self._ports)
         ports = renumbered(change.ports, old._witnesses["ports"])
+        # A port's past counts only against the late loopbacks that have crossed it.
+        crossed, firsts = np.unique(ports, return_index=True)
+        self._ports[crossed[crossed != NONE]] = old._ports[old._witnesses["ports"].ravel()[firsts[crossed != NONE]]]
         is_kept = ((ports == NONE) == (old._witnesses["ports"] == NONE)).all(axis=1)
         self._witnesses[is_kept], self._witnesses["ports"][is_kept] = old._witnesses[is_kept], ports[is_kept]
         self._slices, self._first_reply, self._totals = old._slices, old._first_reply, old._totals

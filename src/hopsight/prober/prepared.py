@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from hopsight.cluster.versions import Version
 from hopsight.plan.racks import RackShares
-from hopsight.plan.site import Site
 from hopsight.prober.baseline import BaselinePlanner
 from hopsight.prober.bonds import BondCredit
 from hopsight.prober.by_cell import ReportsByCell
@@ -20,9 +19,10 @@ class Prepared(NamedTuple):
     bonds: BondCredit | None
 
     @classmethod
-    def of(cls, site: Site, prober: int, seed: int) -> "Prepared":
-        bonds = BondCredit(site) if site.fabric.has_bonds else None
-        return cls(BaselinePlanner(site, Random(seed), prober), ReportsByCell(site), RackShares(site), bonds)
+    def of(cls, version: Version, prober: int, seed: int) -> "Prepared":
+        site = version.site
+        by_cell, bonds = ReportsByCell(site, version.foldings()), BondCredit(site) if site.fabric.has_bonds else None
+        return cls(BaselinePlanner(site, Random(seed), prober), by_cell, RackShares(site), bonds)
 
 
 class Former(NamedTuple):

@@ -14,8 +14,10 @@ class Reach:
         self._graph, self._prober, self._reached = graph, prober, reach_of(graph)
         self._is_whole = bool(self._reached.all())  # every prober reaches every switch
         # For each node: no one prober's loopbacks can be relied on to cross all of its uplinks.
-        self._needs_all, up = np.zeros(len(graph.level), bool), np.flatnonzero(graph.peer < graph.owner)
-        self._needs_all[graph.owner[up[~self._reached[:, graph.peer[up]].all(axis=0)]]] = True
+        self._needs_all = np.zeros(len(graph.level), bool)
+        if not self._is_whole:
+            up = np.flatnonzero(graph.peer < graph.owner)
+            self._needs_all[graph.owner[up[~self._reached[:, graph.peer[up]].all(axis=0)]]] = True
         self._foreign_tops = np.flatnonzero(~self._reached[prober] & (graph.level == 0)).tolist()
 
     def avoiding_others(self, avoided: Avoided) -> Avoided:

@@ -53,10 +53,8 @@ class Fabric:
     @cached_property
     def fingerprint(self) -> int:
         """Numbers mean the same in two fabrics only if this is equal. It is never 0, and fits a JSON number."""
-        digest = hashlib.blake2b(digest_size=6)
-        for value in (getattr(self, each.name) for each in fields(self)):
-            digest.update(value.tobytes() if isinstance(value, np.ndarray) else "\0".join(value).encode())
-        return 1 + int.from_bytes(digest.digest())
+        values = (getattr(self, each.name) for each in fields(self))
+        return fingerprint_of(it.tobytes() if isinstance(it, np.ndarray) else "\0".join(it).encode() for it in values)
 
     @cached_property
     def number(self) -> dict[str, int]:
@@ -160,6 +158,14 @@ class Fabric:
             peers, chips = self.port_peer[ports][linked], self.port_chip[ports][linked]
             found[switch] = dict(zip(peers.tolist(), chips.tolist(), strict=True))
         return found
+
+
+def fingerprint_of(tables: Iterable[bytes | memoryview]) -> int:
+    """Takes a Fabric's fields in order: an array as its bytes, and names with a zero byte between them."""
+    digest = hashlib.blake2b(digest_size=6)
+    for table in tables:
+        digest.update(table)
+    return 1 + int.from_bytes(digest.digest())
 
 
 def addresses_of(dotted: Iterable[str]) -> np.ndarray:

@@ -5,15 +5,16 @@ the same switches become one *stand-in*, which has the name of the first and, if
 through the fleet is also a path through the small fabric, and a stand-in's counts are the sums of its members'.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, fields, replace
 from functools import cached_property
 
 import numpy as np
 
 from hopsight.topology.cells import Cells
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
-from hopsight.topology.graph import NONE, Graph, build_graph
+from hopsight.topology.graph import NONE, Graph, build_graph, same_ports
 from hopsight.topology.rules import MOST_CHIPS
+from hopsight.topology.stretches import stretches
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,16 @@ class Folding:
         is_kept = first == np.arange(len(first))
         node_of = (np.cumsum(is_kept, dtype=np.int32) - 1)[first]
         return cls(fleet, graph, cells, cell, node_of, first[is_kept], is_own[is_kept])
+
+    def with_hosts_of(self, fleet: Fabric, graph: Graph) -> "Folding":
+        """For a fleet that `differs_only_in_hosts`. The small fabric is kept, unless one of those hosts is in it."""
+        new, built = replace(self, fleet=fleet, fleet_graph=graph), vars(self)
+        kept = [switches for _, switches in stretches(self.switches)]
+        for part, read in (("graph", _numbers_of), ("fabric", _names_of)):
+            if part not in built or any(read(self.fleet, own) != read(fleet, own) for own in kept):
+                break
+            vars(new)[part] = built[part]
+        return new
 
     @cached_property
     def is_stand_in(self) -> np.ndarray:
@@ -55,23 +66,26 @@ class Folding:
 
     @cached_property
     def graph(self) -> Graph:
-        return build_graph(self.fabric)[0]
+        return build_graph(self._unnamed[0])[0]
 
     @cached_property
     def ports(self) -> np.ndarray:
         """For each port here, its number in the fleet; NONE if the first members of its two ends have no link."""
-        fleet, span = self.fleet_graph, len(self.node_of) + len(self.fleet.nic_switch)
-        peers = np.append(self.nodes, len(self.node_of) + self.nics)[self.graph.peer]
-        wanted, ends = self.nodes[self.graph.owner] * span + peers, fleet.owner.astype(np.int64) * span + fleet.peer
-        order = np.argsort(ends, kind="stable")
-        found = order.take(np.searchsorted(ends, wanted, sorter=order), mode="clip")
-        return np.where(ends[found] == wanted, found, NONE)
+        peers = np.append(self.nodes, len(self.node_of) + self.nics)
+        return same_ports(self.graph, self.fleet_graph, peers).astype(np.int64)
 
     @cached_property
     def fabric(self) -> Fabric:
+        fleet, (fabric, rows) = self.fleet, self._unnamed
+        ports = [fleet.port_name[row] if row != NONE else "" for row in rows.tolist()]
+        return replace(fabric, port_name=ports, nic_host=[fleet.nic_host[nic] for nic in self.nics.tolist()])
+
+    @cached_property
+    def _unnamed(self) -> tuple[Fabric, np.ndarray]:
+        """The small fabric without names for ports and hosts, which only a decider needs; and each port's fleet row."""
         fleet, switches, nics = self.fleet, self.switches, self.nics
-        owner, kind, peer, chip, names = self._port_tables()
-        return replace(
+        owner, kind, peer, chip, rows = self._port_tables()
+        fabric = replace(
             fleet,
             names=[fleet.names[switch] for switch in switches],
             tiers=[fleet.tiers[switch] for switch in switches],
@@ -81,14 +95,15 @@ class Folding:
             port_kind=kind.astype(np.int8),
             port_peer=peer.astype(np.int32),
             port_chip=chip.astype(np.int8),
-            port_name=names,
+            port_name=[],
             nic_address=fleet.nic_address[nics],
             nic_switch=self.node_of[fleet.nic_switch[nics]],
-            nic_host=[fleet.nic_host[nic] for nic in nics.tolist()],
+            nic_host=[],
         )
+        return fabric, rows.copy()
 
-    def _port_tables(self) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray, list[str]]:
-        """Each port's switch, kind, peer, chip and name. The cell's own switches keep all their ports, in order."""
+    def _port_tables(self) -> np.ndarray:
+        """Each port's switch, kind, peer, chip and row in the fleet. The cell's switches keep their ports, in order."""
         fleet, node_of = self.fleet, self.node_of
         is_first = self.nodes[node_of] == np.arange(len(node_of))
         rows = np.flatnonzero(np.repeat(is_first[: len(fleet)], ports := np.diff(fleet.port_start)))
@@ -104,14 +119,45 @@ class Folding:
         # Where an uplink now leads to a stand-in of the switch that it led to, that one needs a port for it.
         moved, owner = is_kept & ~is_first[far_end], node_of[owner]
         columns = (owner, peer), (kind, kind), (peer, owner), (chip, 0 * chip), (rows, np.full_like(rows, NONE))
-        table = np.array([np.append(own[is_kept], added[moved]) for own, added in columns])
-        owner, kind, peer, chip, rows = table[:, np.argsort(table[0], kind="stable")]
-        return owner, kind, peer, chip, [fleet.port_name[row] if row != NONE else "" for row in rows.tolist()]
+        table = np.array([np.append(own[is_kept], added[moved]) for own, added in columns], np.int32)
+        return table.take(np.argsort(table[0], kind="stable"), axis=1)
 
 
 def foldings_of(fleet: Fabric, graph: Graph, cells: Cells) -> list[Folding]:
     """One for each cell; none if the fleet is a single cell, which needs no folding."""
     return [Folding.of(fleet, graph, cells, cell) for cell in range(len(cells)) if len(cells) > 1]
+
+
+def differs_only_in_hosts(old: Fabric, new: Fabric) -> bool:
+    """Whether only the racks' hosts differ, and in a way that leaves the cells and their stand-ins as they are."""
+    return _besides_hosts(old) == _besides_hosts(new)
+
+
+def _besides_hosts(fleet: Fabric) -> list[bytes | list[str]]:
+    links = np.flatnonzero(fleet.port_kind != TO_NIC)
+    tables = [getattr(fleet, field.name) for field in fields(fleet) if not field.name.startswith(("port_", "nic_"))]
+    tables += [column.take(links) for column in (fleet.port_kind, fleet.port_peer, fleet.port_chip)]
+    tables += [links.searchsorted(fleet.port_start), fleet.is_empty_rack, fleet.partner]
+    return [table.tobytes() if isinstance(table, np.ndarray) else table for table in tables]
+
+
+def _rows_of(fleet: Fabric, switches: slice) -> tuple[slice, slice]:
+    """Those switches' ports, and their NICs."""
+    ends = np.array([switches.start, switches.stop], np.int32)
+    return slice(*fleet.port_start[ends].tolist()), slice(*fleet.nic_switch.searchsorted(ends).tolist())
+
+
+def _numbers_of(fleet: Fabric, switches: slice) -> list[bytes]:
+    """The tables of those switches' ports and NICs, in a form that does not depend on how many come before them."""
+    ports, nics = _rows_of(fleet, switches)
+    starts, kind = fleet.port_start[switches] - ports.start, fleet.port_kind[ports]
+    peers = fleet.port_peer[ports][kind == TO_NIC] - nics.start
+    return [table.tobytes() for table in (starts, kind, peers, fleet.port_chip[ports], fleet.nic_address[nics])]
+
+
+def _names_of(fleet: Fabric, switches: slice) -> list[list[str]]:
+    ports, nics = _rows_of(fleet, switches)
+    return [fleet.port_name[ports], fleet.nic_host[nics]]
 
 
 def _ranks(fleet: Fabric) -> np.ndarray:

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.base.jit import kernel, step
+from hopsight.base.jit import hot, kernel, step
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
 
 NONE = -1
@@ -32,29 +32,58 @@ class Graph(NamedTuple):
 def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
     """Also gives each port's row in the fabric's own tables, or NONE for a prober's port.
     Parallel links are one port, since no copy shows which of them a probe took."""
-    switches, nodes = len(fabric), len(fabric) + len(fabric.prober_names)
-    level = np.concatenate([fabric.level, np.full(nodes - switches, -1)]).astype(np.int32)
-    owner = np.repeat(np.arange(switches), np.diff(fabric.port_start))
-    offsets = np.zeros(3, np.int64)
-    offsets[[TO_SWITCH, TO_PROBER, TO_NIC]] = 0, switches, nodes
-    peer, to_prober = fabric.port_peer + offsets[fabric.port_kind], fabric.port_kind == TO_PROBER
-    owner, peer = np.concatenate([owner, peer[to_prober]]), np.concatenate([peer, owner[to_prober]])
-    side = (peer >= nodes) | (level[np.minimum(peer, nodes - 1)] > level[owner])
-    order = np.argsort((2 * owner + side) << 32 | peer, kind="stable")
-    order = order[np.append(True, (np.diff(owner[order]) != 0) | (np.diff(peer[order]) != 0))]
-    owner, peer, side = owner[order], peer[order], side[order]
-    listed = np.where(order < len(fabric.port_peer), order, NONE)
+    level = np.append(fabric.level, np.full(len(fabric.prober_names), -1)).astype(np.int32)
+    offsets = np.zeros(3, np.int32)
+    offsets[[TO_SWITCH, TO_PROBER, TO_NIC]] = 0, len(fabric), len(level)
+    # The fabric's tables, with each prober's links added behind the switches'.
+    peers, rows = fabric.port_peer + offsets.take(fabric.port_kind), np.flatnonzero(fabric.port_kind == TO_PROBER)
+    rows = rows[np.argsort(peers[rows], kind="stable")]
+    starts = np.append(fabric.port_start, len(peers) + peers[rows].searchsorted(np.flatnonzero(level < 0), "right"))
+    peers = np.append(peers, fabric.port_start.searchsorted(rows, "right").astype(np.int32) - 1)
 
-    far_port, links = np.full(len(peer), NONE), np.flatnonzero(peer < nodes)
-    # The far ends, in the order of the ports. NumPy sorts numbers of 16 bits in one pass.
-    far_sides = 2 * peer[links] + (level[owner[links]] > level[peer[links]])
-    far_port[links] = links[np.argsort(far_sides.astype(np.min_scalar_type(2 * nodes)), kind="stable")]
-    nic_port = np.zeros(len(fabric.nic_address), np.int64)
-    nic_port[peer[peer >= nodes] - nodes] = np.flatnonzero(peer >= nodes)
-    sides = np.searchsorted(2 * owner + side, np.arange(2 * nodes + 1))
-    chip = np.where(listed >= 0, fabric.port_chip[listed], 0)
-    columns = level, sides, owner, peer, far_port, chip, nic_port, fabric.rack_start, fabric.bond_mate
-    return Graph(*(np.ascontiguousarray(column, np.int32) for column in columns)), listed
+    sides, owner, peer, far_port, nic_port, listed = _number_ports(level, starts, peers, fabric.nic_switch)
+    listed[sides[2 * len(fabric)] :] = NONE
+    chip = np.append(fabric.port_chip, np.int8(0)).take(listed).astype(np.int32)
+    return Graph(level, sides, owner, peer, far_port, chip, nic_port, fabric.rack_start, fabric.bond_mate), listed
+
+
+@kernel
+def _number_ports(level, starts, peers, nic_switch):
+    """Nothing is sorted. Each node in turn takes the next port of each of its neighbours, which puts those in order."""
+    nodes = len(level)
+    sides, met_by = np.zeros(2 * nodes + 1, np.int32), np.full(nodes, NONE, np.int32)
+    for node in range(nodes):
+        for row in range(starts[node], starts[node + 1]):
+            if peers[row] < nodes and met_by[peers[row]] != node:
+                met_by[peers[row]] = node
+                sides[2 * peers[row] + (level[node] > level[peers[row]]) + 1] += 1
+    for tor in nic_switch:
+        sides[2 * tor + LOWER + 1] += 1
+    for side in range(2 * nodes):
+        sides[side + 1] += sides[side]
+
+    owner, peer, far_port = np.full((3, sides[-1]), NONE, np.int32)
+    free, nic_port, far_of_row = sides.copy(), np.zeros(len(nic_switch), np.int32), np.full(len(peers), NONE, np.int32)
+    met_by[:] = NONE
+    for node in range(nodes):
+        for row in range(starts[node], starts[node + 1]):
+            if peers[row] < nodes and met_by[peers[row]] != node:
+                side = 2 * peers[row] + (level[node] > level[peers[row]])
+                met_by[peers[row]], peer[free[side]], far_of_row[row] = node, node, free[side]
+                free[side] += 1
+    for nic in range(len(nic_switch)):
+        side = 2 * nic_switch[nic] + LOWER
+        peer[free[side]], nic_port[nic] = nodes + nic, free[side]
+        free[side] += 1
+
+    listed, first_row = np.zeros(len(peer), np.int64), np.zeros(nodes + len(nic_switch), np.int32)
+    for node in range(nodes):
+        for row in range(starts[node + 1] - 1, starts[node] - 1, -1):
+            first_row[peers[row]] = row
+        for port in range(sides[2 * node], sides[2 * node + 2]):
+            row = first_row[peer[port]]
+            owner[port], listed[port], far_port[port] = node, row, far_of_row[row]
+    return sides, owner, peer, far_port, nic_port, listed
 
 
 def ports_of(graph: Graph, node: int, side: int | None = None) -> range:
@@ -90,6 +119,25 @@ def port_towards(graph, node, side, peer):
         else:
             high = middle
     return low if low < end and graph.peer[low] == peer else NONE
+
+
+def same_ports(source: Graph, target: Graph, peers: np.ndarray) -> np.ndarray:
+    """For each port of one graph, the other's port between the same two ends; or NONE. `peers` has the other's number,
+    or NONE, for each number that `Graph.peer` may hold."""
+    _match_ports(source, target, np.asarray(peers, np.int32), found := np.empty(len(source.peer), np.int32))
+    return found
+
+
+@hot
+def _match_ports(source, target, peers, found):
+    last = NONE
+    for port in range(len(found)):
+        node, peer, guess = peers[source.owner[port]], peers[source.peer[port]], min(last + 1, len(target.peer) - 1)
+        if target.owner[guess] == node and target.peer[guess] == peer:
+            last = guess
+        else:
+            last = max(port_towards(target, node, UPPER, peer), port_towards(target, node, LOWER, peer))
+        found[port] = last
 
 
 @kernel

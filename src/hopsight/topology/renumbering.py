@@ -5,14 +5,15 @@ so a host that moves is one that goes and one that comes. A port is the same if 
 """
 
 from functools import cached_property
-from itertools import pairwise
 
 import numpy as np
 
+from hopsight.base.jit import hot, signed
 from hopsight.topology.cells import Cells
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.folding import Folding
-from hopsight.topology.graph import NONE, Graph, first_tor_of
+from hopsight.topology.graph import NONE, Graph, first_tor_of, same_ports
+from hopsight.topology.stretches import stretches
 
 
 class Renumbering:
@@ -33,17 +34,15 @@ class Renumbering:
         is_same = (new.address[found] == old.address) & (new.level[found] == old.level)
         is_same &= (found >= new.first_tor) == (np.arange(len(old)) >= old.first_tor)
         switches = np.where(is_same & (new_cells.of_switch[found] == old_cells.of_switch), found, NONE)
-        nics = _places_in(_pairs(new.nic_switch, new.nic_address), _pairs(switches[old.nic_switch], old.nic_address))
+        racks, nics = switches[old.first_tor :] - new.first_tor, np.full(len(old.nic_address), NONE, np.int32)
+        _match_nics(racks, old.rack_start, old.nic_address, new.rack_start, new.nic_address, nics)
         return cls(old_graph, new_graph, np.append(switches, len(new) + np.arange(len(new.prober_names))), nics)
 
     def reversed(self) -> "Renumbering":
         """Of fleets alone: in a cell, two stand-ins may go to the same one."""
         target = self.target
         nodes, nics = _inverse(self.nodes, len(target.level)), _inverse(self.nics, len(target.nic_port))
-        back = Renumbering(target, self.source, nodes, nics)
-        if "ports" in vars(self):
-            back.ports = _inverse(self.ports, len(target.peer))
-        return back
+        return Renumbering(target, self.source, nodes, nics)
 
     def in_cell(self, source: Folding, target: Folding) -> "Renumbering":
         """The same for one cell's small fabric. A stand-in goes where the first of its members that both have goes."""
@@ -62,8 +61,7 @@ class Renumbering:
 
     @cached_property
     def ports(self) -> np.ndarray:
-        wanted = _pairs(self.nodes[self.source.owner], self.peers[self.source.peer])
-        return _places_in(_pairs(self.target.owner, self.target.peer), wanted).astype(np.int32)
+        return np.asarray(same_ports(self.source, self.target, self.peers))
 
     @cached_property
     def places(self) -> np.ndarray:
@@ -112,11 +110,25 @@ def remaining(table: np.ndarray, numbers: np.ndarray | list[int] | tuple[int, ..
 
 def carry(table: np.ndarray, old: np.ndarray, new: np.ndarray) -> np.ndarray:
     """Copies each entry of `old` to its place in `new`, and returns that. Most move in long stretches."""
-    starts = np.flatnonzero((np.diff(table) != 1) | (table[:-1] == NONE)) + 1
-    for start, end in pairwise([0, *starts.tolist(), len(table)] if len(table) else ()):
-        if (first := table.item(start)) != NONE:
-            new[first : first + end - start] = old[start:end]
+    as_bytes = old.dtype.names and old.dtype == new.dtype  # NumPy copies records field by field
+    source, target = (entries.view(f"V{entries.itemsize}") if as_bytes else entries for entries in (old, new))
+    for places, numbers in stretches(table):
+        target[numbers] = source[places]
     return new
+
+
+@hot
+def _match_nics(racks, old_start, old_address, new_start, new_address, found):
+    """`racks` has each old rack's new number, or one under 0. Each search begins behind the last NIC that was found."""
+    for old_rack, rack in enumerate(racks):
+        first, end = (new_start[rack], new_start[rack + 1]) if rack >= 0 else (new_start[0], new_start[0])
+        at = signed(first)
+        for nic in range(old_start[old_rack], old_start[old_rack + 1]):
+            for _ in range(first, end):
+                tried, at = at, at + 1 if at + 1 < end else signed(first)
+                if new_address[tried] == old_address[nic]:
+                    found[nic] = tried
+                    break
 
 
 def _inverse(table: np.ndarray, length: int) -> np.ndarray:

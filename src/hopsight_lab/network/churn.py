@@ -75,13 +75,21 @@ def _series(
 
 
 def edited(told: TopologyFile, edits: tuple[Edit, ...]) -> TopologyFile:
-    gone, switches = {edit.gone for edit in edits}, []
-    for switch in (switch for switch in told.switches if switch.name not in gone):
-        cut = gone.union(*(edit.unlinked for edit in edits if switch.name in edit.unlinked))
-        added = [edit.linked[0] for edit in edits if switch.name in edit.linked]
-        switches.append(_rewired(switch, cut, added) if added or not cut.isdisjoint(switch.ports) else switch)
-    wired = {peer for switch in switches for peer in switch.ports}
-    hosts = {host: addresses for host, addresses in told.hosts.items() if host in wired}
+    """A switch that no edit touches stays the same object."""
+    gone, ends = {edit.gone for edit in edits}, {name for edit in edits for name in edit.unlinked + edit.linked}
+    switches, unwired = list[Switch](), set[str]()
+    for switch in told.switches:
+        if switch.name in gone:
+            unwired.update(switch.ports)
+        elif switch.name in ends or not gone.isdisjoint(switch.ports):
+            cut = gone.union(*(edit.unlinked for edit in edits if switch.name in edit.unlinked))
+            switches.append(_rewired(switch, cut, [edit.linked[0] for edit in edits if switch.name in edit.linked]))
+            unwired |= cut
+        else:
+            switches.append(switch)
+    hosts = told.hosts.copy()
+    for name in unwired.difference(*(switch.ports for switch in switches)):
+        hosts.pop(name, None)
     return told.model_copy(update={"switches": switches, "hosts": hosts})
 
 
