@@ -49,6 +49,17 @@ def test_a_store_that_was_given_up_and_has_come_to_hold_the_only_copy_is_used():
     assert next_round(reports | {"a": waiting((3, 5), generation=2, gone=["c"])}).starters == ["a", "b"]
 
 
+def test_nobody_is_told_to_give_up_a_damaged_store_while_its_last_writes_may_still_be_saved():
+    damaged = waiting((2, 9), stop="second", damage="etcd does not work")
+    reports = {
+        "a": damaged,
+        "b": waiting((2, 8), tried_in_vain=["second"]),
+        "c": waiting((2, 5), tried_in_vain=["first"]),
+    }
+    assert "copying the newest writes from a" in why_waiting(reports)
+    assert "`hopsight give-up-store a`" in why_waiting(reports | {"c": waiting((2, 5), tried_in_vain=["second"])})
+
+
 def test_a_round_is_void_once_a_starter_has_stopped_again_or_is_in_another():
     reports = {"a": waiting((2, 6)), "b": waiting((2, 5)), "c": waiting((2, 4))}
     decided = round_to_start(reports, "a")

@@ -41,6 +41,8 @@ def why_waiting(reports: Reports) -> str:
         return f"no quorum: a write needs a majority of the disks; run `hopsight store NAME` for one of {absent}"
     if any(report.state != "waiting" for report in stores.values()) or rules.next_round(reports):
         return "no quorum: waiting for the stores to elect a leader"
+    if damaged := rules.being_rescued(reports):
+        return f"no quorum: the other stores are copying the newest writes from {', '.join(damaged)}, whose disk is bad"
     if not any(disk.log_end or disk.damage for disk in disks.values()):
         return f"no quorum: every disk is empty; on the very first start, run `hopsight found-ledger`, or {RESTORE}"
     if made_for := next((disk.made_for for disk in disks.values() if disk.made_for), None):

@@ -64,6 +64,7 @@ class Guard:
         self._copies_in_term: int | None = None  # that one, while its new copy is in doubt
         self._joins_through: str | None = None  # a store that serves, if another is silent: see `Node.begin_log`
         self._pulse, self._told_of_hang = Pulse(self._disks.folder / "pulse"), False
+        self._tried_in_vain: list[str] = []
         self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
 
@@ -164,6 +165,7 @@ class Guard:
             made_for=self._made_for,
             differs_from=sorted(self._differs_from),
             has_bad_record=bool(self._differs_from) and checksums.is_damaged(copy),
+            tried_in_vain=self._tried_in_vain,
         )
         if self._report.damage:
             log.error(self._report.damage)
@@ -171,8 +173,10 @@ class Guard:
 
     def _start_when_safe(self) -> bool:
         """Whether etcd was left running."""
+        has_just_waited = self._report.state != "serving" and self._report.stop and not self._report.damage
         self._report = Report(state="starting")
-        if self._may_join():  # which spares reading the log
+        # This spares reading the log. But when the others were stopped a moment ago, asking them takes longer.
+        if not has_just_waited and self._may_join():
             return self._despite_disk(self._join)
         backup = Copy(self._disks.restored)
         backup_generation, copy = backup.generation, self._report_stopped()
@@ -217,13 +221,22 @@ class Guard:
             asked.add(stop)
             if taken := rescue.take(copy, entries):
                 log.warning("took the last entries of a damaged store's log", store=name, entries=len(entries))
+            else:
+                self._note_tried_in_vain(stop)
             return taken
         except (CallFailed, OSError) as error:
             log.warning("could not take the last entries of a damaged store's log", store=name, reason=str(error))
+            self._note_tried_in_vain(stop)
             if isinstance(error, CallFailed):
                 return False
             time.sleep(CALM_POLL_S)  # a full disk may get room, and then we ask again
             return True
+
+    def _note_tried_in_vain(self, stop: str) -> None:
+        """Until then nobody is advised to give that store up, which would lose writes that can be saved."""
+        if stop not in self._tried_in_vain:
+            self._tried_in_vain = [*self._tried_in_vain, stop][-len(self._config.stores) :]
+            self._update_report(tried_in_vain=self._tried_in_vain)
 
     def _give_entries(self, stop: str, ends_of_terms: list[LogEnd]) -> list[Entry]:
         """In another thread. None if the log may have changed since we reported it."""

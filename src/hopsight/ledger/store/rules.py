@@ -57,6 +57,8 @@ class Report(BaseModel):
     has_bad_record: bool = False  # one fails its checksum, which is looked for once it has differed
     gone: list[str] = []  # stores whose disks an operator has given up
     found_gone: list[str] = []  # those of them that it has only its disk's word for, which may be an old one
+    # Stops of damaged stores whose last entries it could not take. None if it does not say.
+    tried_in_vain: list[str] | None = None
     free_mb: int = 0
     refuses_writes: bool = False  # its disk does, so it would be a poor choice to take a new copy
 
@@ -125,6 +127,13 @@ def logs_to_take(reports: Reports, me: str) -> list[str]:
     if not own or own.damage or not own.log_end or unheard(reports):
         return []
     return newer_but_damaged(reports) if all(r.state == "waiting" for r in heard(reports).values()) else []
+
+
+def being_rescued(reports: Reports) -> list[str]:
+    """The damaged stores whose last entries a sound one has yet to try to take."""
+    stores = heard(reports)
+    tried = {me: own.tried_in_vain for me, own in stores.items() if own.tried_in_vain is not None}
+    return sorted({name for me in tried for name in logs_to_take(reports, me) if stores[name].stop not in tried[me]})
 
 
 def round_to_start(reports: Reports, me: str) -> Round | None:

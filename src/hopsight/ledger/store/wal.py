@@ -4,6 +4,7 @@ etcd would find most damage too, but it mends some by cutting the log short, and
 A log is a row of frames: 8 bytes of length, then a Protocol Buffers record of a type, a running checksum and data.
 """
 
+import hashlib
 import mmap
 import os
 import re
@@ -135,6 +136,24 @@ def _files(data_dir: Path) -> list[Path]:
     return sorted(data_dir.glob("member/wal/*.wal"))
 
 
+class _SoundStart(NamedTuple):
+    """The part of a file that was read and found sound."""
+
+    length: int
+    digest: bytes
+    last: dict[int, tuple[bytes, ...]]
+    checksum: int
+
+
+# For each log's folder. A recovery reads a log many times, and hashing its bytes is far quicker than parsing them.
+_sound_starts: dict[Path, _SoundStart] = {}
+
+
+def _digest(data: mmap.mmap, length: int) -> bytes:
+    with memoryview(data) as whole, whole[:length] as start:
+        return hashlib.sha256(start).digest()
+
+
 class _LogFile:
     def __init__(self, path: Path, entries: list[Entry] | None = None) -> None:
         """`entries` are those of the files before, and are kept up to date."""
@@ -164,7 +183,16 @@ class _LogFile:
         return [_decode(number) for number in self.last.get(kind, ())]
 
     def _read(self, path: Path, data: mmap.mmap) -> None:
-        offset = 0
+        known = _sound_starts.get(path.parent) if self._entries is None else None
+        if known and known.digest == _digest(data, known.length):
+            self.length, self.last, self.checksum = known.length, dict(known.last), known.checksum
+        skipped = self.length
+        self._read_from(path, data, skipped)
+        if self._entries is None and not self.damage and self.length > skipped:
+            start = _SoundStart(self.length, _digest(data, self.length), dict(self.last), self.checksum)
+            _sound_starts[path.parent] = start
+
+    def _read_from(self, path: Path, data: mmap.mmap, offset: int) -> None:
         while offset + _FRAME.size < len(data):
             if self._take(data, offset):
                 offset = self.length
