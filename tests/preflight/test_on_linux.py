@@ -142,10 +142,11 @@ def test_copies_may_come_through_a_pipe(tmp_path: Path) -> None:
 
 @pytest.mark.cluster
 @pytest.mark.cores(8)
-def test_after_a_preflight_a_fault_on_one_tor_of_a_bonded_pair_is_named(tmp_path: Path) -> None:
-    """`web` and `db` are each bonded to both ToRs, under one address. `both` keeps an address on each."""
-    bonded = SITE.model_copy(deep=True)
-    for tor in (switch for switch in bonded.switches if switch.name in ("left", "right")):
+@pytest.mark.parametrize("has_bonds", [True, False], ids=["bonded", "no bond"])
+def test_after_a_preflight_a_fault_on_one_tor_of_a_pair_is_named(tmp_path: Path, has_bonds: bool) -> None:
+    """With bonds, `web` and `db` are each on both ToRs, under one address. `both` keeps an address on each."""
+    topology = SITE.model_copy(deep=True)
+    for tor in (switch for switch in topology.switches if has_bonds and switch.name in ("left", "right")):
         tor.ports = [*SPINES, "web", "db", "both"]
 
     def test(site: LinuxSite) -> None:
@@ -168,4 +169,4 @@ def test_after_a_preflight_a_fault_on_one_tor_of_a_bonded_pair_is_named(tmp_path
             time.sleep(3)
         assert {event.switch for event in site.client.alert_page().events} == {"right"}
 
-    on_the_site(tmp_path, test, bonded)
+    on_the_site(tmp_path, test, topology)
