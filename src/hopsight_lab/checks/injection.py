@@ -23,8 +23,10 @@ def faults_bit(record: Record) -> Iterator[str]:
     downtime, wire = Downtime(record), record.wire
     harmed, sampled_at = np.flatnonzero(wire.harmed), wire.sent_at[record.wire_sampled]
     sent_before = np.cumsum(np.bincount(sampled_at.clip(0).astype(int), minlength=1)) * record.sample
+    harmed = harmed[np.argsort(wire.event[harmed], kind="stable")]
+    starts = np.searchsorted(wire.event[harmed], np.arange(max((f.index for f in record.faults), default=0) + 2))
     for fault in record.faults:
-        rows = harmed[wire.event[harmed] == fault.index]
+        rows = harmed[starts[fault.index] : starts[fault.index + 1]]
         yield from _in_its_place(record, fault, rows)
         sent = np.ptp(np.interp([fault.start - 2, fault.end], np.arange(len(sent_before)), sent_before, left=0))
         yield from _at_its_rate(record, downtime, fault, len(rows) + fault.overtaken, sent)

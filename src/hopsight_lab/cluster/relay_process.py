@@ -35,12 +35,14 @@ class _Side(asyncio.BufferedProtocol):
         return CHUNK
 
     def buffer_updated(self, nbytes: int) -> None:
-        self.other.transport.write(bytes(CHUNK[:nbytes]))
+        if not self.other.transport.is_closing():  # uvloop raises on a closed one, before `connection_lost` says so
+            self.other.transport.write(bytes(CHUNK[:nbytes]))
 
     def eof_received(self) -> bool:
         self.has_ended = True
-        with suppress(OSError):
-            self.other.transport.write_eof()
+        if not self.other.transport.is_closing():
+            with suppress(OSError):
+                self.other.transport.write_eof()
         return not self.other.has_ended  # whether to stay open
 
     def connection_lost(self, _error: Exception | None) -> None:

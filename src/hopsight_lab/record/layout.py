@@ -27,6 +27,8 @@ class Layout:
         self.only_switch_of = shape.only_switch_of if isinstance(shape, FabricFile) else {}
         self._partners = shape.partners if isinstance(shape, FabricFile) else {}
         self.smallest_rack_nics = shape.smallest_rack_nics
+        self._below: dict[str, frozenset[str]] = {}
+        self._at_or_below: dict[frozenset[str], frozenset[str]] = {}  # the spines of a plane share one answer
 
     def neighbours(self, switch: str) -> list[str]:
         return self._shape.linked(switch)
@@ -44,8 +46,12 @@ class Layout:
 
     def below(self, switch: str) -> frozenset[str]:
         """The switches that lie between it and any host."""
-        lower = [near for near in self.neighbours(switch) if self.number[near] > self.number[switch]]
-        return frozenset(lower).union(*map(self.below, lower))
+        if switch not in self._below:
+            lower = frozenset(near for near in self.neighbours(switch) if self.number[near] > self.number[switch])
+            if lower not in self._at_or_below:
+                self._at_or_below[lower] = lower.union(*set(map(self.below, lower)))
+            self._below[switch] = self._at_or_below[lower]
+        return self._below[switch]
 
     def is_on_host_port(self, event: Event) -> bool:
         return self.tier_of(getattr(event, "peer", None) or "") == "host"
