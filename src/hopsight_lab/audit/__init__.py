@@ -1,1 +1,1 @@
-"""A check of hopsight's promises from outside: it knows the documents, the HTTP API and the commands, not the code."""
+"""A check of hopsight's promises from outside: its clients use only the HTTP API and the commands."""

@@ -2,9 +2,7 @@
 
 import json
 from collections import defaultdict
-from fnmatch import fnmatch
 from functools import cached_property
-from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,13 +11,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import yaml
 
+from hopsight_lab.audit.as_drill import strict_record
+from hopsight_lab.checks.downtime import Downtime, Spans
+from hopsight_lab.record import record as drills
+
 LIMIT_S = 10
-AFTERMATH_S = 20  # for this long after its end, something may still be news
-PROMISED_LOSS, QUIET_LOSS = 0.001, 0.0002  # from the one up a fault pages; up to the other, nothing does
 CLAIMS = ("firing", "updated")
 SWITCH_FAULTS = ("loss", "blackhole", "corruption", "switch_down")
-STARTING_S = 1  # no store's process has even loaded by then
-USUAL_CLUSTER = {"stores": 3, "probers": 2, "analyzers": 3}
 
 Columns = dict[str, np.ndarray]
 
@@ -38,12 +36,6 @@ def read_columns(path: Path) -> Columns:
     return {name: table[name].cast(kind).to_numpy() for name, kind in plain.items()}
 
 
-def find(sorted_ids: np.ndarray, ids: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Each ID's row, and whether it is really there."""
-    rows = np.searchsorted(sorted_ids, ids).clip(max=len(sorted_ids) - 1)
-    return rows, sorted_ids[rows] == ids
-
-
 def key_of(event: dict) -> tuple[str, int, float]:
     """A ledger that has gone back uses a `seq` again."""
     return event["switch"], event["seq"], event["at"]
@@ -53,24 +45,13 @@ def not_healthy(coverage: dict) -> set[str]:
     return {*coverage["faulty"], *coverage["unobserved"], *coverage["partial"]}
 
 
-def rack_of(host: str) -> str:
-    return host.replace("host", "tor").rpartition("-")[0]
-
-
-def switches_of(event: dict) -> str:
-    """A glob for the switches that it befalls, or for the ToRs of its hosts."""
-    if "host" in event:
-        return rack_of(event["host"])
-    return event.get("switch") or event.get("rack", "")
-
-
 class Record:
     def __init__(self, folder: Path) -> None:
         drill, self._clients = folder / "drill", folder / "clients"
         self.answers = defaultdict(list, json.loads((self._clients / "answers.json").read_text()))
         self.run = json.loads((drill / "run.json").read_text())
         self.wire = read_columns(drill / "wire.parquet")
-        self.logs = drill / "logs"
+        self._drill, self.logs = drill, drill / "logs"
         self.scenario = yaml.safe_load((drill / "scenario.yaml").read_text())
         self.sample, self.unmirrored = self.scenario["record"]["sample"], self.scenario["fabric"].get("unmirrored", [])
         planned = self.scenario["events"]
@@ -91,30 +72,15 @@ class Record:
         return self.events_of("kill", "pause", "cut")
 
     @cached_property
+    def as_drill(self) -> drills.Record:
+        return strict_record(self._drill, self.answers, self.log)
+
+    @cached_property
     def outages(self) -> list[Outage]:
         """When the stores had no quorum, or every prober or every analyzer was down."""
-        found: list[Outage] = []
-        moments = sorted(event[edge] for event in self.failures for edge in ("started_at", "ended_at"))
-        has = USUAL_CLUSTER | self.scenario.get("cluster", {})
-        too_many_down = {"store": (has["stores"] + 1) // 2, "prober": has["probers"], "analyzer": has["analyzers"]}
-        for role, too_many in too_many_down.items():
-            for start, end in pairwise(moments):
-                during = (event for event in self.failures if event["started_at"] <= start < self._back_at(event))
-                if len({node for event in during for node in event["nodes"] if node.startswith(role)}) >= too_many:
-                    goes_on = found and (found[-1].role, found[-1].end) == (role, start)
-                    found.append(Outage(found.pop().start if goes_on else start, end, role))
-        for restore in self.chores("restore"):  # empty stores wait for it
-            emptied = max(outage for outage in found if outage.role == "store" and outage.start < restore["started_at"])
-            found[found.index(emptied)] = emptied._replace(end=restore["ended_at"])
-        return sorted(found)
-
-    def _back_at(self, failure: dict) -> float:
-        """A store that returns without its disk may not vote before it has a copy, for which it needs both others."""
-        end = failure["ended_at"]
-        if not failure["process"].startswith("store") or failure.get("disk", "kept") == "kept":
-            return end
-        stores = (event for event in self.failures if event["process"].startswith("store"))
-        return max([end, *(event["ended_at"] for event in stores if end < event["started_at"] < end + STARTING_S)])
+        downtime, zero = Downtime(self.as_drill), self.run["started_at"]
+        spans = {"store": downtime.no_quorum, "prober": downtime.all_probers, "analyzer": downtime.all_analyzers}
+        return sorted(Outage(zero + start, zero + end, role) for role in spans for start, end in spans[role].joined())
 
     @cached_property
     def losses(self) -> list[tuple[float, float]]:
@@ -162,25 +128,9 @@ class Record:
                 found[event["switch"]].append(event)
         return found
 
-    def open_alert(self, switch: str, at: float) -> dict | None:
-        """What the switch's alert said at that moment, if one was open."""
-        last = next((event for event in reversed(self.history[switch]) if event["seen_at"] <= at), None)
-        return last if last and last["state"] in CLAIMS else None
-
-    @cached_property
-    def racks_with_hosts_off(self) -> set[str]:
-        dropped = np.isin(self.wire["event"], [event["index"] for event in self.events_of("host_off")])
-        return set(self.wire["switch"][dropped])
-
-    def disturbed(self, switch: str, events: list[dict]) -> bool:
-        """Whether one of the events befell it. What befalls every rack all day excuses none."""
-        return any(fnmatch(switch, glob) for glob in map(switches_of, events) if glob not in ("*", "tor-*"))
-
     def clock_starts(self, at, limit_s: float = LIMIT_S):
         """A deadline starts afresh after an outage; fewer failed nodes excuse nothing."""
-        for start, end, _ in self.outages:
-            at = np.where((at + limit_s > start) & (at < end), end, at)
-        return at
+        return Spans(tuple((start, end) for start, end, _ in self.outages)).clock_starts(at, limit_s)
 
     def when(self, at: float) -> str:
         failed = [

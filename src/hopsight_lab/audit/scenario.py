@@ -2,7 +2,7 @@
 
 from random import Random
 
-from hopsight_lab.audit.record import QUIET_LOSS
+from hopsight_lab.checks.limits import QUIET_RATE
 
 PODS, TORS, LEAVES, SPINES, BORDERS, HOSTS = 20, 50, 8, 4, 8, 20
 FAULT_PODS = 15  # the pods above these are kept for routine work, the surge and the mirrors' trouble
@@ -135,7 +135,7 @@ def _at_the_limits() -> list[dict]:
     return [
         loss | {"at": 30, "switch": "tor-18-30", "peer": "leaf-18-6", "rate": LINK_LOSS * LEAVES},
         loss | {"at": 55, "switch": "tor-18-35", "peer": "host-18-35-3", "stage": "egress", "rate": LINK_LOSS * HOSTS},
-        loss | {"at": 10, "for": 90, "switch": "tor-18-40", "rate": QUIET_LOSS, "expect": "either"},
+        loss | {"at": 10, "for": 90, "switch": "tor-18-40", "rate": QUIET_RATE, "expect": "either"},
     ]
 
 

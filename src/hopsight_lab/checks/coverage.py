@@ -7,15 +7,17 @@ from itertools import pairwise
 import numpy as np
 
 from hopsight_lab.checks.downtime import Downtime, Outages
-from hopsight_lab.checks.limits import AFTERMATH_S, NOTICE_S, QUIET_RATE, RESOLVE_S
+from hopsight_lab.checks.limits import AFTERMATH_S, CRITICAL_RATE, EDGE_S, NOTICE_S, QUIET_RATE, RESOLVE_S
 from hopsight_lab.checks.load import marked_per_nic, probe_rates
+from hopsight_lab.checks.matching import names
 from hopsight_lab.checks.reach import visited_by_loopbacks
-from hopsight_lab.record.record import CONDITIONS, SWITCHED_OFF, Episode, Fault, Record
+from hopsight_lab.record.record import CONDITIONS, SWITCHED_OFF, Episode, Fault, Reading, Record
 from hopsight_lab.scenario.schema import HostTrouble, MirrorTrouble, SwitchFault
 
 LONGEST_GAP_S = 3
 READ_AFTER_END_S = 13
 ALERT_LAG_S = 3  # alerts and coverage are read apart, so they may disagree for this long
+FRESH_S = 3.1  # nothing is healthy on an analysis more than 3 s old
 PROBES_PER_S_FOR_HEALTHY = 700  # with fewer, 0.1% loss may well drop nothing before the deadline
 LOUD_RATE = 0.01
 
@@ -31,33 +33,52 @@ def never_falsely_healthy(record: Record) -> Iterator[str]:
     downtime, wrong_at = Downtime(record), defaultdict[tuple[str, str], list[float]](list)
     alerted, everything = {alert.switch for alert in record.firing}, set(record.layout.switches)
     stopped = Outages([failure for failure in record.failures if failure.spec.is_total], record.scenario.cluster)
-    dark = stopped.all_analyzers | stopped.all_probers
+    dark, dark_after_s = stopped.all_analyzers | stopped.all_probers, NOTICE_S
+    if record.is_strict:
+        dark, dark_after_s = downtime.no_alerts, FRESH_S
     for reading in record.coverage:
         if (now := reading.seen_at) < 0:
             continue
         healthy = everything - reading.not_healthy
         unseen = set(record.layout.unmirrored if now >= NOTICE_S else ())
+        unmirrored = set(record.layout.unmirrored)
         for silence in record.mirrors_off:
-            if downtime.deadline(silence.start, NOTICE_S) <= now <= silence.end:
+            if _is_within(reading, downtime.deadline(silence.start, NOTICE_S), silence.end):
                 unseen |= silence.switches
-        moments = (now - ALERT_LAG_S, now, now + ALERT_LAG_S)  # between the outer two it may resolve and fire again
-        open_now = {s for s in healthy & alerted if all(record.open_alert(s, at) for at in moments)}
+            if record.is_strict and _is_within(reading, silence.start + NOTICE_S, silence.end):
+                unmirrored |= silence.switches
+        is_dark = any(_is_within(reading, start + dark_after_s, end) for start, end in dark.joined())
         for wrong, why in (
             (unseen - reading.unobserved - (reading.faulty & alerted), "has no mirror but is not called unobserved"),
-            (healthy & record.layout.unmirrored, "has no mirror but is called healthy"),
-            (open_now, "has an open alert but is called healthy"),
-            (healthy if dark.near(now, -NOTICE_S, 0) else set(), "is called healthy while nothing is watching"),
+            (healthy & unmirrored, "has no mirror but is called healthy"),
+            (_alerts_not_shown(record, reading, alerted), "has an open alert but is not called faulty"),
+            (healthy if is_dark else set(), "is called healthy while nothing is watching"),
         ):
             if wrong:
                 wrong_at[min(wrong), why].append(now)
     for (switch, why), times in wrong_at.items():
         yield f"{switch} {why}, {_when(times)}"
     for episode in filter(_is_never_healthy, record.episodes):
-        start, end = episode.start + getattr(episode.spec, "within", NOTICE_S), episode.end - 1
+        notice_s = record.slack(NOTICE_S) if episode.spec.kind == "maintenance" else NOTICE_S  # of that it is told
+        start, end = episode.start + getattr(episode.spec, "within", notice_s), episode.end - record.slack(EDGE_S)
         if times := [
-            r.seen_at for r in record.coverage if start <= r.seen_at <= end and episode.switches - r.not_healthy
+            r.seen_at for r in record.coverage if _is_within(r, start, end) and episode.switches - r.not_healthy
         ]:
             yield f"{episode} must not read healthy, and does {_when(times)}"
+
+
+def _is_within(reading: Reading, start: float, end: float) -> bool:
+    return start <= reading.asked_at and reading.seen_at <= end
+
+
+def _alerts_not_shown(record: Record, reading: Reading, alerted: set[str]) -> set[str]:
+    """In a strict record only `faulty` will do, from when any reader had the alert until its all-clear was written."""
+    shown = reading.faulty if record.is_strict and not reading.lacks_ledger else reading.not_healthy
+    now, lag_s = reading.asked_at, record.slack(ALERT_LAG_S)
+    moments = (now - lag_s, now, now + lag_s)  # between the outer two it may resolve and fire again
+    missing = {switch for switch in alerted - shown if all(record.open_alert(switch, at) for at in moments)}
+    ends = (alert for switch in missing for alert in record.history_of(switch) if alert.state == "resolved")
+    return missing - {end.switch for end in ends if end.written_at < reading.seen_at and now < end.seen_at}
 
 
 def untested_is_said(record: Record) -> Iterator[str]:
@@ -74,18 +95,26 @@ def untested_is_said(record: Record) -> Iterator[str]:
 
 
 def overdue_never_healthy(record: Record) -> Iterator[str]:
-    """No outage of the system excuses this."""
-    for fault in filter(record.must_alert, record.faults):
-        if times := healthy_though_overdue(record, fault):
+    """No outage of the system excuses this. A strict record also holds it against loss that need not be alerted."""
+    for fault in record.faults:
+        counts = record.must_alert(fault) or (record.is_strict and fault.spec.rate >= CRITICAL_RATE)
+        if counts and (times := healthy_though_overdue(record, fault)):
             yield f"{fault} has lasted longer than its alert may take, but reads healthy {_when(times)}"
 
 
 def healthy_though_overdue(record: Record, fault: Fault) -> list[float]:
-    """When it did. Either end may answer for a link, and one host's port does not make its ToR unhealthy."""
-    if not fault.ends <= record.layout.number.keys():
+    """When it did. Either end may answer for a link, and one host's port does not make its ToR unhealthy. In a strict
+    record it does, and the far end answers only if it has the alert. There maintenance may also hold an alert back."""
+    start, ends = fault.start, fault.ends
+    if record.is_strict:
+        alerted = {a.switch for a in record.claims if fault.start < a.seen_at < fault.end and names(a, fault)}
+        ends = frozenset(alerted - fault.switches) or fault.switches
+        work = (work for work in record.of_kind("maintenance") if work.switches & fault.switches and work.start < start)
+        start = start if record.must_alert(fault) else max([start, *(each.end for each in work)])
+    if not ends <= record.layout.number.keys():
         return []
-    overdue = (reading for reading in record.coverage if fault.start + fault.spec.within < reading.seen_at < fault.end)
-    return [reading.seen_at for reading in overdue if not fault.ends & reading.not_healthy]
+    overdue = (r for r in record.coverage if start + fault.spec.within < r.asked_at and r.seen_at < fault.end)
+    return [reading.seen_at for reading in overdue if not ends & reading.not_healthy]
 
 
 def _is_never_healthy(episode: Episode) -> bool:

@@ -51,11 +51,20 @@ def time_to_alert(record: Record, episode: Episode[Any]) -> float:
 
 def no_false_all_clear(record: Record) -> Iterator[str]:
     """Once a fault is overdue its alert may not resolve, whatever has failed. One that is taken back earlier, or by
-    an update, must be there again when it is due. The two ends of a link may stand in for each other."""
+    an update, must be there again when it is due. The two ends of a link may stand in for each other.
+    In a strict record no alert may resolve during its fault, even one that is not due."""
     downtime = Downtime(record)
+    for fault in record.faults if record.is_strict else ():
+        for before, after in _steps(record, fault):
+            if (
+                after.state == "resolved"
+                and names(before, fault)
+                and fault.start < before.seen_at < after.seen_at < fault.end
+            ):
+                yield f"{after} comes {fault.end - after.seen_at:.1f} s before the end of {fault}"
     for fault in filter(record.must_alert, record.faults):
         due = downtime.deadline(fault.start, fault.spec.within)
-        for before, after in (pair for switch in sorted(fault.ends) for pair in pairwise(record.history_of(switch))):
+        for before, after in _steps(record, fault):
             if after.state == "resolved" and after.seen_at >= fault.start + fault.spec.within:
                 moment, ends = after.seen_at, fault.ends - {after.switch}
             else:
@@ -80,13 +89,14 @@ def no_all_clear_between_spells(record: Record) -> Iterator[str]:
 
 def alerts_resolve(record: Record) -> Iterator[str]:
     """Later trouble at the switch excuses it. Congestion does so only if the alert says congestion. The clock stops
-    while probes cannot cross the part."""
+    while probes cannot cross the part. In a strict record only a later fault or congestion excuses it."""
     downtime = Downtime(record)
     causes = record.faults + [episode for episode in record.of_kind("congestion") if episode.spec.rate > QUIET_RATE]
-    trouble = causes + record.mirror_trouble + record.of_kind("host_down", "switch_off", "maintenance")
+    hindrances = record.mirror_trouble + record.of_kind("host_down", "switch_off", "maintenance")
+    trouble = causes if record.is_strict else causes + hindrances
     for cause in causes:
         due = downtime.deadline(cause.end, RESOLVE_S)
-        for gap in sorted(_unprobed(record, cause), key=lambda gap: gap.start):
+        for gap in () if record.is_strict else sorted(_unprobed(record, cause), key=lambda gap: gap.start):
             if gap.start < due and cause.end < gap.end:
                 left_s = min(due - max(gap.start, cause.end) + NOTICE_S, RESOLVE_S)  # its return must first be noticed
                 due = max(due, downtime.deadline(gap.end, left_s))
@@ -108,10 +118,15 @@ def no_unprobed_all_clear(record: Record) -> Iterator[str]:
         for gap in switched_off + _unprobed(record, fault):
             still_meets_resets = gap.spec.kind == "decap_limit" and fault.spec.per_bytes
             if fault.start < gap.start <= fault.end + TOO_SOON_S and not still_meets_resets:
-                for before, after in (pair for end in sorted(fault.ends) for pair in pairwise(record.history_of(end))):
+                for before, after in _steps(record, fault):
                     is_meanwhile = after.state == "resolved" and gap.start < after.seen_at < gap.end
                     if is_meanwhile and names(before, fault) and _is_only_cause(record, fault, before):
                         yield f"{after} is an all-clear for {fault}, which no probe could meet during {gap}"
+
+
+def _steps(record: Record, fault: Fault) -> Iterator[tuple[Alert, Alert]]:
+    """Each alert event at either end of the fault, after the one that it follows."""
+    return (pair for end in sorted(fault.ends) for pair in pairwise(record.history_of(end)))
 
 
 def _is_only_cause(record: Record, fault: Fault, alert: Alert) -> bool:

@@ -1,15 +1,17 @@
 """When the system's own processes were failed, and what that excuses."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from hopsight_lab.checks.limits import RECOVERY_S
+from hopsight_lab.checks.limits import AFTERMATH_S, NOTICE_S, RECOVERY_S
 from hopsight_lab.record.record import Episode, Record
 from hopsight_lab.scenario.schema import Machines, ProcessFailure
+
+STARTING_S = 1.0  # no store's process has even loaded by then
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,23 @@ class Spans:
             return np.zeros(np.shape(times), bool)
         return np.searchsorted(starts, times, "right") > np.searchsorted(ends, times, "left")
 
+    def joined(self) -> list[tuple[float, float]]:
+        """In order, with those that touch as one."""
+        found: list[tuple[float, float]] = []
+        for start, end in sorted(self.pairs):
+            if found and start <= found[-1][1]:
+                found[-1] = found[-1][0], max(found[-1][1], end)
+            else:
+                found.append((start, end))
+        return found
+
+    def clock_starts(self, times: ArrayLike, allowed_s: float) -> np.ndarray:
+        """Each time, or the end of a span that cuts into the time allowed from it."""
+        moments = np.asarray(times)
+        for start, end in sorted(self.pairs):
+            moments = np.where((moments + allowed_s > start) & (moments < end), end, moments)
+        return moments
+
     def seconds_clear(self, start: float, end: float) -> int:
         """How many whole seconds between the two times touch no span, nor the recovery from one."""
         return int(np.sum(~self.near(np.arange(start, end), before_s=1)))
@@ -41,8 +60,8 @@ class Spans:
 class Outages:
     """One failed machine of a role excuses no deadline. Only these do: no quorum, no analyzer, no prober."""
 
-    def __init__(self, failures: list[Episode[ProcessFailure]], size: Machines) -> None:
-        self._failures = failures
+    def __init__(self, failures: list[Episode[ProcessFailure]], size: Machines, recovery_s: float = RECOVERY_S) -> None:
+        self._failures, self._recovery_s = failures, recovery_s
         self.any_process = Spans.of(self._failures)
         self.an_analyzer = self._at_least(1, "analyzer")
         self.all_analyzers = self._at_least(size.analyzers, "analyzer")
@@ -57,8 +76,8 @@ class Outages:
         """The time allowed begins afresh once the system can alert again."""
         due = start + allowed_s
         for down, up in sorted(self.no_alerts.pairs):
-            if down <= due and start <= up + RECOVERY_S:
-                due = max(due, up + RECOVERY_S + allowed_s)
+            if down <= due and start <= up + self._recovery_s:
+                due = max(due, up + self._recovery_s + allowed_s)
         return due
 
     def _at_least(self, count: int, role: str) -> Spans:
@@ -75,4 +94,23 @@ class Downtime(Outages):
     """Those of a run that has been recorded."""
 
     def __init__(self, record: Record) -> None:
-        super().__init__(record.failures, record.scenario.cluster)
+        stores = [failure for failure in record.failures if failure.spec.process.startswith("store")]
+        if record.scenario.cluster.stores > 3:
+            stores = []  # the rest have a quorum, from which a store that returns can copy at once
+        failures = [_until_it_may_vote(failure, stores) for failure in record.failures]
+        super().__init__(failures, record.scenario.cluster, record.slack(RECOVERY_S))
+        self._outage_counts_s = NOTICE_S if record.is_strict else AFTERMATH_S
+
+    def news_until(self, end: float) -> float:
+        """Until when an event that ended then may be reported. An outage soon after its end puts that off."""
+        return self.deadline(end, self._outage_counts_s) + (AFTERMATH_S - self._outage_counts_s)
+
+
+def _until_it_may_vote(
+    failure: Episode[ProcessFailure], stores: list[Episode[ProcessFailure]]
+) -> Episode[ProcessFailure]:
+    """A store that returns without its disk may not vote before it has a copy, for which the others need a quorum."""
+    if not failure.spec.process.startswith("store") or failure.spec.disk == "kept":
+        return failure
+    ends = (other.end for other in stores if failure.end < other.start < failure.end + STARTING_S)
+    return replace(failure, end=max(ends, default=failure.end))

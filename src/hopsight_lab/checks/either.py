@@ -14,7 +14,7 @@ TOGETHER_S = 2.0  # two causes that begin further apart than this can be told fr
 
 def sound_gear_behind(record: Record, alert: Alert) -> list[Episode[Any]]:
     """The events by which one of its causes that is no fault is so; empty if none is."""
-    for cause in alert.either.causes if alert.either else ():
+    for cause in alert.either.causes if alert.either and not record.is_strict else ():
         if cause.kind == "prober_link" and (cuts := _lately(_cuts_of_its_prober(record, cause), alert)):
             return cuts
         needed = [_lately(episodes, alert) for episodes in _needed_for(record, cause)]

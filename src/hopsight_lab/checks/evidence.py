@@ -65,17 +65,20 @@ def _borne_out(record: Record, alert: Alert, telling: np.ndarray) -> Iterator[st
     true, sound_gear = 0, sound_gear_behind(record, alert)
     by_hosts = any(isinstance(episode.spec, OnHosts) for episode in sound_gear)  # the wire has only a sample of those
     by_sound_gear = np.where(on_wire, np.isin(wire.event[rows], [episode.index for episode in sound_gear]), by_hosts)
+    named = {alert.switch, alert.peer, *alert.suspects}
+    if record.is_strict:  # a link's sound end drops some probes too
+        named &= {switch for cause in record.alertable if names(alert, cause) for switch in cause.switches}
     for item, row, harmed, is_by_sound_gear in zip(
         listed.values(), rows, on_wire & telling[rows], by_sound_gear, strict=True
     ):
         culprit = record.layout.switches[wire.switch[row]]
         open_ended = item.next is None and (item.last_seen in record.layout.number or alert.is_of_group)
-        at_boundary = open_ended or culprit in (item.last_seen, item.next)
-        is_named = culprit in (alert.switch, alert.peer, *alert.suspects)
-        if (harmed and is_named and at_boundary and wire.leg[row] == Leg[item.leg]) or is_by_sound_gear:
+        at_boundary = (open_ended and not record.is_strict) or culprit in (item.last_seen, item.next)
+        if (harmed and culprit in named and at_boundary and wire.leg[row] == Leg[item.leg]) or is_by_sound_gear:
             true += 1
     # A lost copy can move a boundary, so a little of the list may mislead.
-    if true < 2 or len(listed) - true > max(1, len(listed) / 10):
+    repeats = len(alert.evidence) - len(listed)
+    if true < 2 or len(alert.evidence) - true > record.slack(repeats + max(1, len(listed) / 10)):
         yield f"{alert}: the wire bears out only {true} of its {len(listed)} probes"
     if unmarked := np.count_nonzero(on_wire & ~wire.marked[rows]):
         yield f"{alert} lists {unmarked} unmarked probes"

@@ -7,6 +7,7 @@ NOTICE_S = 10.0  # from a gap in coverage to its report
 RECOVERY_S = 10.0  # a process that is back may take this long to be of use
 AFTERMATH_S = 20.0  # a fault that has ended may still be alerted for this long
 RESOLVE_S = 60.0
+EDGE_S = 1.0  # slack at either end of an event, since a drill reads only so often
 NARROW_S = 10.0  # from an alert's first word on a fault to its naming the part and the rate
 MARKED_PER_NIC = 3.0  # probes a second
 CRITICAL_RATE = 0.001  # from this up, loss must page

@@ -64,18 +64,38 @@ def every_nic_probed(record: Record) -> Iterator[str]:
 
 def budget_kept(record: Record) -> Iterator[str]:
     per_nic = record.run.probes_sent / record.scenario.duration / record.run.nics
-    if per_nic > 1.05 * (record.scenario.probe_budget or math.inf):
+    if _counts_each_second(record):
+        per_nic = max(per_nic, _busiest_second(record.wire.sent_at)[0] / record.run.nics)
+    if per_nic > (1 + record.slack(0.05)) * (record.scenario.probe_budget or math.inf):
         yield f"{per_nic:.2f} probes a second for each NIC are over the budget"
 
 
 def nic_cap_kept(record: Record) -> Iterator[str]:
     wire, nics, cap = record.wire, _all_nics(record), record.scenario.nic_cap
     rows = record.wire_sampled & (wire.nic != NULL)
+    if _counts_each_second(record):
+        for nic in np.unique(wire.nic[rows]).tolist():
+            count, start = _busiest_second(wire.sent_at[wire.nic == nic])
+            if count > cap:
+                yield f"NIC {nic} got {count} probes in the second from {start:.1f} s, over the cap of {cap:g}"
+        return
     cells, counts = np.unique(np.floor(wire.sent_at[rows]).astype(int) * nics + wire.nic[rows], return_counts=True)
     allowed = 1.1 * cap if record.sample == 1 else most(1.1 * cap / record.sample, deviations=6)
     if counts.max(initial=0) > allowed:
         second, nic = divmod(int(cells[counts.argmax()]), nics)
         yield f"NIC {nic} got {counts.max() * record.sample} probes in second {second}, over the cap of {cap:g}"
+
+
+def _counts_each_second(record: Record) -> bool:
+    """Whether a limit must hold in any one second, wherever that begins. It takes a record of every probe."""
+    return record.is_strict and record.sample == 1
+
+
+def _busiest_second(sent_at: np.ndarray) -> tuple[int, float]:
+    """Its probes, and when it began."""
+    times = np.sort(sent_at)
+    counts = np.searchsorted(times, times + 1) - np.arange(len(times))
+    return int(counts.max()), float(times[counts.argmax()])
 
 
 def copy_load(record: Record) -> Iterator[str]:

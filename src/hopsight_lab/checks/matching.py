@@ -4,7 +4,7 @@ from typing import Any
 
 from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.either import is_total
-from hopsight_lab.checks.limits import AFTERMATH_S, CRITICAL_RATE, QUIET_RATE
+from hopsight_lab.checks.limits import CRITICAL_RATE, QUIET_RATE
 from hopsight_lab.record.record import Alert, Episode, Record
 
 
@@ -34,7 +34,7 @@ def causes_of(record: Record, alert: Alert) -> list[Episode[Any]]:
     if not _is_news(record, alert):
         return begun
     downtime = Downtime(record)
-    return [episode for episode in begun if alert.seen_at <= downtime.deadline(episode.end, AFTERMATH_S)]
+    return [episode for episode in begun if alert.seen_at <= downtime.news_until(episode.end)]
 
 
 def _is_news(record: Record, alert: Alert) -> bool:

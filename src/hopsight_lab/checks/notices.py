@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.either import TOGETHER_S, is_total
-from hopsight_lab.checks.limits import AFTERMATH_S, CRITICAL_RATE, NOTICE_S
+from hopsight_lab.checks.limits import CRITICAL_RATE, EDGE_S, NOTICE_S
 from hopsight_lab.network.churn import listed_elsewhere
 from hopsight_lab.record.record import Episode, Fault, Record
 
@@ -38,15 +38,18 @@ def notices_true(record: Record) -> Iterator[str]:
     downtime, false_at = Downtime(record), defaultdict[Notice, list[float]](list)
     spans = defaultdict[Notice, list[tuple[float, float]]](list)
     for episode in record.episodes:
-        for notice in _made_true(record, episode):
-            spans[notice].append((episode.start, downtime.deadline(episode.end, AFTERMATH_S)))
+        is_asked_for = episode.spec.kind == "maintenance"  # and may show before it is confirmed
+        start = min(episode.start, episode.spec.at) if is_asked_for else episode.start
+        for notice in (_plainly_true if record.is_strict else _made_true)(record, episode):
+            spans[notice].append((start, downtime.news_until(episode.end)))
     for tor, start, end in listed_elsewhere(record.scenario):
-        spans["host_moved", tor].append((start, downtime.deadline(end, AFTERMATH_S)))
+        spans["host_moved", tor].append((start, downtime.news_until(end)))
     always = {("host_moved", tor) for tor in record.misplaced_racks}
     always |= {(kind, tor) for kind in LATE for tor in record.layout.tiers["tor"] if record.scenario.noise.busy_hosts}
     for reading in record.coverage:
         for notice in sorted(reading.notices - always):
-            if (now := reading.seen_at) >= 0 and not any(start <= now <= end for start, end in spans[notice]):
+            now = reading.seen_at
+            if now >= 0 and not any(start <= now and reading.asked_at <= end for start, end in spans[notice]):
                 false_at[notice].append(now)
     for (kind, switch), times in false_at.items():
         yield f"`{kind}` at {switch or 'no switch'} has no cause, from {times[0]:.0f} s to {times[-1]:.0f} s"
@@ -55,12 +58,12 @@ def notices_true(record: Record) -> Iterator[str]:
 def notices_in_time(record: Record) -> Iterator[str]:
     downtime = Downtime(record)
     for owed in _owed(record):
-        if (due := downtime.deadline(owed.start, NOTICE_S)) > owed.end:
+        if (due := downtime.deadline(owed.start, NOTICE_S)) > owed.end and not record.is_strict:
             continue
         seen = (r.seen_at for r in record.coverage if r.seen_at >= owed.start and r.notices & owed.any_of)
         first = next(seen, None)
         # The notice may have come at any time since the reading before.
-        if first is None or first >= due + 1:
+        if first is None or first >= due + record.slack(EDGE_S):
             wanted = " or ".join(f"`{kind}` at {switch}" for kind, switch in sorted(owed.any_of))
             when = "never" if first is None else f"after {first - owed.start:.0f} s"
             yield f"{wanted} came {when}, for {owed.what}"
@@ -99,6 +102,25 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     return notices | ({("prober_loss", spec.peer)} if layout.tier_of(episode.peer or "") == "prober" else set())
 
 
+def _plainly_true(record: Record, episode: Episode[Any]) -> set[Notice]:
+    """Leaves out what an event can only be mistaken for. What befalls every rack excuses no loss or silence."""
+    kind, own = episode.spec.kind, episode.switches
+    singled_out = frozenset() if own >= {*record.layout.tiers["tor"]} else own
+    only_at = {
+        "hosts_off": _where_it_dropped(record, episode) if kind == "host_off" else (),
+        "hosts_silent": singled_out if kind in (*HOSTS_LOSE, "switch_down") else (),
+        "last_hop_loss": singled_out if kind != "host_off" else (),
+        "unobserved_loss": own if kind != "congestion" else (),
+        "ambiguous_loss": record.layout.number if kind != "congestion" else (),
+    }
+    return {(told, at) for told, at in _made_true(record, episode) if told not in only_at or at in only_at[told]}
+
+
+def _where_it_dropped(record: Record, episode: Episode[Any]) -> list[str]:
+    numbers = np.unique(record.wire.switch[record.wire.harmed & (record.wire.event == episode.index)])
+    return [record.layout.switches[number] for number in numbers]
+
+
 def _twins_that_are_off(record: Record, fault: Fault) -> set[str]:
     """They share its traffic, and went off as it stopped. Nothing shows which of them is the dead one."""
     layout, off = record.layout, record.of_kind("switch_off")
@@ -128,24 +150,27 @@ def _owed(record: Record) -> Iterator[Owed]:
 
 
 def _owed_for(record: Record, episode: Episode[Any]) -> Iterator[set[Notice]]:
-    spec, layout = episode.spec, record.layout
+    spec = episode.spec
+
+    def is_in_view(*switches: str) -> bool:
+        """In a strict record, an event at one named place is owed its notice whatever else happens there."""
+        return (record.is_strict and len(episode.switches) == 1) or not _is_obscured(record, {*switches}, episode.start)
+
     if spec.kind == "maintenance":
         yield {("maintenance", spec.switch)}
     elif spec.kind == "host_off":
         # The lab chooses which hosts. Without egress copies, a host that is off looks like any silent one.
         kinds = ["hosts_off"] + ["hosts_silent"] * (not record.scenario.fabric.mirror_egress)
-        for number in np.unique(record.wire.switch[record.wire.harmed & (record.wire.event == episode.index)]):
-            if not _is_obscured(record, {tor := layout.switches[number]}, episode.start):
-                yield {(kind, tor) for kind in kinds}
+        for tor in filter(is_in_view, _where_it_dropped(record, episode)):
+            yield {(kind, tor) for kind in kinds}
     elif record.scenario.probe_budget:
         return  # the rest take more probes than the base load
     elif spec.kind == "switch_off":
         yield {("out_of_service", spec.switch), ("maintenance", spec.switch)}
-    elif spec.kind == "link_down" and not _is_obscured(record, set(episode.ends), episode.start):
+    elif spec.kind == "link_down" and is_in_view(*episode.ends):
         yield {("link_shut", end) for end in episode.ends}
     elif spec.kind == "decap_limit" and spec.per_second == 0:
-        in_view = (switch for switch in sorted(episode.switches) if not _is_obscured(record, {switch}, episode.start))
-        yield from ({("decap_limited", switch)} for switch in in_view)
+        yield from ({("decap_limited", switch)} for switch in sorted(episode.switches) if is_in_view(switch))
     elif spec.kind == "prober_loss" and spec.rate >= CRITICAL_RATE and record.scenario.cluster.probers > 1:
         yield {("prober_loss", spec.prober)}
 

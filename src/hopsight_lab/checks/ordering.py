@@ -40,15 +40,17 @@ def alerts_acknowledged(record: Record) -> Iterator[str]:
 
 
 def alerts_fire_once(record: Record) -> Iterator[str]:
-    """Each firing of an open alert needs a fault of its own: one fault that is told in two ways pages twice."""
+    """Each firing of an open alert needs a fault of its own: one fault that is told in two ways pages twice.
+    In a strict record, so does a firing after an all-clear, and its fault must be newer than the last firing."""
     open_firings = defaultdict[str, list[Alert]](list)
     for alert in record.alerts:
         firings = open_firings[alert.switch]
-        if alert.state == "resolved":
+        if alert.state == "resolved" and not record.is_strict:
             firings.clear()
         elif alert.state == "firing" and alert.key not in {firing.key for firing in firings}:
             firings.append(alert)
-            causes = {cause.index for firing in firings for cause in causes_of(record, firing)}
+            newest_first = (sorted(causes_of(record, firing), key=lambda cause: -cause.start) for firing in firings)
+            causes = {cause.index for each in newest_first for cause in (each[:1] if record.is_strict else each)}
             if len(firings) > max(1, len(causes)):
                 yield f"{alert} fires again, as `{alert.kind}` after `{firings[-2].kind}`, with no other fault"
 

@@ -6,10 +6,10 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
+from hopsight_lab.checks.limits import EDGE_S
 from hopsight_lab.checks.matching import causes_of
 from hopsight_lab.record.record import Alert, Episode, Record
 
-MAINTENANCE_SLACK_S = 1
 MOST_UPDATES = 5  # one each for its severity, kind, part and rate, and one for its direction, class and size
 
 
@@ -22,22 +22,23 @@ def pages_in_maintenance(record: Record) -> Iterator[str]:
         if after.state == "updated" and (before.severity, after.severity) == ("warning", "critical")
     ]
     for work in record.of_kind("maintenance"):
-        start, end = work.start + MAINTENANCE_SLACK_S, work.end - MAINTENANCE_SLACK_S
+        start, end = work.start + record.slack(EDGE_S), work.end - record.slack(EDGE_S)
         for alert in record.firing + rises:
             if work.switches & {alert.switch, alert.peer} and start <= alert.seen_at <= end:
                 yield f"{alert} {'fired' if alert.state == 'firing' else 'rose to critical'} during {work}"
 
 
 def link_alerted_once(record: Record) -> Iterator[str]:
-    """Either end may be named for a bad link. While one is, the other needs a fault of its own to fire."""
+    """Either end may be named for a bad link. While one is, the other needs a fault of its own to fire. In a strict
+    record it does so afterwards too."""
     fired: dict[str, Alert] = {}  # each open alert's last firing
     for alert in record.alerts:
-        if alert.state == "resolved":
+        if alert.state == "resolved" and not record.is_strict:
             fired.pop(alert.switch, None)
         elif alert.state == "firing":
             fired[alert.switch], causes = alert, causes_of(record, alert)
             for far_end in sorted(_far_ends(causes[0], alert.switch) & fired.keys()) if len(causes) == 1 else ():
-                theirs = fired[far_end], record.open_alert(far_end, alert.seen_at)
+                theirs = [fired[far_end]] + [record.open_alert(far_end, alert.seen_at)] * (not record.is_strict)
                 if all(said and causes_of(record, said) == causes for said in theirs):
                     yield f"{alert} is a second alert, after {fired[far_end]}, for {causes[0]}"
 

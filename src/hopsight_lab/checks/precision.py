@@ -17,7 +17,7 @@ NEARLY_ALL = 0.9  # "every packet of some flows" is about true of such loss
 
 
 def alerts_precise(record: Record) -> Iterator[str]:
-    for fault, alerts in _settled(record):
+    for fault, alerts in settled(record):
         if not alerts:
             yield f"{fault} has no open alert, {NARROW_S:g} s after it was first named"
         for alert in alerts:
@@ -28,9 +28,9 @@ def alerts_precise(record: Record) -> Iterator[str]:
 def every_alert_precise(record: Record) -> Iterator[str]:
     """The rule itself has no exception for a fault that is over by then, or for one with trouble beside it. This
     takes those, whose alerts `alerts_precise` and `alert_kinds_true` leave out. Here `loss` will do for any kind."""
-    settled = {fault.index for fault, _ in _settled(record)}
+    taken = {fault.index for fault, _ in settled(record)}
     for fault, alerts in judged_for_precision(record):
-        for alert in alerts if fault.index not in settled else ():
+        for alert in alerts if fault.index not in taken else ():
             wrong_kind = _wrong_kind(record, alert, fault.spec)
             if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(record, alert, fault.spec) or wrong_kind:
                 yield f"{alert} {mistake}, for {fault}"
@@ -75,7 +75,7 @@ def listed_links_true(record: Record) -> Iterator[str]:
 def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
     """Every due fault that was named, with what its alerts said 10 s later, or last said if they had resolved by
     then. A switch has one alert, so two faults on one switch or link are left to `no_fault_hidden`."""
-    for fault in filter(record.must_alert, record.faults):
+    for fault in _judged(record):
         if math.isinf(at := narrowed_by(record, fault)):
             continue
         others = (other for other in record.faults if other is not fault and other.ends & fault.ends)
@@ -86,7 +86,7 @@ def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
 
 
 def alert_kinds_true(record: Record) -> Iterator[str]:
-    for fault, alerts in _settled(record):
+    for fault, alerts in settled(record):
         yield from (
             f"{alert} has the wrong kind for {fault}"
             for alert in alerts
@@ -109,21 +109,30 @@ def alerts_for(record: Record, fault: Fault, at: float) -> list[Alert]:
 
 
 def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
-    """A link has one chip at each end, and a chip may have a single link."""
-    causes = {(cause.kind, *cause.switches) for cause in alert.either.causes} if alert.either else set()
+    """A link has one chip at each end, and a chip may have a single link. In a strict record the alert may neither
+    hedge, nor give a link for a chip."""
+    listed = alert.either.causes if alert.either and not record.is_strict else []
+    causes = {(cause.kind, *cause.switches) for cause in listed}
     if fault.peer:
         is_listed = causes & {("link", fault.switch, fault.peer), ("link", fault.peer, fault.switch)}
         if is_listed and (alert.peer, alert.chip) == (None, None) and _is_only_uplink(record, alert.switch, fault):
             return None  # it says that link or its switch, which then give the same packets
         if {alert.switch, alert.peer} != {fault.switch, fault.peer}:
             return "does not name the link"
+        if record.is_strict and not alert.interface:
+            return "does not name the interface"
         return None if alert.chip is None or alert.chip == _chip_of_link(record, alert) else "names a sound chip"
     links = {("link", alert.switch, alert.peer), ("link", alert.peer, alert.switch)}
     if ("fault", fault.switch) in causes and causes & links:
         return None  # it says that the fault is on that link, or anywhere in this switch
-    if alert.peer and (fault.chip is None or _chip_of_link(record, alert) != fault.chip):
+    if alert.peer and (record.is_strict or fault.chip is None or _chip_of_link(record, alert) != fault.chip):
         return "puts it on one link"
     return None if alert.chip in (None, fault.chip) else "names a sound chip"
+
+
+def _judged(record: Record) -> list[Fault]:
+    """In a strict record, an alert that was not due must be precise too."""
+    return [fault for fault in record.faults if record.is_strict or record.must_alert(fault)]
 
 
 def _is_only_uplink(record: Record, switch: str, fault: SwitchFault) -> bool:
@@ -132,15 +141,19 @@ def _is_only_uplink(record: Record, switch: str, fault: SwitchFault) -> bool:
     return above | {switch} == {fault.switch, fault.peer}
 
 
-def _settled(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
-    """Each fault that lasts long enough with no other trouble at or beside it, and what its alerts then say."""
-    for fault in filter(record.must_alert, record.faults):
+def settled(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
+    """Each fault that lasts long enough with no other trouble at or beside it, and what its alerts then say. In a
+    strict record only another fault on the same switch or link counts as such trouble."""
+    for fault in _judged(record):
         if (at := narrowed_by(record, fault)) > fault.end:
             continue
         near = record.layout.around(fault.ends & record.layout.number.keys())
-        others = (o for o in record.faults + record.mirror_trouble if o is not fault and o.switches & near)
+        trouble, is_mirrored = record.faults + record.mirror_trouble, not near & record.layout.unmirrored
+        if record.is_strict:
+            near, trouble, is_mirrored = fault.ends, [*record.faults], True
+        others = (other for other in trouble if other is not fault and other.switches & near)
         lately = (other for other in others if other.start < at and fault.start < other.end + RECOVERY_S)
-        if not near & record.layout.unmirrored and all(_outweighs(fault.spec, other.spec) for other in lately):
+        if is_mirrored and all(_outweighs(fault.spec, other.spec) for other in lately):
             yield fault, alerts_for(record, fault, at)
 
 
@@ -187,10 +200,14 @@ def _wrong_size(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
 def _wrong_rate(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
     """On a bundle it lies between one member's own loss and the mean of them all."""
     least = fault.rate / (1 if fault.member is None else record.scenario.fabric.members(fault.switch, str(fault.peer)))
-    uneven = fault.every or fault.per_bytes or fault.burst_ms or fault.min_bytes or fault.chip is not None
-    if fault.kind != "loss" or uneven or least / RATE_FACTOR <= (alert.loss or 0) <= fault.rate * RATE_FACTOR:
+    if not has_one_rate(fault) or least / RATE_FACTOR <= (alert.loss or 0) <= fault.rate * RATE_FACTOR:
         return None
     return "has the wrong rate"
+
+
+def has_one_rate(fault: SwitchFault) -> bool:
+    uneven = fault.every or fault.per_bytes or fault.burst_ms or fault.min_bytes or fault.chip is not None
+    return fault.kind == "loss" and not uneven
 
 
 def _chip_of_link(record: Record, alert: Alert) -> int:
@@ -200,7 +217,7 @@ def _chip_of_link(record: Record, alert: Alert) -> int:
 
 def _kinds(record: Record, fault: SwitchFault) -> set[str]:
     """A black hole for every flow drops just the packets that 100% loss does."""
-    if fault.kind != "loss" and (fault.kind, fault.rate) != ("blackhole", 1):
+    if record.is_strict or (fault.kind != "loss" and (fault.kind, fault.rate) != ("blackhole", 1)):
         return {fault.kind.removeprefix("switch_")}
     every_class = fault.queue == "any" or set(record.scenario.classes) == {fault.queue}
     every_size = not (fault.min_bytes or fault.per_bytes)

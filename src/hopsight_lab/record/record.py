@@ -116,10 +116,13 @@ class Alert:
     either: Either | None = None
     is_of_group: bool = False
     suspects: Sequence[str] = ()
+    interface: str | None = None
+    written_at: float = math.inf  # where a reader noted it
 
     @classmethod
     def of(cls, event: AlertEvent, seen_at: float) -> "Alert":
-        fields = {name: getattr(event, name) for name in cls.__annotations__.keys() - {"seen_at", "loss", "parts"}}
+        copied = cls.__annotations__.keys() - {"seen_at", "written_at", "loss", "parts"}
+        fields = {name: getattr(event, name) for name in copied}
         parts = (cls.of(event.model_copy(update=part.part_fields() | {"parts": []}), seen_at) for part in event.parts)
         return cls(**fields, seen_at=seen_at, loss=event.loss.estimate if event.loss else None, parts=tuple(parts))
 
@@ -158,6 +161,12 @@ class Reading:
     partial: frozenset[str] = frozenset()
     notices: frozenset[tuple[str, str]] = frozenset()  # the kind and switch of each
     caveats: tuple[str, ...] = ()  # what it says is untested, and the notices' texts
+    took_s: float = 0  # from the request to the answer
+    lacks_ledger: bool = False  # the node said so
+
+    @property
+    def asked_at(self) -> float:
+        return self.seen_at - self.took_s
 
     @property
     def not_healthy(self) -> frozenset[str]:
@@ -218,6 +227,13 @@ class Record:
     final_alerts: list[Alert]
     acks: list[tuple[str, int]]  # the switch and seq of each confirmed `acknowledged` event
     coverage: list[Reading]
+    # Holds it to the letter of each promise, and so finds smaller mistakes. It is off because a scenario may have cases
+    # that no design can decide. Turn it on for one that has none, as the audit does (journal/one-check-each.md).
+    is_strict: bool = False
+
+    def slack(self, amount: float) -> float:
+        """An allowance beyond a promise's words, which a strict record does not get."""
+        return 0 if self.is_strict else amount
 
     @property
     def sample(self) -> int:

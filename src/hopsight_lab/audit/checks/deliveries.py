@@ -3,9 +3,9 @@
 from itertools import groupby
 
 from hopsight_lab.audit.checks import Findings
-from hopsight_lab.audit.checks.alerts import RESOLVE_S
 from hopsight_lab.audit.receivers import is_rejected
-from hopsight_lab.audit.record import AFTERMATH_S, LIMIT_S, Record, key_of
+from hopsight_lab.audit.record import LIMIT_S, Record, key_of
+from hopsight_lab.checks.limits import AFTERMATH_S, RESOLVE_S
 
 RESENT_S = 5 + 1  # "at once and then every 5 s"
 BLIND_PAGE_S = 12

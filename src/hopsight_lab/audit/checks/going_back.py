@@ -4,7 +4,8 @@ import numpy as np
 
 from hopsight_lab.audit.checks import Findings
 from hopsight_lab.audit.checks.outcomes import PINNED
-from hopsight_lab.audit.record import LIMIT_S, Record, find, key_of
+from hopsight_lab.audit.record import LIMIT_S, Record, key_of
+from hopsight_lab.record.record import find
 
 READERS = ("pinned-0", "pinned-1", "hopping")
 
@@ -19,7 +20,7 @@ def only_what_no_disk_kept_is_lost(record: Record) -> Findings:
         if key_of(event) not in kept and not any(a < read < b + LIMIT_S and made < b for a, b in record.losses):
             yield f"event {event['seq']} of {event['switch']}, read at {record.when(event['seen_at'])}, is gone"
     live, again = record.outcomes(PINNED[0]), record.outcomes("again")
-    rows, found = find(again["probe_id"], live["probe_id"])
+    rows, found = find(live["probe_id"], again["probe_id"])
     due = ~_may_be_lost(record, live["seen_at"]) & (live["seen_at"] < record.run["ended_at"])
     if gone := np.sum(due & ~(found & (again["outcome"][rows] == live["outcome"]))):
         yield f"{gone} outcomes are gone or changed"
@@ -32,7 +33,7 @@ def no_probe_id_is_used_twice_and_every_other_probe_has_one_outcome(record: Reco
         if repeats := np.sum(column[1:] == column[:-1]):
             yield f"{repeats} IDs are {what} twice"
     due = (ids % record.sample == 0) & ~_may_be_lost(record, record.wire["sent_at"])
-    if len(missing := record.wire["sent_at"][due & ~find(again, ids)[1]]):
+    if len(missing := record.wire["sent_at"][due & ~find(ids, again)[1]]):
         yield f"{len(missing)} probes have no outcome, the first sent at {record.when(missing.min())}"
     return f"{len(ids):,} probes"
 
@@ -51,7 +52,7 @@ def a_reader_is_told_and_skips_nothing(record: Record) -> Findings:
     again = record.outcomes("again")
     for reader in PINNED:
         due = again["probe_id"][again["seen_at"] < record.run["ended_at"]]
-        if skipped := np.sum(~find(record.outcomes(reader)["probe_id"], due)[1]):
+        if skipped := np.sum(~find(due, record.outcomes(reader)["probe_id"])[1]):
             yield f"{reader} skipped {skipped} outcomes"
     for away in record.chores("hold_cursors"):
         if set(away["codes"].values()) != {410}:

@@ -6,30 +6,10 @@ import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
 from hopsight_lab.audit.checks import Findings
-from hopsight_lab.audit.record import LIMIT_S, PROMISED_LOSS, Record, not_healthy, switches_of
+from hopsight_lab.audit.record import LIMIT_S, Record, not_healthy
 from hopsight_lab.audit.scenario import looks_like_hosts
 
-FRESH_S = 3  # "nothing is healthy on an analysis more than 3 s old"
 NOTICE_S = 5  # no document says how soon a failed node shows
-
-
-def the_unwatched_is_never_healthy(record: Record) -> Findings:
-    maintained = {work["switch"]: work for work in record.chores("maintain")}
-    spans = [(switch, "has no mirror", 0, np.inf) for switch in record.unmirrored]
-    for switch, work in maintained.items():
-        spans.append((switch, "is in maintenance", work["confirmed_at"], work["ending_at"]))
-    racks_off = [event for event in record.events_of("host_off") if "share" not in event]
-    faults = [fault for fault in record.faults if fault.get("rate", 1) >= PROMISED_LOSS]
-    for event in record.events_of("mirror_off", "switch_off", "maintenance") + racks_off + faults:
-        onset = maintained[event["switch"]]["ended_at"] if switches_of(event) in maintained else event["started_at"]
-        spans.append((_kept_under(record, event), f"has {event['kind']}", onset + LIMIT_S, event["ended_at"]))
-    readings = record.answers["coverage"]
-    for switch, why, start, end in spans:
-        during = [row for row in readings if start < row["asked_at"] and row["seen_at"] < end]
-        if wrong := [row for row in during if switch not in not_healthy(row["body"])]:
-            first = record.when(wrong[0]["seen_at"])
-            yield f"{switch} {why}, but is healthy in {len(wrong)} of {len(during)} readings, from {first}"
-    return f"{len(spans)} switches in {len(readings)} readings"
 
 
 def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
@@ -44,10 +24,6 @@ def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
             {"last_hop_loss", "unobserved_loss"} if fault["switch"] in record.unmirrored else {"last_hop_loss"}
         ):
             yield f"none for {fault['kind']} on {fault['switch']}, from {record.when(fault['started_at'])}"
-    notices = {(n["kind"], n["switch"]) for row in record.answers["coverage"] for n in row["body"]["notices"]}
-    for kind, switch in sorted(notices):  # or a notice for every rack would pass
-        if kind == "last_hop_loss" and not record.disturbed(switch, record.events):
-            yield f"{switch} got that notice, and nothing disturbed it"
     return f"{len(faults)} such faults"
 
 
@@ -67,21 +43,6 @@ def most_switches_read_healthy(record: Record) -> Findings:
     if np.median(shares) < 0.8:
         yield "it keeps the promise by calling too little healthy"
     return f"median {np.median(shares):.0%} healthy; under half in {np.mean(np.array(shares) < 0.5):.0%} of readings"
-
-
-def an_open_alert_shows_as_faulty(record: Record) -> Findings:
-    """From when any reader had it, at every node that does not say that it has lost the ledger."""
-    alerted = {alert["switch"] for alert in record.firings}
-    ends = [event for event in record.log if event["state"] == "resolved"]
-    for row in record.answers["coverage"]:
-        ending = {
-            event["switch"] for event in ends if event["at"] < row["seen_at"] and row["asked_at"] < event["seen_at"]
-        }
-        still_open = {switch for switch in alerted - ending if record.open_alert(switch, row["asked_at"])}
-        missing = still_open - set(row["body"]["faulty"])
-        if missing and not (row["body"]["blind"] and row["body"]["stale"]) and row["seen_at"] < record.run["ended_at"]:
-            yield f"{row['node']} leaves out {sorted(missing)} at {record.when(row['seen_at'])}"
-    return f"{len(record.answers['coverage'])} readings"
 
 
 def status_shows_a_failed_node(record: Record) -> Findings:
@@ -134,10 +95,3 @@ def the_api_answers_as_described(record: Record) -> Findings:
     for row in record.answers["surprises"]:
         yield f"{row['client']} gave up at {record.when(row['seen_at'])}: {row['error']}"
     return f"{len(record.answers['refusals'])} wrong requests; no other answer but 200, 204 and 503"
-
-
-def _kept_under(record: Record, event: dict) -> str:
-    """A link's alert may be kept under its other end. Then that is the end that must not be healthy."""
-    link = event.get("peer"), switches_of(event)
-    during = [alert for alert in record.claims if event["started_at"] < alert["seen_at"] < event["ended_at"]]
-    return event["peer"] if any((alert["switch"], alert["peer"]) == link for alert in during) else link[1]

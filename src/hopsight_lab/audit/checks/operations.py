@@ -6,9 +6,11 @@ from collections import Counter
 import numpy as np
 
 from hopsight_lab.audit.checks import Findings
-from hopsight_lab.audit.checks.health import FRESH_S
 from hopsight_lab.audit.chores import SAMPLE
-from hopsight_lab.audit.record import LIMIT_S, Record, find
+from hopsight_lab.audit.record import LIMIT_S, Record
+from hopsight_lab.checks.coverage import FRESH_S
+from hopsight_lab.checks.precision import alerts_for
+from hopsight_lab.record.record import find
 
 RECOVERY_S = 15  # no document says how soon
 RELOAD_S = 30  # nor this: "a few seconds more than a start"
@@ -57,13 +59,13 @@ def one_failed_node_blinds_nothing(record: Record) -> Findings:
     return f"{len(readings)} readings"
 
 
-def nothing_is_healthy_in_an_outage(record: Record) -> Findings:
+def an_outage_is_called_blindness(record: Record) -> Findings:
     looked_at = 0
     for start, end, role in record.outages:
         for row in record.answers["coverage"]:
-            if start + FRESH_S + 0.1 < row["asked_at"] and row["seen_at"] < end:
+            if start + FRESH_S < row["asked_at"] and row["seen_at"] < end:
                 looked_at += 1
-                if row["body"]["healthy"] or not row["body"]["blind"] or (role == "store" and not row["body"]["stale"]):
+                if not row["body"]["blind"] or (role == "store" and not row["body"]["stale"]):
                     yield f"{row['node']} does not say that it is blind at {record.when(row['seen_at'])}"
     return f"{looked_at} readings" if looked_at else None
 
@@ -122,7 +124,7 @@ def query_counts_everything_once(record: Record) -> Findings:
         if repeats := np.sum(ids[1:] == ids[:-1]):
             yield f"{repeats} probes are counted twice"
         old = record.wire["probe_id"][record.wire["sent_at"] < chore["started_at"] - ARCHIVED_S]
-        if missing := np.sum(~find(ids, np.intersect1d(old[old % SAMPLE == 0], feed))[1]):
+        if missing := np.sum(~find(np.intersect1d(old[old % SAMPLE == 0], feed), ids)[1]):
             yield f"{missing} probes of the feed are left out"
         counted = Counter((row["switch"], row["seq"]) for row in alerts)
         due = {
@@ -158,29 +160,13 @@ def a_new_topology_is_taken_up_and_a_broken_one_refused(record: Record) -> Findi
         )
         if (wait_s := min(shown, default=np.inf) - end) > RELOAD_S:
             yield f"the new file showed after {wait_s:.1f} s"
-        for fault in record.faults:
-            lasts = fault["started_at"] + LIMIT_S < start and end + RELOAD_S < fault["ended_at"]
-            if lasts and not all(record.open_alert(fault["switch"], at) for at in np.arange(start, end + RELOAD_S)):
-                yield f"the alert of {fault['switch']} did not stay open"
+        drill, zero = record.as_drill, record.run["started_at"]
+        for fault in drill.faults:
+            lasts = zero + fault.start + LIMIT_S < start and end + RELOAD_S < zero + fault.end
+            if lasts and not all(alerts_for(drill, fault, at - zero) for at in np.arange(start, end + RELOAD_S)):
+                yield f"the alert for {fault} did not stay open"
         return f"1 broken file; the new one showed in {wait_s:.1f} s"
     return None
-
-
-def the_caps_on_probes_hold(record: Record) -> Findings:
-    if record.sample != 1:
-        return None
-    wire, cap, budget, most = record.wire, record.scenario["nic_cap"], record.scenario["probe_budget"], 0
-    for nic in np.unique(wire["nic"][wire["nic"] >= 0]):
-        times = np.sort(wire["sent_at"][wire["nic"] == nic])
-        counts = np.searchsorted(times, times + 1) - np.arange(len(times))
-        most = max(most, counts.max())
-        if counts.max() > cap:
-            yield f"NIC {nic} got {counts.max()} probes in the second from {record.when(times[counts.argmax()])}"
-    times = np.sort(wire["sent_at"])
-    counts = np.searchsorted(times, times + 1) - np.arange(len(times))
-    if (average := counts.max() / record.run["nics"]) > budget:
-        yield f"the fleet got {average:.1f} probes a NIC in the second from {record.when(times[counts.argmax()])}"
-    return f"at most {most} of {cap} for a NIC, and {average:.0f} of {budget} for the fleet"
 
 
 def bad_input_gets_one_line_and_exit_2(record: Record) -> Findings:

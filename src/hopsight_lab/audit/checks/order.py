@@ -5,27 +5,6 @@ from collections import defaultdict
 from hopsight_lab.audit.checks import Findings
 from hopsight_lab.audit.record import Record
 
-MAY_FOLLOW = {
-    "resolved": {"firing"},
-    "firing": {"updated", "acknowledged", "resolved"},
-    "updated": {"updated", "acknowledged", "resolved"},
-    "acknowledged": {"updated", "resolved"},
-}
-
-
-def alerts_are_ordered_per_switch(record: Record) -> Findings:
-    last: dict[str, dict] = {}
-    told: defaultdict[str, set[tuple]] = defaultdict(set)  # since the switch last resolved
-    for event in record.log:
-        before = last.get(event["switch"], {"seq": 0, "state": "resolved"})
-        fault = event["kind"], event["peer"], event["chip"]
-        another_fault = event["state"] == "firing" and fault not in told[event["switch"]]
-        told[event["switch"]] = set() if event["state"] == "resolved" else told[event["switch"]] | {fault}
-        if event["seq"] != before["seq"] + 1 or not (event["state"] in MAY_FOLLOW[before["state"]] or another_fault):
-            yield f"{event['switch']}: {event['state']} {event['seq']} follows {before['state']} {before['seq']}"
-        last[event["switch"]] = event
-    return f"{len(record.log)} events of {len(last)} switches"
-
 
 def every_reader_gets_the_same_events_once(record: Record) -> Findings:
     readers = ("pinned-0", "pinned-1", "hopping", "again")

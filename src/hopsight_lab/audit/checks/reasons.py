@@ -4,7 +4,8 @@ from fnmatch import fnmatch
 from math import inf
 
 from hopsight_lab.audit.checks import Findings
-from hopsight_lab.audit.record import AFTERMATH_S, LIMIT_S, PROMISED_LOSS, Record, not_healthy
+from hopsight_lab.audit.record import LIMIT_S, Record, not_healthy
+from hopsight_lab.checks.limits import CRITICAL_RATE
 
 EARNED_S = 3, 9  # "partial for 3 to 9 s after a start or a gap"
 REASONS = {
@@ -27,7 +28,7 @@ REASONS = {
 def reasons_and_floors_fit_the_coverage(record: Record) -> Findings:
     for row in record.answers["switches"]:
         for switch, (coverage, reason, floor) in row["body"].items():
-            if reason not in REASONS[coverage] or (coverage == "healthy" and floor > 1.001 * PROMISED_LOSS):
+            if reason not in REASONS[coverage] or (coverage == "healthy" and floor > 1.001 * CRITICAL_RATE):
                 yield f"{switch} is {coverage}, {reason}, with a floor of {floor} at {record.when(row['seen_at'])}"
     return f"{len(record.answers['switches'])} lists of every switch"
 
@@ -70,39 +71,6 @@ def health_is_earned_after_a_gap(record: Record) -> Findings:
         if _called_healthy(record, off["switch"], off["ended_at"], off["ended_at"] + least_s):
             yield f"{off['switch']} was healthy within {least_s} s of its mirror's return"
     return figures
-
-
-def only_a_rack_in_trouble_is_called_silent(record: Record) -> Findings:
-    """A dead ToR's own rack is silent indeed. Those under a dead leaf are not."""
-    troubles = record.events_of("host_stall", "host_down", "host_off", "host_policer", "switch_down")
-    notices = [notice for row in record.answers["coverage"] for notice in row["body"]["notices"]]
-    silent = {notice["switch"] for notice in notices if notice["kind"] == "hosts_silent"}
-    for rack in sorted(silent):
-        if not record.disturbed(rack, troubles):
-            yield f"{rack} got that notice, with its ToR up and nothing done to its hosts"
-    return f"{len(silent)} racks got that notice"
-
-
-def a_notice_of_loss_or_silence_has_a_recent_cause(record: Record) -> Findings:
-    """At that very switch, but for `ambiguous_loss`, which a neighbour's fault may earn."""
-    hosts = record.events_of("host_stall", "host_down")
-    causes = {
-        "hosts_silent": hosts + record.events_of("host_off", "host_policer", "switch_down"),
-        "last_hop_loss": hosts + record.faults + record.events_of("host_policer", "congestion"),
-        "unobserved_loss": record.faults,
-        "ambiguous_loss": record.faults,
-    }
-    seen, first_false = set(), dict[tuple[str, str], float]()
-    for row in record.answers["coverage"]:
-        for kind, switch in ((n["kind"], n["switch"]) for n in row["body"]["notices"] if n["kind"] in causes):
-            seen.add((kind, switch))
-            begun = (event for event in causes[kind] if event["started_at"] < row["seen_at"])
-            recent = [e for e in begun if row["asked_at"] < record.clock_starts(e["ended_at"]) + AFTERMATH_S]
-            if not (recent if kind == "ambiguous_loss" else record.disturbed(switch, recent)):
-                first_false.setdefault((kind, switch), row["seen_at"])
-    for (kind, switch), at in first_false.items():
-        yield f"{kind} for {switch} has had no cause for {AFTERMATH_S} s at {record.when(at)}"
-    return f"{len(seen)} such notices"
 
 
 def a_rack_in_trouble_gets_a_notice_and_is_not_healthy(record: Record) -> Findings:

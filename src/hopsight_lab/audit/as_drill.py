@@ -1,0 +1,82 @@
+"""What the audit's clients were told, as a drill's record, so that the drills' checks can be run on it."""
+
+import math
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from hopsight.base.records import AlertEvent, Outcome
+from hopsight_lab.record.reading import read_record
+from hopsight_lab.record.record import NULL, Alert, Episode, Reading, Record, SeenOutcomes
+from hopsight_lab.scenario.schema import parse_event
+
+
+def strict_record(drill: Path, answers: dict[str, list[dict]], log: list[dict]) -> Record:
+    """Only the ground truth is the drill's. It has no outcomes: a check takes those of the readers that it is about."""
+    truth, chores = read_record(drill), answers["chores"]
+    zero, unread = truth.run.started_at, SeenOutcomes(np.zeros(0, np.uint64), np.zeros(0, int), np.zeros(0))
+    again = [row["event"] for row in answers["alerts/again"]]
+    # The readers stop one by one, so the second reading is owed only what had come by the end of the run.
+    again += [event for event in log[len(again) :] if event["seen_at"] >= truth.run.ended_at]
+    return replace(
+        truth,
+        episodes=[_until_restored(episode, chores, zero) for episode in truth.episodes] + _maintenance(truth, chores),
+        outcomes=unread,
+        final_outcomes=unread,
+        alerts=[_alert(event, event["seen_at"], zero) for event in log],
+        final_alerts=[_alert(event, math.inf, zero) for event in again],
+        acks=[
+            (row["switch"], row["event"]["seq"])
+            for row in answers["acks"]
+            if row["code"] == 200 and row["seen_at"] < truth.run.ended_at
+        ],
+        coverage=[_reading(row, chores, zero) for row in answers["coverage"]],
+        is_strict=True,
+    )
+
+
+def seen_outcomes(feed: dict[str, np.ndarray], zero: float) -> SeenOutcomes:
+    order = np.argsort(feed["probe_id"], kind="stable")
+    codes = np.select([feed["outcome"] == outcome.name for outcome in Outcome], list(Outcome), NULL)
+    return SeenOutcomes(feed["probe_id"][order].astype(np.uint64), codes[order], feed["seen_at"][order] - zero)
+
+
+def _alert(event: dict, seen_at: float, zero: float) -> Alert:
+    return replace(Alert.of(AlertEvent.model_validate(event), seen_at - zero), written_at=event["at"] - zero)
+
+
+def _reading(row: dict, chores: list[dict], zero: float) -> Reading:
+    """Without the notices that the audit's own chores may cause at any moment. It has its own checks of those."""
+    body = row["body"]
+    changing = (chore["switch"] for chore in chores if chore["do"] in ("toggle_maintenance", "hedge_maintenance"))
+    own = {("maintenance", switch) for switch in changing}
+    notices = frozenset((notice["kind"], notice["switch"]) for notice in body["notices"] if notice["kind"] != "blind")
+    return Reading(
+        seen_at=row["seen_at"] - zero,
+        faulty=frozenset(body["faulty"]),
+        unobserved=frozenset(body["unobserved"]),
+        partial=frozenset(body["partial"]),
+        notices=notices - own,
+        took_s=row["seen_at"] - row["asked_at"],
+        lacks_ledger=body["blind"] and body["stale"],
+    )
+
+
+def _maintenance(truth: Record, chores: list[dict]) -> list[Episode]:
+    """From when it was confirmed until its end was asked for."""
+    found: list[Episode] = []
+    for chore in (chore for chore in chores if chore["do"] == "maintain"):
+        fields = {"at": max(0, chore["started_at"] - truth.run.started_at), "switch": chore["switch"]}
+        spec, index = parse_event(fields | {"kind": "maintenance"}, "a chore"), len(truth.scenario.events) + len(found)
+        start, end = chore["confirmed_at"] - truth.run.started_at, chore["ending_at"] - truth.run.started_at
+        found.append(Episode(index, spec, start, end, truth.layout.place_of(spec)))
+    return found
+
+
+def _until_restored(episode: Episode, chores: list[dict], zero: float) -> Episode:
+    """In a run with a restore, the stores that were emptied wait for it."""
+    if getattr(episode.spec, "disk", None) != "empty" or not episode.spec.process.startswith("store"):
+        return episode
+    restored = (chore["ended_at"] - zero for chore in chores if chore["do"] == "restore")
+    return replace(episode, end=min((at for at in restored if at > episode.end), default=episode.end))
