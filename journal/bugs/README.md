@@ -54,7 +54,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | see its file |
-| [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | see its file |
 | [TRU13](TRU13.md) | Sound switches are paged for a prober's own loss, where mirrors cannot be measured | wrong answer | `lab/sim/test_unmeasured_mirrors.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
@@ -83,6 +82,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [A15](A15.md) | Settings that passed validation ended a node | crash or hang | `cli/test_careless_commands.py` |
 | [A16](A16.md) | A `promise.loss` of 1e-9 overflowed in the localizer | crash or hang | `cli/test_careless_commands.py` |
 | [A17](A17.md) | One rerouted run marks a hop as sprayed until a restart | other | `analyzer/test_evidence.py` |
+| [AUD1](AUD1.md) | With one damaged disk the stores restart slowly, and meanwhile advise giving up writes that they are saving | wrong answer | `ledger/store/test_log_read_again.py`, `ledger/store/test_store_rules.py` |
 | [B-F1](B-F1.md) | An api node replays every past alert as it starts | late or missed | `api/test_old_alerts.py` |
 | [B-F2](B-F2.md) | A ToR that cuts off its rack during maintenance is never paged, if a localizer restarts meanwhile | late or missed | `lab/sim/test_held_for_maintenance.py` |
 | [B-F3](B-F3.md) | The fleet is blind while only the probers have a new topology | late or missed | `topology/test_reload.py` |
@@ -603,6 +603,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT13](OUT13.md) | At an api node that starts just after probing resumes, `between` is clear for a host that is off | wrong answer | `api/repair/test_gaps.py` |
 | [OUT14](OUT14.md) | `drain-check` lets all the links of a prober's ToR be drained, though it has servers | wrong answer | `api/repair/test_drains.py` |
 | [OUT15](OUT15.md) | Sound leaves get `ambiguous_loss` where their ToRs police IP-in-IP harshly | wrong answer | `lab/sim/test_policed_fabrics.py` |
+| [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | `lab/test_relay_process.py` |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | `api/repair/test_timeline_store.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |

@@ -26,11 +26,15 @@ def alerts_durable(record: Record) -> Iterator[str]:
     for alert in record.alerts:
         if alert.key not in kept:
             yield f"{alert} was lost in the restart"
-        elif replace(kept[alert.key], seen_at=alert.seen_at) != alert:
+        elif _as_seen_at(kept[alert.key], alert.seen_at) != _as_seen_at(alert, alert.seen_at):
             yield f"{alert} changed in the restart"
     for switch, seq in record.acks:
         if (switch, seq) not in kept or kept[switch, seq].state != "acknowledged":
             yield f"the confirmed acknowledgement {switch} #{seq} was lost"
+
+
+def _as_seen_at(alert: Alert, at: float) -> Alert:
+    return replace(alert, seen_at=at, parts=tuple(replace(part, seen_at=at) for part in alert.parts))
 
 
 def alerts_acknowledged(record: Record) -> Iterator[str]:

@@ -390,6 +390,15 @@ def test_a_switch_may_be_called_healthy_only_between_its_two_alerts(healthy_at, 
     assert bool(complaints(record, "never_falsely_healthy")) != rightly
 
 
+@pytest.mark.parametrize(("kept", "is_changed"), [(2, False), (1, True)])
+def test_an_alert_with_parts_has_changed_only_if_its_parts_have(kept, is_changed):
+    record = sound_record()
+    list_ports(record, bad=(3, 4), listed=(3, 4))
+    parts = tuple(replace(part, seen_at=math.inf) for part in record.alerts[0].parts[:kept])
+    record.final_alerts[0] = replace(record.alerts[0], seen_at=math.inf, parts=parts)
+    assert bool(complaints(record, "alerts_durable")) == is_changed
+
+
 def test_an_open_alert_may_fire_again_for_a_second_fault():
     record = sound_record()
     record.episodes.append(replace(record.episodes[0], index=3, start=11))
