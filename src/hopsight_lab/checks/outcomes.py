@@ -142,7 +142,7 @@ def _looks_like_the_host(record: Record) -> np.ndarray:
         eaten = np.isin(event, [fault.index for fault in record.faults if fault.spec.eats_mirror])
         last_hop &= (reply & eaten) | record.caused_by("host_off")[rows]
         stalls = [stall for stall in record.of_kind("host_stall") if stall.spec.rack]
-        already_late &= _to_their_racks(record, rows, stalls, 0)
+        already_late[np.flatnonzero(already_late)] = _to_their_racks(record, rows[already_late], stalls, 0)
     found = np.zeros(len(wire.probe_id), bool)
     found[rows] = (at_tor & last_hop) | already_late
     return found
@@ -160,8 +160,9 @@ def _to_their_racks(record: Record, rows: np.ndarray, episodes: list[Episode[Any
     if episodes:
         fabric, nic = build_fabric(topology_of(record.scenario)), wire.nic[rows]
         for episode in episodes:
-            in_rack = np.isin(fabric.target_switch[nic], [fabric.number[switch] for switch in episode.switches])
-            found |= (nic != NULL) & in_rack & Spans.of([episode]).near(wire.sent_at[rows], edge_s, edge_s)
+            in_rack = np.isin(fabric.target_switch, [fabric.number[switch] for switch in episode.switches])
+            theirs = np.flatnonzero(in_rack[nic] & (nic != NULL))
+            found[theirs] |= Spans.of([episode]).near(wire.sent_at[rows[theirs]], edge_s, edge_s)
     return found
 
 
