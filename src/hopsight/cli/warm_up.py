@@ -40,12 +40,13 @@ from hopsight.prober.caps import NicCaps
 from hopsight.prober.delays import Delays
 from hopsight.prober.flight import Flights
 from hopsight.prober.followup import FollowUpPlanner
-from hopsight.prober.losses import LossDetector
+from hopsight.prober.losses import HOST_COLUMNS, LossDetector
 from hopsight.prober.outlet import Outlet, Slice
 from hopsight.prober.rows import unanswered
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.topology.folding import Folding
+from hopsight.topology.graph import side_of, width
 from hopsight.topology.load import build_fabric
 from hopsight.topology.renumbering import Renumbering
 from hopsight.topology.schema import Switch, TopologyFile
@@ -149,10 +150,15 @@ def warm_up_localizer() -> None:
     watch.evidence.can_loop[TOR] = False  # with that, a late look takes every other way through the reading
     watch.read("analyzer", messages.Evidence(losses, none, np.zeros(0, np.int32), none, 1.0, 0.0), 0.0)
     watch.read("prober", messages.Boosted(np.zeros(0, messages.COUNT)), 0.0)
+    racks, hosts, nics = np.ones((1, 1, 2), np.float32), np.ones((1, HOST_COLUMNS), np.int32), np.zeros(0, np.int32)
+    watch.read("prober", messages.Baseline(1.0, 0, racks, np.zeros(0, messages.COUNT), hosts, nics, False, {}), 0.0)
     watch.evidence.hear_mirrors("analyzer", np.ones(TOR + 1, np.uint32), 0.0)
     watch.evidence.pods.warm_up()
     watch.bounds.warm_up()
+    watch.screen.warm_up(np.zeros(0, ROW))
     Merger(watch.evidence.site).joined(2 * [messages.Evidence(losses, none, np.zeros(0, np.int32), none, 0.0, 0.0)])
+    for port in (np.int32(0), np.int64(0)):  # these steps are also called from Python, and are not kept on disk
+        width(watch.evidence.site.graph, TOR, side_of(watch.evidence.site.graph, port))
     watch.screen.likeliest(TOR)
     watch.screen.forget_loud(TOR)
     watch.advance(1.0)

@@ -14,7 +14,7 @@ from hopsight.base.jit import hot, kernel, signed
 from hopsight.cluster.messages import LARGE, SLOW_HOST, SORTS, UNMARKED, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
-from hopsight.localizer.evidence.losses import HOST, is_placed, take, weight_of
+from hopsight.localizer.evidence.losses import HOST, is_placed, shortened, take, weight_of
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import RUNS
 from hopsight.localizer.evidence.policers import LOOPBACKS
@@ -42,7 +42,7 @@ SHARPNESS = 1.2
 NEWEST = np.arange(2)  # the ages of the periods in which a loss may not have had its boost yet
 MOST_REVISED = 4000 * REVISED  # rows; a switch that dies loses most of these in the second before it is known
 # The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
-TESTS, TOR_TESTS = ((BOUNCE, DOWN), (BOUNCE, UP), (ACROSS,)), (DOWN, UP, BOUNCE)
+TESTS, TOR_TESTS = ((BOUNCE, DOWN), (BOUNCE, UP), (ACROSS, NONE)), (DOWN, UP, BOUNCE)
 
 
 class LossBounds:
@@ -59,21 +59,20 @@ class LossBounds:
         self._policed: dict[int, np.ndarray] = {}
 
     def add_losses(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
-        rows = rows if is_steady.all() else take(rows, np.flatnonzero(is_steady))
-        rows = self._allow_for_copies(rows)
+        self._allow_for_copies(rows := shortened(rows, is_steady))
         self._allow_for_dead(rows)
         _add_gains(rows, *self._rates, 1.0, self._gains[self._period % PERIODS])
         if len(rows := _unsettled(rows)) and self._kept < MOST_REVISED:
             self._kept += len(rows)
             self._rows.setdefault(self._period, []).append(rows)
 
-    def _allow_for_copies(self, rows: np.ndarray) -> np.ndarray:
+    def _allow_for_copies(self, rows: np.ndarray) -> None:
         """A probe that was last seen far above its rack reached the ToR only if the copies between went missing; and
         only so did one that was last seen at its rack get home, to be lost by a prober that is known to lose some."""
         known, mirrors, graph = self._evidence.known, self._evidence.mirrors, self._evidence.site.graph
-        rows, (far, back) = take(rows, np.arange(len(rows))), _with_copies_missing(known.faults, rows)
+        far, back = _with_copies_missing(known.faults, rows)
         if not len(far) + len(back):
-            return rows
+            return
         outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
         above_racks = slice(self._evidence.site.fabric.first_tor)
         worst = _lossiest_by_level(graph.level, mirrors.is_heard(rows["at"][0], above_racks), mirrors.shares)
@@ -83,6 +82,8 @@ class LossBounds:
             missing = missing_at[outward[far] - above - 1]
             for at in (outward[far], outward[far] + 1):
                 path["weights"][far, at] *= missing[:, None]
+        if not len(back):
+            return
         home = rows["hops"][back] - 1
         for level, chance in enumerate(missing_at[:-1].tolist()):
             is_unnamed = path["node"][back, home - 1 - level] == NONE
@@ -91,7 +92,6 @@ class LossBounds:
         replies["explained"] = 0
         explain(known, replies)
         rows["explained"][back] = replies["explained"]
-        return rows
 
     def warm_up(self) -> None:
         """Compiles the loop that only some losses need."""
@@ -116,7 +116,8 @@ class LossBounds:
 
     def revise(self) -> None:
         for period, parts in self._rows.items():
-            parts[:] = [np.concatenate([rows.view(np.uint8) for rows in parts]).view(parts[0].dtype)]
+            if len(parts) > 1:
+                parts[:] = [np.concatenate([rows.view(np.uint8) for rows in parts]).view(parts[0].dtype)]
             _add_gains(parts[0], *self._rates, -1.0, self._gains[period % PERIODS])
             explain(self._evidence.known, parts[0])
             self._allow_for_dead(parts[0])
@@ -126,13 +127,9 @@ class LossBounds:
     def add_probes(self, unmarked: np.ndarray, marked: np.ndarray, now: float) -> None:
         """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
         probes, fabric = self._probes[self._period % PERIODS], self._evidence.site.fabric
-        tors = slice(fabric.first_tor, len(fabric))
         probes[0] += self._telling(unmarked)
         probes[1] += marked[..., 1, LARGE, RUNS]
-        # A probe to a host counts only as far as its loss would have: one that may be a slow host's counts for nothing.
-        to_hosts = marked[tors, DOWN, :, 0, :, RUNS] * self._evidence.baselines.telling[:, None, None]
-        probes[1, tors, DOWN] += to_hosts[..., LARGE]
-        probes[1, tors, UP] += np.minimum(marked[tors, UP, :, 0, 0, RUNS], to_hosts.sum(axis=-1))
+        _add_runs_to_hosts(marked, self._evidence.baselines.telling, fabric.first_tor, probes[1])
         for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
             self._gains[period % PERIODS] = self._probes[period % PERIODS] = 0
         self._period = int(now / RECENT_S)
@@ -217,22 +214,14 @@ class LossBounds:
 
     def _by_test(self, odds: np.ndarray) -> np.ndarray:
         """Its last three axes are node, way and class."""
-        fabric, by_way = self._evidence.site.fabric, np.float32(SHARPNESS) * odds.swapaxes(-1, -2)
-        tests = np.empty((*by_way.shape[:-3], len(fabric), by_way.shape[-2], 3), by_way.dtype)
-        upper, tors = slice(fabric.first_tor), slice(fabric.first_tor, len(fabric))
-        for test, (ways, tors_way) in enumerate(zip(TESTS, TOR_TESTS, strict=True)):
-            tests[..., upper, :, test] = sum(by_way[..., upper, :, way] for way in ways)
-            tests[..., tors, :, test] = by_way[..., tors, :, tors_way]
-        if len(
-            empty := np.flatnonzero(fabric.is_empty_rack)
-        ):  # loopbacks cross all the ports that those use, both ways
-            tests[..., empty, :, :] = by_way[..., empty, :, BOUNCE : BOUNCE + 1]
-        return tests
+        fabric = self._evidence.site.fabric
+        tests = _sum_by_test(odds.reshape(-1, *odds.shape[-3:]), fabric.first_tor, fabric.is_empty_rack)
+        return np.asarray(tests.reshape(*odds.shape[:-3], *tests.shape[1:]))
 
 
 def _unsettled(rows: np.ndarray) -> np.ndarray:
     """Those that a fault yet to be proved could explain much better."""
-    return take(rows, np.flatnonzero(rows["explained"] < SMALL_SHARE))
+    return rows if (is_so := rows["explained"] < SMALL_SHARE).all() else take(rows, is_so)
 
 
 def best_of(odds: np.ndarray) -> np.ndarray:
@@ -251,6 +240,30 @@ def is_disputed(odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
     search is slow to prove takes the test again and again. Such a dispute takes twice the odds to settle."""
     bar = np.minimum(DISPUTED_SHARE * -clean[1], 2 * HEALTHY_ODDS)
     return ((odds[0] > HEALTHY_ODDS / 2) & (odds[1] > -bar)).any(axis=(1, 2))
+
+
+@kernel
+def _sum_by_test(odds, first_tor, is_empty_rack):
+    """From odds by anything, node, way and class. In an empty rack, loopbacks cross all the ports in use, both ways."""
+    tests = np.zeros((len(odds), len(is_empty_rack), odds.shape[3], len(TESTS)), odds.dtype)
+    for each, switch, traffic in np.ndindex(tests.shape[:3]):
+        for test in range(len(TESTS)):
+            tors_way = BOUNCE if is_empty_rack[switch] else TOR_TESTS[test]
+            for way in TESTS[test] if switch < first_tor else (tors_way, NONE):
+                if way != NONE:
+                    tests[each, switch, traffic, test] += np.float32(SHARPNESS) * odds[each, switch, way, traffic]
+    return tests
+
+
+@hot
+def _add_runs_to_hosts(marked, telling, first_tor, probes):
+    """A probe to a host counts only as far as its loss would have: one that may be a slow host's counts for nothing."""
+    for rack, traffic in np.ndindex(len(telling), probes.shape[2]):
+        tor = first_tor + rack
+        small = marked[tor, DOWN, traffic, 0, 0, RUNS] * telling[rack]
+        large = marked[tor, DOWN, traffic, 0, LARGE, RUNS] * telling[rack]
+        probes[tor, DOWN, traffic] += large
+        probes[tor, UP, traffic] += min(marked[tor, UP, traffic, 0, 0, RUNS], small + large)
 
 
 @kernel

@@ -1,13 +1,16 @@
 """A bad link is due an alert though it loses too small a share of either end's probes to fail the check before
 `healthy`. Too few probes cross a link to bound its loss, so this asks the opposite: whether those that did show it."""
 
+import math
+
 import numpy as np
 
-from hopsight.cluster.messages import PINNED, UNMARKED
+from hopsight.base.jit import kernel
+from hopsight.cluster.messages import UNMARKED
 from hopsight.localizer.coverage.healthy import PERIODS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
-from hopsight.localizer.evidence.losses import LossLog, take
+from hopsight.localizer.evidence.losses import SHORT_ROW, LossLog, shortened
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.policed import may_be_policed_further_on, may_be_policers
 from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, KNOWN_MARGIN, LINK_SHARE, LOUD, RECENT_S, WINDOW_S
@@ -20,7 +23,7 @@ class LossyLinks:
     """A link is one way of it, and is known by the port that it leaves from."""
 
     def __init__(self, evidence: Evidence, now: float) -> None:
-        self._evidence, self._log = evidence, LossLog(ROWS_KEPT)
+        self._evidence, self._log = evidence, LossLog(ROWS_KEPT, SHORT_ROW)
         self._moments = now - RECENT_S * np.arange(PERIODS + 2)[::-1]  # of the last reviews
         # The links that have lately lost a probe, in order; and the marked loopbacks that had crossed each by then.
         self._links, self._crossed = np.zeros(0, np.int64), np.zeros((0, len(self._moments)))
@@ -29,28 +32,23 @@ class LossyLinks:
     def add(self, rows: np.ndarray) -> None:
         """Only loopbacks count. What a host drops seems lost further up whenever its ToR's copies go missing."""
         is_placed = (rows["loss"]["flags"] & UNMARKED == 0) & (rows["loss"]["nic"] < 0)
-        self._log.add(take(rows, np.flatnonzero(is_placed & (rows["explained"] < LOUD))))
+        self._log.add(shortened(rows, is_placed & (rows["explained"] < LOUD)))
 
     def review(self, now: float) -> None:
         evidence, rows = self._evidence, self._log.since(0)
         rows = rows[np.searchsorted(rows["at"], now - WINDOW_S) :]
         explain(evidence.known, rows)
         numbers, links = self._links_of(rows)
-        times, events, others = rows["at"][numbers], rows["loss"]["events"][numbers], rows["explained"][numbers]
-        each, counts = np.unique(links, return_counts=True)
+        each, which, counts = np.unique(links, return_inverse=True, return_counts=True)
         self._count_probes(each, now)
-        was_lossy, self.lossy = {*self.lossy}, []
-        for at in np.flatnonzero(counts > 1).tolist():
-            link, own = int(each[at]), links == each[at]
-            if counts[at] > 2 or link in was_lossy:
-                odds = self._odds(link, self._crossed[at], times[own], events[own], others[own])
-                self.lossy += [link] * (odds > HEALTHY_ODDS * (link not in was_lossy))
+        odds = _odds(self._due(each), self._moments, self._crossed, rows, numbers, which)
+        is_still = np.isin(each, self.lossy) & (counts > 1) & (odds > 0)
+        self.lossy = each[is_still | ((counts > 2) & (odds > HEALTHY_ODDS))].tolist()
 
     def _count_probes(self, links: np.ndarray, now: float) -> None:
         places, crossed = self._evidence.places, np.zeros((len(links), len(self._moments)))
         crossed[np.isin(links, self._links), :-1] = self._crossed[np.isin(self._links, links), 1:]
-        rates = places.rates(places.of_port[links, 0] + LEAVING, now)[..., PROBES]
-        rates = rates[:, np.arange(rates.shape[1]) & PINNED > 0].sum(axis=1)
+        rates = places.summed_rates(places.of_port[links, 0] + LEAVING, PROBES, now, routed=False)
         crossed[:, -1] = crossed[:, -2] + rates * (now - self._moments[-1])
         self._links, self._crossed, self._moments = links, crossed, np.append(self._moments[1:], now)
 
@@ -62,14 +60,26 @@ class LossyLinks:
         links = np.stack([np.where(has_come_in, graph.far_port[ports[:, ENTERING]], NONE), ports[:, LEAVING]], axis=1)
         is_known = (links != NONE) & (np.maximum(graph.owner[links], graph.peer[links]) < switches)
         is_known &= ~(may_be_policers(self._evidence, rows) | may_be_policed_further_on(self._evidence, rows))[:, None]
-        return np.nonzero(is_known)[0], links[is_known]
+        return np.flatnonzero(is_known) // 2, links[is_known]
 
-    def _odds(self, link: int, crossed: np.ndarray, times: np.ndarray, events: np.ndarray, others: np.ndarray) -> float:
-        """Of the loss that is due, against background at both ends; since whichever of its losses gives the most. That
-        one only begins the count."""
+    def _due(self, links: np.ndarray) -> np.ndarray:
+        """The loss from which each is due an alert."""
         site = self._evidence.site
-        lower = 2 * max(site.graph.owner[link], site.graph.peer[link]) + UPPER
-        due = LINK_SHARE * site.promise.loss * (site.graph.sides[lower + 1] - site.graph.sides[lower])
-        gains = events * np.log((due + KNOWN_MARGIN * others) / (2 * BACKGROUND + KNOWN_MARGIN * others))
-        probes = crossed[-1] - np.interp(times, self._moments, crossed)
-        return float((gains.sum() - np.cumsum(gains) - due * probes).max())
+        lower = 2 * np.maximum(site.graph.owner[links], site.graph.peer[links]) + UPPER
+        return np.asarray(LINK_SHARE * site.promise.loss * (site.graph.sides[lower + 1] - site.graph.sides[lower]))
+
+
+@kernel
+def _odds(due, moments, crossed, rows, numbers, links):
+    """For each link: the odds of the loss that is `due`, against background at both ends; since whichever of its losses
+    gives the most. That one only begins the count. Row `numbers[n]` may have been lost on link `links[n]`."""
+    odds, later_gains = np.full(len(due), -np.inf), np.zeros(len(due))
+    for at in range(len(numbers) - 1, -1, -1):
+        row, link = rows[numbers[at]], links[at]
+        after = min(max(np.searchsorted(moments, row["at"], "right"), 1), len(moments) - 1)
+        left = min(max((moments[after] - row["at"]) / (moments[after] - moments[after - 1]), 0.0), 1.0)
+        probes = crossed[link, -1] - crossed[link, after] + left * (crossed[link, after] - crossed[link, after - 1])
+        odds[link] = max(odds[link], later_gains[link] - due[link] * probes)
+        others = KNOWN_MARGIN * row["explained"]
+        later_gains[link] += row["loss"]["events"] * math.log((due[link] + others) / (2 * BACKGROUND + others))
+    return odds

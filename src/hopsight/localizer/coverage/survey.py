@@ -5,6 +5,7 @@ from itertools import compress
 
 import numpy as np
 
+from hopsight.base.caches import cached_method
 from hopsight.base.records import Coverage, Reason, Suspect, Tally, Wait
 from hopsight.cluster.messages import MirrorHealth
 from hopsight.localizer.coverage.captures import Captures
@@ -54,6 +55,7 @@ class Surveyor:
         self._were_off: set[int] = set()  # likewise
         self._overrun_at = self._silent_at.copy()
         self._captures, self._upper_hosts = Captures(), UpperHostTest(evidence)
+        self._with_unreached_chips = cached_method(self._find_unreached_chips, 1)
         self._all_probed = set[str](), -np.inf  # by which probers every rack last was, and when
         self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
         self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
@@ -152,12 +154,12 @@ class Surveyor:
         peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
         return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
 
-    def _with_unreached_chips(self, spared: tuple[int, ...]) -> list[int]:
+    def _find_unreached_chips(self, spared: tuple[int, ...]) -> list[int]:
         """The switches with a line chip that the baseline may seldom cross, since it goes round those neighbours."""
         graph = self._site.graph
         if not (beside := self._with_chips_beside(spared)):
             return []
-        ports = np.flatnonzero(np.isin(graph.owner, beside))
+        ports = np.concatenate([np.arange(graph.sides[2 * node], graph.sides[2 * node + 2]) for node in beside])
         sides = np.searchsorted(graph.sides, ports, "right")
         parts = np.unique(sides * (int(graph.chip.max()) + 1) + graph.chip[ports], return_inverse=True)[1]
         shares = np.bincount(parts, np.isin(graph.peer[ports], spared)) / np.bincount(parts)

@@ -2,10 +2,11 @@
 
 import math
 from collections import defaultdict, deque
+from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.base.jit import hot, signed
+from hopsight.base.jit import hot, kernel, signed
 from hopsight.cluster.messages import LARGE, SORTS, Baseline
 from hopsight.localizer.evidence.lapses import Lapses
 from hopsight.localizer.tuning import ENOUGH, RECENT_S, SILENT_S
@@ -29,10 +30,13 @@ OWN_DROPS = {  # a prober's counters, and the notice while one keeps rising
 }
 
 
-def _are_listed(nics: slice, listed: np.ndarray) -> np.ndarray:
-    is_listed = np.zeros(nics.stop - nics.start, bool)
-    is_listed[listed[(nics.start <= listed) & (listed < nics.stop)] - nics.start] = True
-    return is_listed
+class Spells(NamedTuple):
+    """Each NIC's spell without replies, as `Baselines` keeps it."""
+
+    unheard_s: np.ndarray
+    unheard_at: np.ndarray
+    broken_at: np.ndarray
+    listed_s: np.ndarray
 
 
 def _longer_than_a_stall_s(site: Site) -> np.ndarray:
@@ -88,44 +92,45 @@ class Baselines:
                 if now - self._probed_at > SILENT_S / 2:
                     self.resumed_at = now - baseline.seconds + baseline.idle_s
                 self._probed_at = now
-            self.hosts[racks, : baseline.hosts.shape[1]] += baseline.hosts * (not baseline.deaf)
-            self.late_reply_at[self._tors][racks][baseline.hosts[:, ANSWERED_SLOWLY] > 0] = now
-            self.counts.ravel()[baseline.loopbacks["key"]] += baseline.loopbacks["probes"]
-            self.counts[self._tors][racks, DOWN] += baseline.racks
-            self.counts[self._tors][racks, UP, :, 0] += baseline.racks.sum(axis=-1)
-            self._note_silence(baseline, racks, now)
-            sent, noticing = baseline.hosts[:, SENT], baseline.noticing if len(baseline.noticing) else 1
-            prompt = (baseline.hosts[:, ANSWERED] / (sent * self.passing + 1e-9)).clip(max=1)
-            self.telling[racks] = np.where(sent > 0, prompt * noticing, self.telling[racks])
-            replies = baseline.hosts[:, ANSWERED] + baseline.hosts[:, ANSWERED_SLOWLY]
-            usual = np.median(baseline.hosts[:, ANSWERED] / (sent + 1)) if len(sent) and not baseline.deaf else 0
-            self.muted_at[racks][(sent >= ENOUGH) & (replies < MUTE_SHARE * usual * sent)] = now
-            is_answering = baseline.hosts[:, ANSWERED] > np.maximum(MUTE_SHARE * sent, ENOUGH)
-            self.answered_at[self._tors][racks][is_answering] = now - baseline.seconds - RECENT_S
+            self._add_loopbacks(baseline, 1.0, self.counts)
+            if len(baseline.racks):
+                self._hear_of_racks(baseline, racks, now)
+
+    def _add_loopbacks(self, baseline: Baseline, seconds: float, sums: np.ndarray) -> np.ndarray:
+        """Divided by `seconds`. Returns those that its prober sent likewise, by class and size."""
+        sent = np.zeros((self._site.classes, 2))
+        _add_loopbacks(baseline.loopbacks, seconds, self._site.graph.level, sums.ravel(), sent.ravel())
+        return sent
+
+    def _hear_of_racks(self, baseline: Baseline, racks: slice, now: float) -> None:
+        self.hosts[racks, : baseline.hosts.shape[1]] += baseline.hosts * (not baseline.deaf)
+        self.late_reply_at[self._tors][racks][baseline.hosts[:, ANSWERED_SLOWLY] > 0] = now
+        self.counts[self._tors][racks, DOWN] += baseline.racks
+        self.counts[self._tors][racks, UP, :, 0] += baseline.racks[..., 0] + baseline.racks[..., LARGE]
+        self._note_silence(baseline, racks, now)
+        sent, noticing = baseline.hosts[:, SENT], baseline.noticing if len(baseline.noticing) else 1
+        prompt = (baseline.hosts[:, ANSWERED] / (sent * self.passing + 1e-9)).clip(max=1)
+        self.telling[racks] = np.where(sent > 0, prompt * noticing, self.telling[racks])
+        replies = baseline.hosts[:, ANSWERED] + baseline.hosts[:, ANSWERED_SLOWLY]
+        usual = np.median(baseline.hosts[:, ANSWERED] / (sent + 1)) if len(sent) and not baseline.deaf else 0
+        self.muted_at[racks][(sent >= ENOUGH) & (replies < MUTE_SHARE * usual * sent)] = now
+        is_answering = baseline.hosts[:, ANSWERED] > np.maximum(MUTE_SHARE * sent, ENOUGH)
+        self.answered_at[self._tors][racks][is_answering] = now - baseline.seconds - RECENT_S
 
     def _note_silence(self, baseline: Baseline, racks: slice, now: float) -> None:
         """A prober waits afresh after each gap, and whenever a rack changes hands. Here the spells add up. But
         a busy host may have answered in the gap, between two stalls, so such a silence gets all the time there is.
         A gap longer than that time allows for, as when the stores had no quorum, voids what went before."""
         starts = self._site.fabric.rack_start[racks.start : racks.stop + 1]
-        nics, sizes, hosts = slice(starts[0], starts[-1]), np.diff(starts), baseline.hosts
-        is_probing, since = hosts[:, ANSWERED].any(), now - baseline.seconds
-        runs_each = hosts[:, SENT] / sizes.clip(1) / self._site.rates.census_run * is_probing
-        reported_at = self._reported_at[self._tors][racks]
-        if is_probing and (has_gap := since - reported_at > RECENT_S / 2).any():
-            is_short = np.repeat(reported_at, sizes) - self._unheard_at[nics] <= LONGEST_STALL_S
-            self._broken_at[nics][np.repeat(has_gap, sizes) & is_short] = since
-            is_void = np.repeat(since - reported_at > BROKEN_SILENCE_S - LONGEST_STALL_S, sizes) & is_short
-            self._unheard_s[nics][is_void], self._unheard_at[nics][is_void] = 0, np.inf
-        unheard_s = self._unheard_s[nics] + np.repeat(runs_each.clip(max=baseline.seconds), sizes)
-        unheard_s[~_are_listed(nics, baseline.unheard_nics)] = 0
-        began_at = np.where(unheard_s > 0, np.minimum(self._unheard_at[nics], since), np.inf)
-        is_silent = _are_listed(nics, baseline.silent_nics)
-        self._listed_s[nics] = (self._listed_s[nics] + baseline.seconds * is_probing) * (unheard_s > 0)
-        unheard_s[is_silent], self._unheard_at[nics] = np.inf, np.where(is_silent, -np.inf, began_at)
-        self._unheard_s[nics] = unheard_s
+        is_probing, reported_at = bool(baseline.hosts[:, ANSWERED].any()), self._reported_at[self._tors][racks]
+        runs_each = baseline.hosts[:, SENT] / np.diff(starts).clip(1) / self._site.rates.census_run * is_probing
+        spells = Spells(self._unheard_s, self._unheard_at, self._broken_at, self._listed_s)
+        unheard, silent = (nics.astype(np.int64) for nics in (baseline.unheard_nics, baseline.silent_nics))
+        seconds, since = float(baseline.seconds), float(now - baseline.seconds)
         if is_probing:
+            _note_gaps(spells, starts, reported_at, since)
             reported_at[:] = now
+        _extend_spells(spells, starts, runs_each.clip(max=seconds), unheard, silent, since, seconds * is_probing)
 
     def note_boosts(self, crossings: np.ndarray, screened: np.ndarray) -> None:
         """Adds the probes that can have been answered to `counts`, and to the screen's counts of the same shape."""
@@ -149,14 +154,12 @@ class Baselines:
         by_rack, is_probed = np.zeros((len(self.hosts), site.classes, 2)), np.zeros(len(self.hosts))
         for name, baseline in self.fresh(now).items():
             racks, seconds = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks)), baseline.seconds
-            keys, looped = baseline.loopbacks["key"], baseline.loopbacks["probes"] / np.float32(seconds + 1e-3)
             by_rack[racks] += (routed := baseline.racks / (seconds + 1e-3))
-            is_sending = baseline.hosts[:, SENT].any() or (len(keys) and fabric.is_empty_rack[self._tors][racks].all())
+            is_sending = baseline.hosts[:, SENT].any() or (
+                len(baseline.loopbacks) and fabric.is_empty_rack[self._tors][racks].all()
+            )
             is_probed[racks] += is_sending and not baseline.deaf
-            rates.ravel()[keys] += looped
-            node, way, cell = np.unravel_index(keys, (site.nodes, WAYS, 2 * site.classes))
-            is_first_hop = (site.graph.level[node] == 0) & ((way == DOWN) | (way == BOUNCE))
-            sent = np.bincount(cell, looped * is_first_hop, 2 * site.classes).reshape(-1, 2) + routed.sum(axis=0)
+            sent = self._add_loopbacks(baseline, float(np.float32(seconds + 1e-3)), rates) + routed.sum(axis=0)
             rates[len(fabric) + fabric.prober_names.index(name), [DOWN, UP]] = sent
         self.looped = rates.reshape(site.nodes, -1).sum(axis=1)
         for traffic, large in np.ndindex(site.classes, 2):
@@ -225,3 +228,49 @@ def _add_boosts(crossings, hosts, first_tor, counts, screened, boosted):
             counts[node, way, cell // SORTS, cell & LARGE] += probes
             boosted[node] += probes * (way == DOWN)
             screened[node, way, cell // SORTS, cell & LARGE] += probes
+
+
+@hot
+def _add_loopbacks(loopbacks, seconds, level, sums, sent):
+    """Adds their rates to `sums`, which is flat; and those of their first hops to `sent`, by class and size."""
+    for count in loopbacks:
+        if 0 <= count["key"] < len(sums):
+            sums[count["key"]] += count["probes"] / seconds
+            rest, cell = divmod(np.uint32(count["key"]), np.uint32(len(sent)))
+            if level[signed(rest) // WAYS] == 0 and signed(rest) % WAYS in (DOWN, BOUNCE):
+                sent[cell] += count["probes"] / seconds
+
+
+@hot
+def _note_gaps(spells, starts, reported_at, since):
+    for rack, last_at in enumerate(reported_at):
+        if since - last_at <= RECENT_S / 2:
+            continue
+        for nic in range(starts[rack], starts[rack + 1]):
+            if last_at - spells.unheard_at[nic] <= LONGEST_STALL_S:
+                spells.broken_at[nic] = since
+                if since - last_at > BROKEN_SILENCE_S - LONGEST_STALL_S:
+                    spells.unheard_s[nic], spells.unheard_at[nic] = 0, np.inf
+
+
+@kernel
+def _are_listed(first, end, listed):
+    is_listed = np.zeros(end - first, np.bool_)
+    for nic in listed:
+        if first <= nic < end:
+            is_listed[nic - first] = True
+    return is_listed
+
+
+@kernel
+def _extend_spells(spells, starts, probed_s, unheard, silent, since, seconds):
+    """Those of the NICs that are listed; the others' end. `probed_s` is for each NIC of each rack."""
+    is_unheard, is_silent = _are_listed(starts[0], starts[-1], unheard), _are_listed(starts[0], starts[-1], silent)
+    for rack in range(len(probed_s)):
+        for nic in range(starts[rack], starts[rack + 1]):
+            unheard_s = spells.unheard_s[nic] + probed_s[rack] if is_unheard[nic - starts[0]] else 0.0
+            spells.unheard_s[nic] = unheard_s
+            spells.unheard_at[nic] = min(spells.unheard_at[nic], since) if unheard_s > 0 else np.inf
+            spells.listed_s[nic] = spells.listed_s[nic] + seconds if unheard_s > 0 else 0.0
+            if is_silent[nic - starts[0]]:
+                spells.unheard_s[nic], spells.unheard_at[nic] = np.inf, -np.inf

@@ -9,7 +9,7 @@ from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import DEAD_FLOW, PINNED, UNMARKED
 from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unnamed_rate
 from hopsight.localizer.evidence.link_counts import State, worst_link
-from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, take, weight_of
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHORT_ROW, LossLog, near_hops, shortened, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.tuning import ACTIVE_S, LARGE_SHARE, LEAST_EVENTS, LOUD, SILENT_S, TINY_SHARE, WIDE_MARGIN
 from hopsight.topology.graph import NONE
@@ -47,10 +47,10 @@ class _Tally:
 
 class Flows:
     def __init__(self, known: Known) -> None:
-        self._known, self._log, self._tallies = known, LossLog(ROWS_KEPT), dict[int, _Tally]()
+        self._known, self._log, self._tallies = known, LossLog(ROWS_KEPT, SHORT_ROW), dict[int, _Tally]()
 
     def add(self, rows: np.ndarray) -> None:
-        self._log.add(take(rows, np.flatnonzero(rows["loss"]["flags"] & UNMARKED)))
+        self._log.add(shortened(rows, rows["loss"]["flags"] & UNMARKED > 0))
 
     def lost_through(self, node: int, since: float) -> np.ndarray:
         """The lost unmarked probes whose path crosses that switch, and that no other switch's known fault explains."""

@@ -1,10 +1,11 @@
 """The faults that have been proved, and how much of each new loss they explain."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import numpy as np
 
+from hopsight.base.bundles import Bundle
 from hopsight.base.jit import hot, inner
 from hopsight.cluster.messages import PINNED, SORTS
 from hopsight.localizer.evidence.link_counts import State
@@ -27,7 +28,8 @@ FAULT = np.dtype(
 )
 
 
-class Known(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Known(Bundle):
     places: Places
     links: np.ndarray  # links.LINK
     faults: np.ndarray  # FAULT, for each node; its rate is 0 if it has none

@@ -20,31 +20,32 @@ ANY_SIZE = SLOTS  # one more slot in `probed`: the whole switch, for small probe
 
 # `weights` is the chance that the copies would be as they were, had the probe been lost here.
 HOP = np.dtype([("node", "i4"), ("way", "i2"), ("cell", "i2"), ("ports", "i4", 2), ("weights", "f4", 3)])
-# Its `path` begins and ends at its prober, and its last copy is from hop `seen_at`. `probed` is by hop from there,
-# slot, whether pinned, and unit. `beyond` is the weight of all later hops. `explained` is the rate of known causes.
-ROW = np.dtype(
-    [
-        ("loss", messages.LOSS),
-        ("at", "f8"),
-        ("sent_by", "f8"),
-        ("beyond", "f4"),
-        ("explained", "f4"),
-        ("is_deniable", "i4"),  # a shut link may have lost it, so it is evidence only for the switch's rivals
-        ("is_on_dead_link", "i4"),  # routed probes die there too, so it was no policer's
-        ("choices", "i4"),  # where no copy shows the next hop, the links that it may have taken and that are not shut
-        ("hops", "i4"),
-        ("seen_at", "i4"),
-        ("path", HOP, MAX_HOPS + 2),
-        ("probed", "f4", (NEAR_HOPS, SLOTS + 1, 2, 2)),
-    ]
-)
+# A row's `path` begins and ends at its prober, and its last copy is from hop `seen_at`. `beyond` is the weight of all
+# later hops. `explained` is the rate of known causes.
+_FIELDS: list[tuple] = [
+    ("loss", messages.LOSS),
+    ("at", "f8"),
+    ("sent_by", "f8"),
+    ("beyond", "f4"),
+    ("explained", "f4"),
+    ("is_deniable", "i4"),  # a shut link may have lost it, so it is evidence only for the switch's rivals
+    ("is_on_dead_link", "i4"),  # routed probes die there too, so it was no policer's
+    ("choices", "i4"),  # where no copy shows the next hop, the links that it may have taken and that are not shut
+    ("hops", "i4"),
+    ("seen_at", "i4"),
+    ("path", HOP, MAX_HOPS + 2),
+]
+# `probed` is by hop from the last copy, slot, whether pinned, and unit. It is most of a row; only weighing needs it.
+# Both are aligned, or NumPy would copy a whole log's column before it searched that.
+ROW = np.dtype([*_FIELDS, ("probed", "f4", (NEAR_HOPS, SLOTS + 1, 2, 2))], align=True)
+SHORT_ROW = np.dtype([*_FIELDS, ("padding", "i4")], align=True)  # without that, Numba takes a ROW for one of these
 
 
 class LossLog:
     """The latest rows. Each has a number, which stays the same as older ones go."""
 
-    def __init__(self, most: int) -> None:
-        self._rows, self.first, self.end = np.zeros(most, ROW), 0, 0
+    def __init__(self, most: int, dtype: np.dtype = ROW) -> None:
+        self._rows, self.first, self.end = np.zeros(most, dtype), 0, 0
         self._bytes = _bytes(self._rows)
 
     def add(self, rows: np.ndarray) -> int:
@@ -71,6 +72,11 @@ def _bytes(rows: np.ndarray) -> np.ndarray:
 def take(rows: np.ndarray, which: np.ndarray) -> np.ndarray:
     """`rows[which]`, many times faster."""
     return rows.compress(which) if np.asarray(which).dtype == bool else rows.take(which)
+
+
+def shortened(rows: np.ndarray, which: np.ndarray) -> np.ndarray:
+    """`rows[which]`, as SHORT_ROW."""
+    return _bytes(rows)[which, : SHORT_ROW.itemsize].ravel().view(SHORT_ROW)
 
 
 @inner

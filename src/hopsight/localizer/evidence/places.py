@@ -6,13 +6,15 @@ levels, such as a pod's leaves and ToRs, and all the ports at one end of its lin
 """
 
 import math
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import numpy as np
 
-from hopsight.base.jit import hot, inner, signed
+from hopsight.base.bundles import Bundle
+from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.base.memory import expect
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
+from hopsight.localizer.evidence.fading import FADED_TOGETHER, fade_counts
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE, WAYS, Graph, side_of
@@ -24,10 +26,11 @@ ALL, WAY, SIDE, SPREAD, OWN = 0, 1, 5, 9, 13
 # The places of one hop, from the widest. From BY_SIDE on they come in twos, one for each stage.
 BY_ALL, BY_WAY, BY_SIDE, BY_CHIP, BY_WHOLE_CHIP, BY_PORT, BY_LAYER, SLOTS = 0, 1, 2, 4, 6, 8, 10, 12
 PROBES, RUNS = 0, 1
-AHEAD = 6  # measured: so many crossings before its turn, what one will need is fetched from memory
+AHEAD = 12  # measured: so many crossings before its turn, what one will need is fetched from memory
 
 
-class Places(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Places(Bundle):
     graph: Graph
     first: np.ndarray  # each node's first place, and after them the layers'
     # For each port: its place, and its chip's on that side and on both; add the stage. A chip may have none.
@@ -52,7 +55,14 @@ class Places(NamedTuple):
 
     def rates(self, places: np.ndarray, now: float) -> np.ndarray:
         """A second, lately, by cell and unit."""
-        return self.recent[places] * (np.exp((self.updated_at[places] - now) / RECENT_S) / RECENT_S)[..., None, None]
+        scales = np.exp((self.updated_at[places] - now) / RECENT_S) / RECENT_S
+        return np.asarray(self.recent.take(places, axis=0) * scales[..., None, None])
+
+    def summed_rates(
+        self, places: np.ndarray, unit: int, now: float, routed: bool = True, pinned: bool = True
+    ) -> np.ndarray:
+        """For each place, its `rates` in that unit over all classes and sizes."""
+        return np.asarray(_summed_rates(self, places.astype(np.int64, copy=False), unit, float(now), routed, pinned))
 
 
 def build_places(site: Site) -> Places:
@@ -107,6 +117,11 @@ def side_at(way, stage):
 
 
 @inner
+def _at_stage(place, stage):
+    return NONE if place == NONE else place + stage
+
+
+@inner
 def place_of(places, node, way, port, slot):
     """NONE if it has none. `port` is that of the slot's stage."""
     stage, kind = slot & 1, slot & ~1
@@ -118,7 +133,7 @@ def place_of(places, node, way, port, slot):
         place = places.of_layer[node, side_at(way, stage), 0]
     else:
         place = NONE if port == NONE else places.of_port[port, (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]
-    return NONE if place == NONE else place + stage
+    return _at_stage(place, stage)
 
 
 @inner
@@ -130,16 +145,11 @@ def _add(places, place, cell, probes, runs, kept, now, faded):
     if updated_at < now - RECENT_S / 16:
         if updated_at != faded_from:
             faded_from, fade = updated_at, np.float32(math.exp(max(updated_at - now, -20) / RECENT_S))
-        places.updated_at[np.uint64(place)], counts = now, places.recent[np.uint64(place)]
-        for traffic in range(len(counts) // SORTS):
-            for sort in range(SORTS):
-                for unit in range(2):
-                    count = counts[np.uint64(SORTS * traffic + sort), unit]
-                    counts[np.uint64(SORTS * traffic + sort), unit] = (
-                        count * fade * np.float32(count > np.float32(1e-6))
-                    )
-    places.recent[place, cell, PROBES] += probes
-    places.recent[place, cell, RUNS] += runs
+        places.updated_at[np.uint64(place)], counts = now, 2 * places.recent.shape[1]
+        for at in range(place * counts, (place + 1) * counts, FADED_TOGETHER):
+            fade_counts(places.recent, at, fade)
+    places.recent[np.uint64(place), np.uint64(cell), PROBES] += probes
+    places.recent[np.uint64(place), np.uint64(cell), RUNS] += runs
     if kept:
         places.total[place, cell, PROBES] += kept * probes
         places.total[place, cell, RUNS] += kept * runs
@@ -150,13 +160,19 @@ def _add(places, place, cell, probes, runs, kept, now, faded):
 def add_at(places, node, way, stage, port, cell, probes, runs, kept, now):
     """To each place by which they entered, or left. `kept` is the share of them that counts for the node's trial."""
     faded, kept = (np.inf, np.float32(1)), kept * places.is_tried[node]
-    for kind in range(0, SLOTS, 2):
-        slot = kind + stage * (kind > BY_ALL)
-        for each in range(slot, slot + (1 if kind else 2 - 2 * stage)):
-            place = place_of(places, node, way, port, each)
-            if port == NONE and kind == BY_PORT:
-                place = places.first[node] + SPREAD + 2 * stage + side_at(way, stage)
-            faded = _add(places, place, cell, probes, runs, kept * (kind < BY_LAYER), now, faded)
+    first, side = places.first[node], side_at(way, stage)
+    own = first + SPREAD + 2 * stage + side if port == NONE else _at_stage(places.of_port[port, 0], stage)
+    layer = _at_stage(places.of_layer[node, side, 0], stage)
+    for place in (
+        NONE if stage == LEAVING else first + ALL,
+        NONE if stage == LEAVING else first + WAY + way,
+        first + SIDE + 2 * stage + side,
+        NONE if port == NONE else _at_stage(places.of_port[port, 1], stage),
+        NONE if port == NONE else _at_stage(places.of_port[port, 2], stage),
+        own,
+        layer,
+    ):
+        faded = _add(places, place, cell, probes, runs, kept * (place != layer), now, faded)
 
 
 @inner
@@ -167,64 +183,72 @@ def add_at_port(places, stage, port, cell, probes, runs, now):
 
 
 @inner
-def _port_of(places, crossing):
-    """Beyond the last port, these stand for nodes."""
-    return signed(np.uint32(crossing["key"]) // np.uint32(4 * places.total.shape[1]))
+def _read_key(places, crossing):
+    """Its node, way, stage, port and cell. The port is NONE if it was not counted, and the node if there is none."""
+    graph, key, cells = places.graph, np.uint32(crossing["key"]), np.uint32(places.total.shape[1])
+    rest, cell = signed(key // cells), signed(key % cells)
+    port, stage, other = rest >> 2, rest >> 1 & 1, rest & 1
+    if port < len(graph.peer):
+        side = side_of(graph, port)
+        return signed(graph.owner[port]), 2 * other + side if stage else 2 * side + other, stage, port, cell
+    node = port - len(graph.peer)
+    return node if node < len(graph.level) else NONE, 2 * stage + other, stage, signed(NONE), cell
 
 
 @inner
-def _expect_counts(places, place, count):
-    cells = 2 * places.total.shape[1]
-    for at in range(place * cells, (place + count) * cells + 15, 16):
-        expect(places.recent, at)
+def _expect_counts(places, place):
+    counts = 2 * places.recent.shape[1]
+    expect(places.recent, place * counts)
+    expect(places.recent, (place + 1) * counts - 1)
     expect(places.updated_at, place)
-    expect(places.updated_at, place + count - 1)
 
 
 @inner
 def _fetch_ahead(places, crossings, number):
     """A large fleet's counts do not fit a core's cache, and waiting for them would be most of a localizer's work."""
-    graph, last = places.graph, len(crossings) - 1
-    far, port = (
-        _port_of(places, crossings[min(number + 2 * AHEAD, last)]),
-        _port_of(places, crossings[min(number + AHEAD, last)]),
-    )
-    expect(graph.owner, far)
+    last, cells = len(crossings) - 1, places.total.shape[1]
+    far = signed(np.uint32(crossings[min(number + 2 * AHEAD, last)]["key"]) // np.uint32(4 * cells))
+    expect(places.graph.owner, far)
     expect(places.of_port, 3 * far)
-    node = port - len(graph.peer)
-    if node < 0:
-        node = signed(graph.owner[port])
-        _expect_counts(places, places.of_port[port, 0], 2)
-    if node >= len(graph.level):
+    node, way, stage, port, cell = _read_key(places, crossings[min(number + AHEAD, last)])
+    if node == NONE:
         return
-    _expect_counts(places, places.first[node], OWN)
-    size = 2 * WAYS * places.total.shape[1]
-    for at in range(node * size, (node + 1) * size + 15, 16):
-        expect(places.by_way, at)
+    if port != NONE:
+        _expect_counts(places, places.of_port[port, 0] + stage)
+    _expect_counts(places, places.first[node] + SIDE + 2 * stage + side_at(way, stage))
+    if stage == ENTERING or port == NONE:
+        _expect_counts(places, places.first[node] + ALL)
+        _expect_counts(places, places.first[node] + WAY + way)
+        expect(places.by_way, 2 * ((node * WAYS + way) * cells + cell))
 
 
 @hot
 def add_crossings(places, crossings, in_view, now):
     """`in_view` is the share of each node's probes, by size, whose loss its mirror would have placed."""
-    graph, cells = places.graph, places.total.shape[1]
     for number, crossing in enumerate(crossings):
         _fetch_ahead(places, crossings, number)
-        rest, cell = divmod(signed(crossing["key"]), cells)
-        port, stage, other = rest >> 2, rest >> 1 & 1, rest & 1
-        if 0 <= port < len(graph.peer):
-            node, stages, side = signed(graph.owner[port]), range(stage, stage + 1), side_of(graph, port)
-            way = 2 * other + side if stage else 2 * side + other
-        elif 0 <= port - len(graph.peer) < len(graph.level):
-            node, stages, way, port = port - len(graph.peer), range(2), 2 * stage + other, NONE
-        else:
+        node, way, own_stage, port, cell = _read_key(places, crossing)
+        if node == NONE:
             continue
         probes, runs = crossing["probes"], crossing["runs"]
-        for stage in stages:
+        for stage in range(2) if port == NONE else range(own_stage, own_stage + 1):
             add_at(places, node, way, stage, port, cell, probes, runs, in_view[node, cell & LARGE], now)
-            if places.is_tried[node] and stage == ENTERING:
+            if stage == ENTERING:
+                places.by_way[node, way, cell, PROBES] += probes
+                places.by_way[node, way, cell, RUNS] += runs
+            if stage == ENTERING and places.is_tried[node]:
                 places.left_out[node, cell] += probes * (1 - in_view[node, cell & LARGE])
-            places.by_way[node, way, cell, PROBES] += probes * (stage == ENTERING)
-            places.by_way[node, way, cell, RUNS] += runs * (stage == ENTERING)
+
+
+@kernel
+def _summed_rates(places, which, unit, now, routed, pinned):
+    rates = np.zeros(len(which))
+    for number, place in enumerate(which):
+        _expect_counts(places, which[min(number + AHEAD, len(which) - 1)])
+        scale = math.exp((places.updated_at[place] - now) / RECENT_S) / RECENT_S
+        for cell in range(places.recent.shape[1]):
+            rates[number] += scale * places.recent[place, cell, unit] * (pinned if cell & PINNED else routed)
+    return rates
 
 
 @inner

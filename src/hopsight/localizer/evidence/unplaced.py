@@ -7,7 +7,7 @@ while they go on, an open alert on their way cannot be said to be over.
 
 import numpy as np
 
-from hopsight.cluster.messages import PINNED, SILENT_HOST, UNMARKED
+from hopsight.cluster.messages import SILENT_HOST, UNMARKED
 from hopsight.localizer.evidence.losses import EATEN, LossLog, take
 from hopsight.localizer.evidence.places import PROBES, WAY, Places
 from hopsight.localizer.tuning import KNOWN_MARGIN, RECENT_S, SMALL_SHARE, SURE
@@ -37,8 +37,7 @@ class Unplaced:
         self._lost[tors] *= np.exp((self._lost_at[tors] - now) / RECENT_S)
         self._lost_at[tors] = now
         np.add.at(self._lost, tors, losses["probes"][short] * is_unplaced)
-        is_routed = np.arange(places.total.shape[1]) & PINNED == 0
-        probed = RECENT_S * places.rates(places.first[tors] + WAY + DOWN, now)[:, is_routed, PROBES].sum(axis=1)
+        probed = RECENT_S * places.summed_rates(places.first[tors] + WAY + DOWN, PROBES, now, pinned=False)
         shares = np.minimum(KNOWN_MARGIN * self._lost[tors] / (probed + 1), SURE)
         # Where the leaf's mirror misses many copies, a loss without one already counts for the hops beyond it too.
         is_echo = (rows["seen_at"][short] + 1 < at_tor[short]) & (hops["weights"][:, EATEN] < SMALL_SHARE)

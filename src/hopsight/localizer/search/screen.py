@@ -14,7 +14,7 @@ from hopsight.cluster.messages import CORRUPTED, HELD, LARGE, PINNED, SCATTERED,
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.link_counts import worst_link
-from hopsight.localizer.evidence.losses import HOST, is_placed, weight_of
+from hopsight.localizer.evidence.losses import HOST, heaviest, is_placed, weight_of
 from hopsight.localizer.evidence.places import PROBES
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import QUEUE
@@ -98,13 +98,14 @@ class Screen:
         on the route, so it calls for a marked boost, which shows where."""
         (takes_credit, is_same_run), runs = np.zeros((2, len(rows)), bool), set[int]()
         losses, is_steady, is_lead = rows["loss"], np.ones(len(rows), bool), np.zeros(len(rows), bool)
+        keys = losses["key"].tolist()
         for number in np.flatnonzero((losses["nic"] < 0) & (losses["flags"] == UNMARKED)).tolist():
-            if (key := int(losses["key"][number])) in self._boosted:
+            if (key := keys[number]) in self._boosted:
                 is_steady[number], self._boosted[key] = False, self._boosted[key] + 1
                 is_busy, lost = self._evidence.site.rates.is_busy, self._boosted[key]
                 is_marked = lost == (BUSY_MARKED_AFTER if is_busy else MARKED_AFTER)
                 if is_marked or (is_busy and lost < BUSY_MARKED_AFTER):
-                    self.leads.append((losses[number].copy(), is_marked))
+                    self.leads.append((losses[number], is_marked))
                 takes_credit[number] = is_busy and lost <= AGAINST_CREDIT
             elif self.tables.is_crowded:  # or one run that a shut link took would make suspects of its whole route
                 is_same_run[number] = key in runs
@@ -113,51 +114,39 @@ class Screen:
         if now > self._read_at and self.tables.is_crowded:  # a localizer that is behind reads many rounds at one moment
             self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
         seconds = now - self._reviewed_at
-        counted = is_steady & ~is_same_run & ~self._were_bound_for_unreachable(rows)
+        counted = is_steady & ~is_same_run
+        if self.tables.is_crowded and self._evidence.unreachable:
+            counted &= ~_were_bound_for(np.array(self._evidence.unreachable, np.int64), rows)
         if self._evidence.policers.are_any_known:
-            counted &= ~self._may_be_policed(rows, now)
+            counted &= ~_may_be_policed(self._evidence.policers.dropping_at, rows, now)
         tables = self.tables._replace(are_probes_scarce=self.are_probes_scarce)
         _add(self._evidence.known, tables, rows, counted, priors, seconds, self._batch_s, now, is_lead)
         for number in np.flatnonzero(is_lead)[: max(most_leads - len(self.leads), 0)].tolist():
-            self.leads.append((losses[number].copy(), False))
-            self._boosted[int(losses["key"][number])] = 0
+            self.leads.append((losses[number], False))
+            self._boosted[keys[number]] = 0
             if len(self._boosted) > 100 * most_leads:
                 del self._boosted[next(iter(self._boosted))]
         return is_steady | takes_credit
 
-    def _were_bound_for_unreachable(self, rows: np.ndarray) -> np.ndarray:
-        """The loopbacks that test the links of a switch that is off. In a large fleet it has a hundred, and their
-        losses would keep making suspects of its neighbours."""
-        if not (self.tables.is_crowded and self._evidence.unreachable):
-            return np.zeros(len(rows), bool)
-        hops = np.arange(rows["path"].shape[1])
-        is_ahead = (rows["seen_at"][:, None] < hops) & (hops < rows["hops"][:, None])
-        is_bound = (np.isin(rows["path"]["node"], self._evidence.unreachable) & is_ahead).any(axis=1)
-        return np.asarray(is_bound & (rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED == 0))
-
-    def _may_be_policed(self, rows: np.ndarray, now: float) -> np.ndarray:
-        """The losses that a policer may have had while it was overrun. They would make suspects of all on their way."""
-        losses, path, is_looped = rows["loss"], rows["path"], rows["loss"]["nic"][:, None] < 0
-        is_unplaced = (losses["flags"] & UNMARKED > 0)[:, None] & (np.arange(path.shape[1]) < rows["hops"][:, None])
-        weights = np.where(is_looped, path["weights"].max(axis=2), path["weights"][..., HOST])
-        dropping_at = self._evidence.policers.dropping_at[np.where(is_looped, LOOPBACKS, REPLIES), path["node"]]
-        is_there = (dropping_at > now - POLICED_S) & (is_unplaced | (weights > 0.5))
-        return np.asarray((losses["flags"] & (SCATTERED | CORRUPTED) == 0) & is_there.any(axis=1))
+    def warm_up(self, rows: np.ndarray) -> None:
+        """Compiles the loops that only some fabrics need."""
+        _were_bound_for(np.zeros(0, np.int64), rows)
+        _may_be_policed(self._evidence.policers.dropping_at, rows, 0.0)
 
     def _odds_of_routes(self, losses: np.ndarray) -> np.ndarray:
         """For each loss. A marked boost's shows where a route loses what its unmarked boost did, so that evidence is
         now the switch's. A large fleet's bar is higher than the few losses of one marked boost can reach."""
         odds = np.zeros(len(losses))
         if self.tables.is_crowded:
-            for number in np.flatnonzero((losses["nic"] < 0) & (losses["flags"] & UNMARKED == 0)).tolist():
-                odds[number] = ROUTE_ODDS * (self._boosted.get(int(losses["key"][number]), 0) >= MARKED_AFTER)
+            marked = np.flatnonzero((losses["nic"] < 0) & (losses["flags"] & UNMARKED == 0))
+            keys = losses["key"][marked].tolist()
+            odds[marked] = [ROUTE_ODDS * (self._boosted.get(key, 0) >= MARKED_AFTER) for key in keys]
         return odds
 
     def review(self, marked: np.ndarray, now: float) -> None:
         """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and
         unit."""
-        self.tables.probes[:] += self.tables.rates * (now - self._reviewed_at) + marked[..., 0, :, PROBES]
-        self.tables.probes[:] += marked[..., 1, :, PROBES]
+        _add_probes(self.tables.rates, np.float32(now - self._reviewed_at), marked, self.tables.probes)
         self._reviewed_at = now
 
     def suspects(self, tier: int, since: float) -> list[tuple[int, int, int]]:
@@ -204,6 +193,41 @@ class Screen:
         tests["odds"][..., tier], self.tables.suspicions[node, tier]["excess"] = 0, 0
         tests["spread"] *= tier != LOUDER
         tests["noise"] = _noise.py_func(tests["lost"], tests["probed"])
+
+
+@kernel
+def _were_bound_for(unreachable, rows):
+    """The loopbacks that test the links of a switch that is off. In a large fleet it has a hundred, and their losses
+    would keep making suspects of its neighbours."""
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        if row["loss"]["nic"] < 0 and not row["loss"]["flags"] & UNMARKED:
+            for at in range(row["seen_at"] + 1, row["hops"]):
+                for node in unreachable:
+                    is_so[number] |= row["path"][at]["node"] == node
+    return is_so
+
+
+@kernel
+def _may_be_policed(dropping_at, rows, now):
+    """The losses that a policer may have had while it was overrun. They would make suspects of all on their way."""
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        flags, is_looped = row["loss"]["flags"], row["loss"]["nic"] < 0
+        for at in range(0 if flags & (SCATTERED | CORRUPTED) else row["hops"]):
+            hop = row["path"][at]
+            if flags & UNMARKED or (heaviest(hop) if is_looped else hop["weights"][HOST]) > 0.5:
+                is_so[number] |= dropping_at[LOOPBACKS if is_looped else REPLIES, hop["node"]] > now - POLICED_S
+    return is_so
+
+
+@hot
+def _add_probes(rates, seconds, marked, probes):
+    for node, way, traffic in np.ndindex(probes.shape[:3]):
+        for size in range(2):
+            routed, pinned = marked[node, way, traffic, 0, size, PROBES], marked[node, way, traffic, 1, size, PROBES]
+            probes[node, way, traffic, size] += rates[node, way, traffic, size] * seconds + routed
+            probes[node, way, traffic, size] += pinned
 
 
 @hot

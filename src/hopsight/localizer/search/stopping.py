@@ -78,7 +78,8 @@ def has_counted_a_gap(evidence: Evidence, trial: Trial) -> bool:
     that its copies show would be set against those too, and read too low."""
     mirrors, node = evidence.mirrors, trial.node
     if not mirrors.is_flickering[node]:
-        trial.was_dark |= bool(((mirrors.shares[node, :, ANY_COPY] > DARK_SHARE) & (mirrors.in_view[node] == 1)).any())
+        by_size = zip(mirrors.shares[node, :, ANY_COPY].tolist(), mirrors.in_view[node].tolist(), strict=True)
+        trial.was_dark |= any(missing > DARK_SHARE and in_view == 1 for missing, in_view in by_size)
     return bool(trial.was_dark and mirrors.is_flickering[node] and trial.is_promising)
 
 

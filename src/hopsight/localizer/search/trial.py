@@ -123,6 +123,7 @@ class Trial:
     clean: float = 0.0  # the odds that it has ended
     tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed; see `Trials.tally_of`
     tally_before: np.ndarray = field(default_factory=lambda: np.zeros(2))  # in the counts that are over
+    _judged: tuple[np.void | None, bool] = field(default=(None, False), repr=False)  # a lead, and `is_promising`
 
     def move(self, stage: Stage, now: float) -> None:
         if stage is not self.stage:
@@ -141,7 +142,9 @@ class Trial:
 
     @property
     def is_promising(self) -> bool:
-        return self.lead is not None and is_promising(self.lead)
+        if self._judged[0] is not self.lead:  # a pass asks a dozen times
+            self._judged = self.lead, self.lead is not None and is_promising(self.lead)
+        return self._judged[1]
 
     @property
     def is_likely(self) -> bool:

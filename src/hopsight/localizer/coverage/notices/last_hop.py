@@ -63,7 +63,7 @@ class LastHop(LastHopSource):
         """When a loud fault begins above it, the replies that lack its copy are told of at once, and
         those that make up for them only at a second look. So a sudden excess must last."""
         places, seconds, self._faded_at = self._evidence.places, min(now - self._faded_at, SILENT_S), now
-        self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
+        self._at_hosts[:, 1] += seconds * places.summed_rates(places.first[:-1] + WAY + DOWN, PROBES, now)
         news = self._beyond_quiet() - self._lately
         self._leapt_at[(news > EXCESS / 2) & (self._lately < EXCESS / 2)] = now
         self._at_hosts *= math.exp(-seconds / SILENT_S)

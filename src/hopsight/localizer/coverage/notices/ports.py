@@ -30,7 +30,7 @@ class PortLoss(PortTest):
         places, fabric = self._evidence.places, self._site.fabric
         ports = places.of_port[self._site.graph.nic_port[nics], 0] + LEAVING
         racks = places.first[fabric.first_tor : len(fabric)] + WAY + DOWN
-        to_nics, to_racks = (seconds * places.rates(at, now)[..., PROBES].sum(axis=1) for at in (ports, racks))
+        to_nics, to_racks = (seconds * places.summed_rates(at, PROBES, now) for at in (ports, racks))
         return to_nics, to_racks
 
 
