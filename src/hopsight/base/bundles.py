@@ -73,14 +73,14 @@ def _unbox(bundle_type, bundle, unboxer):
         layout = builder.bitcast(python.long_as_voidptr(address), cgutils.intp_t.as_pointer())
         python.decref(address)
         words = (builder.load(builder.gep(layout, [cgutils.intp_t(at)])) for at in count())
-        builder.store(_rebuilt(context, builder, bundle_type, words), value)
+        builder.store(rebuilt(context, builder, bundle_type, words), value)
     return NativeValue(builder.load(value), is_error=has_failed)
 
 
-def _rebuilt(context: Any, builder: Any, kind: Any, words: Iterator[Any]) -> Any:
+def rebuilt(context: Any, builder: Any, kind: Any, words: Iterator[Any]) -> Any:
     """Emits the code that makes a value of that type from the next words of a layout."""
     if not isinstance(kind, types.Array):
-        return context.make_tuple(builder, kind, [_rebuilt(context, builder, member, words) for member in kind])
+        return context.make_tuple(builder, kind, [rebuilt(context, builder, member, words) for member in kind])
     array, item = context.make_array(kind)(context, builder), context.get_data_type(kind.dtype)
     data = builder.inttoptr(next(words), array.data.type)
     shape, strides = ([next(words) for _ in range(kind.ndim)] for _ in range(2))

@@ -186,7 +186,8 @@ def _add(tallies, totals, sums, shares, in_view, is_flickering):
             node, what = divmod(signed(tally["key"]), TALLIES)
             if not 0 <= node < len(totals):
                 continue
-            totals[node, what] += tally["probes"] * is_part
+            if is_part:
+                totals[node, what] += tally["probes"]
             size, what = divmod(what, FOR_LARGE)
             for ratio in range(len(RATIOS) * (size < 2)):
                 if what == RATIOS[ratio][is_part]:
@@ -224,7 +225,8 @@ def _add_to_span(tallies, sums):
         size, what = divmod(what, FOR_LARGE)
         for ratio in range(RUN_END * (size < 2 and 0 <= node < len(sums))):
             for is_part in range(2):
-                sums[node, ratio, is_part] += tally["probes"] * (what == RATIOS[ratio][is_part])
+                if what == RATIOS[ratio][is_part]:
+                    sums[node, ratio, is_part] += tally["probes"]
 
 
 @inner

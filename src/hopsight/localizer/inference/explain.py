@@ -11,6 +11,7 @@ from hopsight.localizer.inference.work import PER_GAIN, PER_STEP
 
 MOST_CAUSES, MOST_STEPS, FIRST_TRIES = 24, 80, 3
 MANY_ENTRIES = 10_000  # measured: ten times what a lone fault gives
+BARRED = 1e9  # the cost of a cause that is to be left out
 SETTLED = 0.005  # about what one more step would add to the log likelihood
 
 
@@ -90,11 +91,26 @@ def settle(mixture, counts, used, rates, to_beat):
     return score
 
 
+@inner
+def _pay_for_gain(mixture, cause):
+    mixture.work[0] -= PER_GAIN * (mixture.starts[cause + 1] - mixture.starts[cause])
+
+
+@inner
+def _most_gain(mixture, cause, shares):
+    """A bound on `gain_of`, by Jensen's inequality, for a fraction of its cost. `shares` are weights over rates."""
+    weight = growth = 0.0
+    for at in _entries(mixture, cause):
+        weight += mixture.weights[_row(mixture, at)]
+        growth += shares[_row(mixture, at)] * mixture.chances[at]
+    return weight * (math.log(growth) - 1 + 1 / growth) if growth > 1 else 0.0
+
+
 @hot
 def gain_of(mixture, cause, rates):
     """What adding it would gain if no other cause gave way, and its count then."""
     count = 1e6
-    mixture.work[0] -= PER_GAIN * (mixture.starts[cause + 1] - mixture.starts[cause])
+    _pay_for_gain(mixture, cause)
     for _ in range(4):
         owned = 0.0
         for at in _entries(mixture, cause):
@@ -132,8 +148,15 @@ def grow(mixture, counts, most):
         return score
     # A gain only falls as others are added, so the last one worked out is a bound. It is fresh until the next is added.
     bounds, guesses, added = [(0.0, 0, 0)][:0], np.zeros(len(counts)), 0
+    shares, most_shortfall = mixture.weights / rates, 0.0
+    for cost in mixture.costs:
+        most_shortfall = max(most_shortfall, cost / 2 * (cost < BARRED))
     for cause in range(1, len(counts)):
-        if not counts[cause]:
+        if counts[cause]:
+            continue
+        if mixture.costs[cause] - _most_gain(mixture, cause, shares) > most_shortfall + SETTLED:
+            _pay_for_gain(mixture, cause)  # the search would end before it came to this one, as it would to most
+        else:
             gain, guesses[cause] = gain_of(mixture, cause, rates)
             bounds.append((mixture.costs[cause] - gain, cause, added))
     heapq.heapify(bounds)
@@ -194,7 +217,7 @@ def _split(mixture, with_it, tries):
         wide = shared.argmax()
         if wide == 0:
             break
-        mixture.costs[wide], counts[wide], counts[0] = 1e9, 0, counts[0] + 1
+        mixture.costs[wide], counts[wide], counts[0] = BARRED, 0, counts[0] + 1
         score = grow(mixture, counts, MOST_CAUSES)
         if score > best:
             best, best_counts = score, counts.copy()

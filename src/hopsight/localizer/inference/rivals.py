@@ -14,6 +14,7 @@ from hopsight.localizer.evidence.losses import (
     ANY_SIZE,
     EATEN,
     HOST,
+    NEAR_HOPS,
     NEGLIGIBLE,
     SHOWN,
     heaviest,
@@ -42,7 +43,7 @@ FULL_QUEUE, DECAP_POLICER, SOME_LINK = range(3, KINDS := 6)  # the last is one o
 # showed a hop, that stands for all the switches or links that it could have been.
 ENTRY = np.dtype([("key", "i8"), ("parent", "i8"), ("row", "i8"), ("node", "i8"), ("chance", "f8"), ("cost", "f8")])
 MOST_ENTRIES = 2 * SLOTS + 8  # for one hop
-DIGIT_BITS = 10
+DIGIT_BITS, NUMBER_BITS = 11, 30
 
 
 @inner
@@ -152,11 +153,9 @@ def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
 @kernel
 def list_rivals(places, fault, rows, chances):
     """Their entries, in order of key. `chances` has each row's for each pattern."""
-    entries, filled = np.empty(1024, ENTRY), 0
+    entries, filled = np.empty(len(rows) * NEAR_HOPS * MOST_ENTRIES, ENTRY), 0
     for number, row in enumerate(rows):
         for at in near_hops(row):
-            if filled + MOST_ENTRIES > len(entries):
-                entries = np.concatenate((entries, entries))
             if row["path"][at]["node"] == NONE:
                 filled = _put_unnamed(places, fault, row, number, at, chances[number], entries, filled)
             elif heaviest(row["path"][at]) > NEGLIGIBLE:
@@ -168,22 +167,30 @@ def list_rivals(places, fault, rows, chances):
 @kernel
 def _by_key(entries):
     """A radix sort, since NumPy's would take longer than making the entries."""
-    spare, shift, most = np.empty_like(entries), 0, entries["key"].max() if len(entries) else 0
-    while most >> shift:
+    order, spare, most = np.empty(len(entries), np.int64), np.empty(len(entries), np.int64), 0
+    for number, entry in enumerate(entries):  # each key, with its entry's number below it
+        order[number], most = entry["key"] << NUMBER_BITS | number, max(most, entry["key"])
+    shift, mask = NUMBER_BITS, (1 << DIGIT_BITS) - 1
+    while most >> shift - NUMBER_BITS:
         starts = np.zeros(1 + (1 << DIGIT_BITS), np.int64)
-        for entry in entries:
-            starts[1 + (entry["key"] >> shift & (1 << DIGIT_BITS) - 1)] += 1
+        for each in order:
+            starts[1 + (each >> shift & mask)] += 1
         starts = np.cumsum(starts)
-        for entry in entries:
-            digit = entry["key"] >> shift & (1 << DIGIT_BITS) - 1
-            spare[starts[digit]], starts[digit] = entry, starts[digit] + 1
-        entries, spare, shift = spare, entries, shift + DIGIT_BITS
-    return entries
+        for each in order:
+            digit = each >> shift & mask
+            spare[starts[digit]], starts[digit] = each, starts[digit] + 1
+        order, spare, shift = spare, order, shift + DIGIT_BITS
+    in_order = np.empty_like(entries)
+    for at, each in enumerate(order):
+        in_order[at] = entries[each & (1 << NUMBER_BITS) - 1]
+    return in_order
 
 
 @kernel
 def _with_inherited(entries, rows):
     is_unnamed = np.array([_has_unnamed_next(rows[number]) for number in range(len(rows))])
+    if not is_unnamed.any():
+        return entries
     unnamed = entries[(entries["node"] == NONE) & is_unnamed[entries["row"]]]
     heirs, more = {signed(NONE)}, [(0, 0)][:0]
     for at in range(len(entries) if len(unnamed) else 0):
@@ -194,7 +201,7 @@ def _with_inherited(entries, rows):
     for number, (at, other) in enumerate(more):
         added[number] = entries[at]
         added[number]["row"], added[number]["chance"] = unnamed[other]["row"], unnamed[other]["chance"]
-    return np.concatenate((entries, added))
+    return np.concatenate((entries, added)) if more else entries
 
 
 @inner

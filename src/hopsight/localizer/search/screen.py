@@ -394,10 +394,12 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                                 )
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
+                        odds = max(test["odds"][tier], test["spread"] * (tables.is_crowded and tier == LOUDER))
+                        if odds - tables.needed < best - 1:
+                            continue
                         # A busy test has more chances to pass any threshold.
                         rates = tables.rates[node, way, traffic]
                         chances = max(SOUGHT[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
-                        odds = max(test["odds"][tier], test["spread"] * (tables.is_crowded and tier == LOUDER))
                         excess, found = odds - tables.needed - math.log(chances), tables.suspicions[node, tier]
                         best = max(best, excess)
                         if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):
