@@ -12,6 +12,7 @@ from hopsight.analyzer.capture import DISCARDS, read_any_copy, read_copies
 from hopsight.analyzer.direction import Gear
 from hopsight.cluster.messages import COPY
 from hopsight.topology.fabric import address_table
+from hopsight.wire.probe import PATTERN_COUNT, PATTERNS
 from hopsight.wire.trains import pack
 
 OTHER_MAC = "06:00:00:00:00:01"
@@ -25,17 +26,19 @@ HEADERS = {
 
 
 @pytest.mark.parametrize("erspan", HEADERS)
-@pytest.mark.parametrize("is_reply", [False, True])
+@pytest.mark.parametrize("kind", ["probe", "reply", "loopback with a pattern"])
 @pytest.mark.parametrize("own_end", ["src", "dst"])
-def test_with_any_one_bit_flipped_and_cut_to_any_length(site, erspan, is_reply, own_end) -> None:
+def test_with_any_one_bit_flipped_and_cut_to_any_length(site, erspan, kind, own_end) -> None:
     fabric, port = site.fabric, site.probing.port
     numbers = fabric.prober_address[1], fabric.nic_address[3], fabric.address[5]
     prober, nic, switch = (str(IPv4Address(int(number))) for number in numbers)
     probe = IP(src=prober, dst=nic) / TCP(sport=20000, dport=port, flags="S", seq=2**32 - 3) / b"probe id"
     reply = IP(src=nic, dst=prober) / TCP(sport=port, dport=20000, flags="RA", ack=9)
+    pattern = PATTERNS.reshape(PATTERN_COUNT, -1)[ord("d") % PATTERN_COUNT, 8:148].tobytes()
+    loopback = IP(src=prober, dst=switch) / IP(src=prober, dst=nic) / probe / pattern
     frame = Ether(**{"src": OTHER_MAC, "dst": OTHER_MAC, own_end: int(fabric.mac[5]).to_bytes(6).hex(":")})
     outer = IP(src=switch, dst="192.0.2.1", proto="gre")
-    copy = bytes(outer / (HEADERS[erspan] + bytes(frame / (reply if is_reply else probe))))
+    copy = bytes(outer / (HEADERS[erspan] + bytes(frame / {"probe": probe, "reply": reply}.get(kind, loopback))))
     flipped = [(int.from_bytes(copy) ^ 1 << bit).to_bytes(len(copy)) for bit in range(8 * len(copy))]
     data, each, _ = pack([*((copy + bytes(8))[:size] for size in range(len(copy) + 8)), *flipped])
     trains = each[: -len(flipped) + 1].copy()

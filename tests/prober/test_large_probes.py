@@ -1,10 +1,12 @@
 """Large probes in frames, and from several threads: the packets are the same as ever."""
 
 import math
+import os
 import time
 from collections import Counter
 from contextlib import closing
 from dataclasses import replace
+from itertools import compress
 from threading import Event
 
 import numpy as np
@@ -21,8 +23,10 @@ from hopsight.prober.writer import Share, Writer
 from hopsight.topology.routes import most_visits
 from hopsight.wire.lab_link import LabSender
 from hopsight.wire.octets import word_sum
-from hopsight.wire.probe import digest, has_bad_checksum, inspect_syn, write_head, write_pattern
-from hopsight.wire.shared_rings import Bank, InPlaceSender, Receiver, Shape
+from hopsight.wire.payloads import inspect_syn
+from hopsight.wire.probe import digest, has_bad_checksum, write_head, write_pattern
+from hopsight.wire.ring_sender import RingSender
+from hopsight.wire.shared_rings import Bank, Receiver, Shape
 from hopsight.wire.trains import Packets, TrainReceiver, TrainSender, pack, unpack
 from hopsight_lab.cluster.ports import Ports
 
@@ -71,7 +75,7 @@ def test_frames_arrive_as_whole_packets_would_and_in_order_however_late_they_are
     expected, (bank, _) = written(Writer(site, 0), flights, sent), Bank.create(Shape(1, 1 << 16, 16 << 20))
     for number in range(sent.slices):
         if number in (0, earlier):
-            sender = InPlaceSender(bank, 0, -1)
+            sender = RingSender(bank, 0, -1)
             if number:  # it has to wait for the frames that are still in the ring
                 assert sender.room() is None
                 break
@@ -95,32 +99,57 @@ def test_probes_that_find_no_lab_are_not_counted_as_sent_or_lost(site, tmp_path)
     assert set(sent.rows["state"].tolist()) == {UNSENT} and not outlet.writer.loopbacks.any()
 
 
+def test_a_slice_that_is_sent_in_one_call_loses_only_what_the_ring_refused(site):
+    flights, sent = round_of(site, ROWS, 1)
+    expected, (bank, _) = written(Writer(site, 0), flights, sent), Bank.create(Shape(1, 1 << 13, 16 << 20))
+    sender, receiver = (
+        RingSender(bank, 0, bell := os.eventfd(0, os.EFD_NONBLOCK)),
+        Receiver(bank, 1000, takes_tails=True),
+    )
+    result = Outlet(Writer(site, 0), flights.ring.rows, sender.send, float, lambda: sender.ring).send(
+        Slice([sent], 0, 0.0)
+    )
+    arrived = [packet for lot in iter(receiver.receive, None) for packet in whole(lot, receiver.tails)]
+    indexes = [
+        int.from_bytes(packet[packet.index(sent.first.to_bytes(8)[:6], 40) :][:8]) - sent.first for packet in expected
+    ]
+    assert arrived == list(compress(expected, sent.rows["state"][indexes] != UNSENT))
+    assert len(expected) / 3 < len(arrived) < len(expected) == result.probes
+    assert result.failures and not result.blind_failures and os.eventfd_read(bell)
+    os.close(bell)
+
+
+def outlet_of(site, flights: Flights, wire: str, sender, now: float) -> Outlet:
+    writer, ring = Writer(site, 0, next_room=getattr(sender, "room", None)), lambda: sender.ring
+    return Outlet(writer, flights.ring.rows, sender.send, lambda: now, ring if wire == "rings, in one call" else None)
+
+
 def ends_of(wire: str) -> tuple:
-    if wire == "rings":
+    if wire != "udp":
         bank, _ = Bank.create(Shape(1, 1 << 10, 4 << 20))
-        return InPlaceSender(bank, 0, -1), Receiver(bank, 1000)
+        return RingSender(bank, 0, -1), Receiver(bank, 1000)
     with closing(Ports()) as ports:
         receiver = TrainReceiver(address := f"127.0.0.1:{ports.take()}")
     return TrainSender(address, paced=True), receiver
 
 
-@pytest.mark.parametrize("wire", ["rings", "udp"])
+@pytest.mark.parametrize("wire", ["rings", "rings, in one call", "udp"])
 def test_the_wire_says_how_late_a_step_left_though_the_outlet_saw_no_delay(site, wire):
     (flights, sent), (sender, _receiver) = round_of(site, [segment(RACKS, 0, 80, span=6)], 1), ends_of(wire)
-    writer, due_at = Writer(site, 0, next_room=getattr(sender, "room", None)), time.monotonic() - 3 * SLICE_S
-    outlet = Outlet(writer, flights.ring.rows, sender.send, lambda: due_at)
+    due_at = time.monotonic() - 3 * SLICE_S
+    outlet = outlet_of(site, flights, wire, sender, due_at)
     outlet.send(Slice([sent], 0, due_at))
     assert outlet.late_steps[sent.rows["step"]].min() >= 2 * SLICE_STEPS
 
 
-@pytest.mark.parametrize("wire", ["rings", "udp"])
+@pytest.mark.parametrize("wire", ["rings", "rings, in one call", "udp"])
 def test_a_send_that_is_under_way_at_its_batchs_deadline_goes_no_further(site, wire):
     """The outlet's clock stands still, as if its process had been frozen just after reading it."""
     flights, sent = round_of(site, [segment(RACKS, 0, 80, span=6)], 1)
     sender, receiver = ends_of(wire)
-    writer, due_at = Writer(site, 0, next_room=getattr(sender, "room", None)), time.monotonic() + 0.1
+    due_at = time.monotonic() + 0.1
     sent.deadline = due_at + SLICE_S / 2
-    assert not Outlet(writer, flights.ring.rows, sender.send, lambda: 0.0).send(Slice([sent], 0, due_at)).blind_failures
+    assert not outlet_of(site, flights, wire, sender, 0.0).send(Slice([sent], 0, due_at)).blind_failures
     assert set(sent.rows["state"][sent.rows["step"] > SLICE_STEPS / 2].tolist()) == {UNSENT}
     counted, arrived, give_up_at = np.flatnonzero(sent.rows["state"] != UNSENT).tolist(), [], time.monotonic() + 60
     while (lot := receiver.receive()) or (len(arrived) < len(counted) and time.monotonic() < give_up_at):

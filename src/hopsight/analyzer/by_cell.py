@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from hopsight.analyzer.evidence import Summarizer
+from hopsight.analyzer.join import expect_trace
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CROSSING, SORTS, TALLIES, Evidence, MirrorHealth
 from hopsight.plan.rounds import REPEAT, SWITCHES, Plan, join
@@ -106,6 +107,8 @@ def _audiences(level, first_tor, cell_of, is_sampled, uppers, segments, traces):
     for row in segments:
         ordered_by = signed(row["ordered_by"])
         for _ in range(row["runs"] * row["marked"]):
+            for index in range(start, start + row["run"]):
+                expect_trace(traces, index)
             trace, turn = traces[start], 0
             while turn + 1 < trace["hops"] and level[trace["path"][turn + 1]] > level[trace["path"][turn]]:
                 turn += 1

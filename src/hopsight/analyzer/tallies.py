@@ -5,7 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.analyzer.join import is_planned
-from hopsight.base.jit import inner, kernel, signed
+from hopsight.base.jit import hot, inner, kernel, signed
+from hopsight.base.memory import claim
 from hopsight.cluster.messages import (
     CROSSING,
     CUT,
@@ -28,6 +29,10 @@ from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
 from hopsight.topology.routes import ports_of_hop, way_of_hop
 
+# The table of counts is far larger than any cache. So each count is fetched when its addition is listed, and the list
+# is worked off once it has so many (chosen).
+ADDITION, MOST_LISTED = np.dtype([("key", "i4"), ("probes", "i4"), ("runs", "f8")], align=True), 128
+
 
 class Tallies(NamedTuple):
     graph: Graph
@@ -35,30 +40,47 @@ class Tallies(NamedTuple):
     classes: int
     counts: np.ndarray  # probes and runs: the tallies, the ports that loopbacks got over, and then the crossings
     touched: np.ndarray  # how many of them are not 0, and which
+    additions: np.ndarray
+    listed: np.ndarray  # how many of those
 
     @classmethod
     def of(cls, site: Site) -> "Tallies":
         ports = len(site.graph.peer)
         keys = site.nodes * TALLIES + ports + crossing_key(2 * (ports + site.nodes), 0, 0, site.classes)
         counts, touched = np.zeros((keys, 2), np.float32), np.zeros(keys + 2, np.int32)
-        return cls(site.graph, site.fabric.egress, site.classes, counts, touched)
+        additions, listed = np.zeros(MOST_LISTED, ADDITION), np.zeros(1, np.uint32)
+        return cls(site.graph, site.fabric.egress, site.classes, counts, touched, additions, listed)
 
     def take(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The `crossings`, `looped` and `tallies` of messages.Evidence. All counts are 0 afterwards."""
         first_port = len(self.graph.level) * TALLIES
-        self.touched[1 : 1 + self.touched[0]].sort()  # a localizer then meets each switch's counts in a row
-        crossings, tallies = _take(self.counts, self.touched, first_port + len(self.graph.peer))
-        ports = tallies["key"] - first_port
-        return crossings, ports[ports >= 0], tallies[ports < 0]
+        touched = self.touched[1 : 1 + _add_listed(self.counts, self.touched, self.additions, self.listed)]
+        touched.sort()  # a localizer then meets each switch's counts in a row
+        return _take(self.counts, self.touched, first_port, first_port + len(self.graph.peer))
+
+
+@hot
+def _add_listed(counts, touched, additions, listed):
+    """Returns how many counts are not 0."""
+    filled = np.uint64(touched[0])
+    for addition in additions[: listed[0]]:
+        count, touched[1:][filled] = counts[np.uint32(addition["key"])], addition["key"]
+        filled += np.uint64(count[0] == 0)
+        count[0] += addition["probes"]
+        count[1] += addition["runs"]
+    touched[0], listed[0] = filled, 0
+    return touched[0]
 
 
 @inner
 def _add(tallies, key, probes, runs):
     if probes:
-        count, touched = tallies.counts[np.uint64(key)], tallies.touched[0]
-        tallies.touched[np.uint64(touched + 1)], tallies.touched[0] = key, touched + (count[0] == 0)
-        count[0] += probes
-        count[1] += runs
+        claim(tallies.counts, 2 * key)
+        addition = tallies.additions[tallies.listed[0]]
+        addition["key"], addition["probes"], addition["runs"] = key, probes, runs
+        tallies.listed[0] += 1
+        if tallies.listed[0] == MOST_LISTED:
+            _add_listed(tallies.counts, tallies.touched, tallies.additions, tallies.listed)
 
 
 @inner
@@ -161,7 +183,7 @@ def count_passes(tallies, row, trace, seen, prober, out, back):
 
 
 @kernel
-def _take(counts, touched, first_crossing):
+def _take(counts, touched, first_port, first_crossing):
     found, low, high = np.empty(touched[0], CROSSING), 0, signed(touched[0])
     for key in touched[1 : touched[0] + 1]:
         is_crossing = key >= first_crossing
@@ -173,4 +195,9 @@ def _take(counts, touched, first_crossing):
         )
         counts[key] = 0
     touched[0] = 0
-    return found[:low], found[low:]
+    while high < len(found) and found[high]["key"] >= first_port:
+        high += 1
+    ports = np.empty(high - low, np.int32)
+    for number in range(len(ports)):
+        ports[number] = found[low + number]["key"] - first_port
+    return found[:low], ports, found[high:]

@@ -4,7 +4,9 @@ Numba compiles a loop again for each new type of argument, so these are called a
 finds any that has been missed.
 """
 
+import os
 from collections import Counter
+from functools import partial
 from random import Random
 
 import numpy as np
@@ -51,6 +53,7 @@ from hopsight.topology.load import build_fabric
 from hopsight.topology.renumbering import Renumbering
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.wire import shared_rings, tap, trains, uplinks
+from hopsight.wire.ring_sender import RingSender, room_of
 from hopsight.wire.xdp import opening
 
 PROBES, TOR = 4, 1
@@ -94,6 +97,13 @@ def warm_up_prober() -> None:
     for packets, _ in (writer := Writer(site, 0)).slice([sent], 0, flights.ring.rows, 0.0):
         flights.hear(packets, 1)
     Outlet(Writer(site, 0), flights.ring.rows, lambda _: True, float).send(Slice([sent], 0, 0.0))
+    bank, file = shared_rings.Bank.create(shared_rings.Shape(1, 1, 1 << 20))
+    os.close(file)
+    (sender := RingSender(bank, 0, -1)).room()
+    Outlet(Writer(site, 0), flights.ring.rows, sender.send, float, lambda: sender.ring).send(Slice([sent], 0, 0.0))
+    Outlet(Writer(site, 0, next_room=partial(room_of, sender.ring)), flights.ring.rows, sender.send, float).send(
+        Slice([sent], 0, 0.0)
+    )
     writer.take_back([sent], [], flights.ring.rows)
     losses.look_over(sent)
     losses.warm_up()

@@ -6,15 +6,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.base.jit import hot
+from hopsight.base.jit import hot, signed
 from hopsight.plan.rounds import STEP_S
 from hopsight.prober.rows import Round
 from hopsight.prober.tuning import LEAST_SPREAD, SLICE_STEPS
-from hopsight.prober.writer import Writer
+from hopsight.prober.writer import Writer, write_steps
+from hopsight.wire.ring_sender import STAGE_BYTES, SendingRing, room_of, send_frames
 from hopsight.wire.rings import Room
-from hopsight.wire.trains import Packets, Refused
+from hopsight.wire.trains import Packets, Refused, offsets_of
 
 LATEST_STEPS = np.iinfo(np.uint16).max
+Timing = tuple[float, float, float]  # when a slice was due, when it began, and its least spread
 
 
 class Slice(NamedTuple):
@@ -34,39 +36,86 @@ class Sent(NamedTuple):
 class Socket(NamedTuple):
     send: Callable[[Packets], bool | Refused]
     next_room: Callable[[], Room] | None = None  # if it sends from memory of its own
+    ring: Callable[[], SendingRing | None] | None = None  # if compiled code can send on it
 
 
 class Outlet:
     """Writes its share of each slice, and sends it."""
 
     def __init__(
-        self, writer: Writer, rows: np.ndarray, send: Callable[[Packets], bool | Refused], now: Callable[[], float]
+        self,
+        writer: Writer,
+        rows: np.ndarray,
+        send: Callable[[Packets], bool | Refused],
+        now: Callable[[], float],
+        ring: Callable[[], SendingRing | None] | None = None,
     ) -> None:
-        self.writer, self._rows, self._send, self._now = writer, rows, send, now
+        self.writer, self._rows, self._send, self._now, self._ring = writer, rows, send, now, ring
+        self._due = np.zeros(len(writer.trains))  # when each train was to leave, before it was put off
         self._thread: ThreadPoolExecutor | None = None
         self.late_steps = np.zeros(SLICE_STEPS, np.uint16)  # by how many steps each step of the last slice left late
 
     def send(self, work: Slice, least_spread: float = 0.0) -> Sent:
         """However late the slice is, it takes the share `least_spread` of its time."""
-        began_at = self._now() if least_spread else -np.inf
-        deadline, sent, failures, blind = min(each.deadline for each in work.rounds), 0, 0, 0
+        timing = float(work.due_at), self._now() if least_spread else -np.inf, least_spread
+        deadline, sent, failures, blind = float(min(each.deadline for each in work.rounds)), 0, 0, 0
         self.late_steps[:] = 0
+        if self._ring and (ring := self._ring()):
+            return self._send_on_ring(ring, work, timing, deadline)
         for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at):
             if (now := self._now()) > deadline:  # it was paused
                 return Sent(sent, failures, False, self._now(), blind)
-            due = packets.trains["arrived_at"].copy()
-            if began_at > work.due_at:
-                packets.trains["arrived_at"] = np.maximum(due, began_at + least_spread * (due - work.due_at))
+            _put_off(packets.trains, self._due, timing)
             taken = self._send(Packets(packets.data, packets.trains, deadline))
-            _note_lateness(packets.trains, due, float(work.due_at), float(now), self.late_steps)
+            _note_lateness(packets.trains, self._due, timing[0], float(now), self.late_steps)
             sent, failures, blind = sent + probes, failures + (not taken), blind + (taken is False)
             if isinstance(taken, Refused):
                 self.writer.take_back(work.rounds, taken.offsets, self._rows)
         return Sent(sent, failures, True, self._now(), blind)
 
+    def _send_on_ring(self, ring: SendingRing, work: Slice, timing: Timing, deadline: float) -> Sent:
+        """In one call, unless frames are refused. Each return to Python has two threads wait for the interpreter."""
+        writer, done, sent, failures = self.writer, 0, 0, 0
+        writer.room, (tables, visits) = room_of(ring), writer.begin_slice(*work[:2], self._rows, work.due_at)
+        while done < visits:
+            done, probes, gone, filled = _write_and_send(
+                done, visits, writer.trains, tables, ring, timing, deadline, self._due, self.late_steps
+            )
+            sent, failures = sent + probes, failures + (gone < filled)
+            if gone < filled:
+                writer.take_back(work.rounds, offsets_of(writer.trains[gone:filled]), self._rows)
+                if self._now() > deadline:
+                    return Sent(sent, failures, False, self._now(), 0)
+        return Sent(sent, failures, True, self._now(), 0)
+
     def send_in_background(self, work: Slice) -> Future[Sent]:
         self._thread = self._thread or ThreadPoolExecutor(1, "sender")
         return self._thread.submit(self.send, work, LEAST_SPREAD)
+
+
+@hot
+def _write_and_send(done, visits, trains, tables, ring, timing, deadline, due, late_steps):
+    """Until a train is refused. Returns where to go on, the probes that it wrote, and of the last stageful the trains
+    that left and all."""
+    sent = gone = filled = 0
+    while done < visits and gone == filled:
+        done, probes, filled = write_steps(
+            done, ring.stage, signed(0), np.bool_(True), signed(STAGE_BYTES), trains, *tables
+        )
+        _put_off(trains[:filled], due, timing)
+        sent, gone = sent + probes, send_frames(ring, trains[:filled], deadline, done == visits)
+        _note_lateness(trains[:filled], due, timing[0], -np.inf, late_steps)
+    return done, sent, gone, filled
+
+
+@hot
+def _put_off(trains, due, timing):
+    """Spreads out the trains of a slice that began late, and notes when they were `due`."""
+    slice_due_at, began_at, least_spread = timing
+    for number, train in enumerate(trains):
+        due[number] = train["arrived_at"]
+        if began_at > slice_due_at:
+            train["arrived_at"] = max(due[number], began_at + least_spread * (due[number] - slice_due_at))
 
 
 @hot

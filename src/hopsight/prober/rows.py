@@ -6,15 +6,18 @@ from functools import cached_property
 
 import numpy as np
 
-from hopsight.base.jit import hot
+from hopsight.base.jit import hot, inner
+from hopsight.base.memory import claim
 from hopsight.cluster.messages import LATE, OVERDUE, PROMPT, UNSENT
 from hopsight.plan.rounds import REPEAT, STEP_S, Plan
 from hopsight.prober.tuning import SLICE_STEPS
-from hopsight.wire.streaming import expect_later
+from hopsight.wire.lanes import LANES
+from hopsight.wire.streaming import LINE_BYTES, expect_later
 
 SLICE_S = SLICE_STEPS * STEP_S
 # `nic` is NONE for a loopback. `step` counts the prober's steps, modulo STEPS_KEPT. `state` is as in messages.py.
 FLIGHT = np.dtype([("nic", "i4"), ("step", "i4"), ("port", "u2"), ("state", "u1")], align=True)
+FLIGHT_BYTES = FLIGHT.itemsize  # loops on lanes take a row as three words
 SLICES_KEPT = 2048  # longer than any round is kept
 STEPS_KEPT = SLICES_KEPT * SLICE_STEPS
 LISTED_AHEAD = 512  # measured: rows. They have left every cache by the time that their round is reported
@@ -75,6 +78,13 @@ class Round:
     @cached_property
     def most_in_slice(self) -> int:
         return int(-(-self.plan.segments["runs"] // self.slices) @ self.plan.segments["run"])
+
+
+@inner
+def claim_rows(rows, first):
+    """Starts to fetch a row for each lane, to be written."""
+    for row in range(0, LANES, LINE_BYTES // FLIGHT_BYTES):
+        claim(rows, first + row)
 
 
 @hot

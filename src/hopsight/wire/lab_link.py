@@ -12,8 +12,9 @@ import weakref
 from pathlib import Path
 
 from hopsight.base.lab_socket import RINGS_SOCKET, address_in
+from hopsight.wire.ring_sender import RingSender, SendingRing
 from hopsight.wire.rings import Room, own_room
-from hopsight.wire.shared_rings import Bank, InPlaceSender, Receiver, Shape
+from hopsight.wire.shared_rings import Bank, Receiver, Shape
 from hopsight.wire.trains import Packets, Refused, offsets_of
 
 LOOK_S = 0.05  # chosen: how often a node looks whether the lab has come or gone
@@ -95,13 +96,18 @@ class LabSender:
 
     def __init__(self, folder: Path, address: str, ring: int) -> None:
         self._line, self._ring, self._spare = Line(folder, address), ring, own_room(in_frames=True)
-        self._sender: InPlaceSender | None = None
-        self.room()
+        self._sender: RingSender | None = None
+        self.ring()
+
+    def ring(self) -> SendingRing | None:
+        """None while there is no lab."""
+        if (line := self._line).has_changed():
+            self._sender = RingSender(line.bank, self._ring, line.bell) if line.bank else None
+        return self._sender.ring if self._sender else None
 
     def room(self) -> Room:
         """If there is none, the probes are written where they cannot be sent from."""
-        if (line := self._line).has_changed():
-            self._sender = InPlaceSender(line.bank, self._ring, line.bell) if line.bank else None
+        self.ring()
         return (self._sender.room() if self._sender else None) or self._spare
 
     def send(self, packets: Packets) -> bool | Refused:

@@ -151,6 +151,6 @@ def describe_all(data, trains, neighbours, by_bucket, barred, ring_of, macs, tai
             uplink = choose_uplink(data, at, neighbours, by_bucket, barred)
             ring, ends = ring_of[uplink], (macs[uplink, 0], macs[uplink, 1])
             index = describe(
-                slots[ring], signed(producers[ring, 0]), data, at, train["size"] - tail, tail, tails_at, ends, 0
+                slots[ring], signed(producers[ring, 0]), data, at, train["size"] - tail, tail, tails_at, ends, 0, 0
             )
             release(producers[ring], 0, index)
