@@ -333,3 +333,36 @@ def test_a_silent_host_is_not_called_off_while_its_neighbours_egress_copies_are_
         bench.evidence.links.table["passed_at"][bench.site.graph.nic_port[nics[1:]]] = bench.now
         found |= noticed(bench)
     assert (("hosts_off", TOR) in found) == is_off
+
+
+def test_nor_while_so_few_copies_come_that_any_port_may_have_had_none(new_bench) -> None:
+    """The mirror loses nine in ten, so half of the probes that are seen at all lack their egress copy."""
+    bench, found = new_bench(hosts_per_tor=20), set()
+    nics, tallies = first_nic(bench) + np.arange(20), bench.evidence.mirrors.tallies[bench.number[TOR]]
+    for _ in bench.rounds(8):
+        report(bench, tuple(nics))
+        tallies[[messages.DELIVERED, messages.UNDELIVERED]] += 0.75, 0.7
+        bench.evidence.links.table["passed_at"][bench.site.graph.nic_port[nics[7:]]] = bench.now
+        found |= noticed(bench)
+    assert found == {("hosts_silent", TOR)}
+
+
+@pytest.mark.parametrize(("silent_s", "is_noticed"), [(5, False), (6, True)])
+def test_a_stall_that_begins_as_its_probers_pause_ends_is_no_silence(bench, silent_s: int, is_noticed: bool) -> None:
+    """The prober has not heard that host since before its pause, so it soon calls it silent."""
+    nics, found = np.array([first_nic(bench)], np.int32), set()
+    hosts = np.tile(np.array([[1000, 1000, 0, 0, 0, 0]], np.int32), (16, 1))
+    racks, loopbacks = np.ones((16, 2, 2), np.float32), np.zeros(0, messages.COUNT)
+    usual = messages.Baseline(0.125, 0, racks, loopbacks, hosts, nics[:0], False, {}, nics)
+    for _ in bench.rounds(1):
+        report(bench)
+    bench.now += 1.5
+    for number, _ in enumerate(bench.rounds(silent_s)):
+        baseline = (
+            usual._replace(silent_nics=nics[: number > 36]) if number else usual._replace(seconds=1.625, idle_s=1.5)
+        )
+        bench.watch.read("prober-0", baseline, bench.now)
+        bench.evidence.mirrors.tallies[bench.number[TOR], messages.DELIVERED] += 1
+        bench.evidence.links.table["passed_at"][bench.site.graph.nic_port[nics]] = bench.now
+        found |= noticed(bench)
+    assert (("hosts_silent", TOR) in found) == is_noticed

@@ -37,6 +37,7 @@ class Spells(NamedTuple):
     unheard_at: np.ndarray
     broken_at: np.ndarray
     listed_s: np.ndarray
+    listed_at: np.ndarray
 
 
 def _longer_than_a_stall_s(site: Site) -> np.ndarray:
@@ -66,6 +67,9 @@ class Baselines:
         self._unheard_at = np.full(len(self._unheard_s), np.inf)  # and when that began
         self._broken_at = np.full(len(self._unheard_s), -np.inf)  # the last gap before it had been long enough
         self._listed_s = np.zeros(len(self._unheard_s))  # and for how long its rack was probed meanwhile
+        self._listed_at = np.full(
+            len(self._unheard_s), np.inf
+        )  # the first report of that, unless it was silent by then
         self._least_s = _longer_than_a_stall_s(site)
         self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of probing each ToR's hosts
         self.late_reply_at = np.full(site.nodes, -np.inf)  # for each ToR, when a prober last told of one
@@ -124,13 +128,15 @@ class Baselines:
         starts = self._site.fabric.rack_start[racks.start : racks.stop + 1]
         is_probing, reported_at = bool(baseline.hosts[:, ANSWERED].any()), self._reported_at[self._tors][racks]
         runs_each = baseline.hosts[:, SENT] / np.diff(starts).clip(1) / self._site.rates.census_run * is_probing
-        spells = Spells(self._unheard_s, self._unheard_at, self._broken_at, self._listed_s)
+        spells = Spells(self._unheard_s, self._unheard_at, self._broken_at, self._listed_s, self._listed_at)
         unheard, silent = (nics.astype(np.int64) for nics in (baseline.unheard_nics, baseline.silent_nics))
         seconds, since = float(baseline.seconds), float(now - baseline.seconds)
         if is_probing:
             _note_gaps(spells, starts, reported_at, since)
             reported_at[:] = now
-        _extend_spells(spells, starts, runs_each.clip(max=seconds), unheard, silent, since, seconds * is_probing)
+        _extend_spells(
+            spells, starts, runs_each.clip(max=seconds), unheard, silent, since, float(now), seconds * is_probing
+        )
 
     def note_boosts(self, crossings: np.ndarray, screened: np.ndarray) -> None:
         """Adds the probes that can have been answered to `counts`, and to the screen's counts of the same shape."""
@@ -207,9 +213,11 @@ class Baselines:
 
     def is_unbroken(self, nics: np.ndarray) -> np.ndarray:
         """For silent NICs: whether more than a stall has passed since the last gap. In that a busy host may have
-        answered, unheard, between two stalls."""
+        answered, unheard, between two stalls. Nor does the time before they were first listed count: their prober
+        may have been paused."""
         reported_at = self._reported_at[self._site.fabric.nic_switch[nics]]
-        return np.asarray(reported_at - self._broken_at[nics] > LONGEST_STALL_S + RECENT_S)
+        since = np.maximum(self._broken_at[nics], self._listed_at[nics] - RECENT_S / 2)
+        return np.asarray(reported_at - since > LONGEST_STALL_S + RECENT_S)
 
     def is_past_a_stall(self, nics: np.ndarray) -> np.ndarray:
         """For silent NICs. One that is seldom probed may have missed only one run."""
@@ -263,7 +271,7 @@ def _are_listed(first, end, listed):
 
 
 @kernel
-def _extend_spells(spells, starts, probed_s, unheard, silent, since, seconds):
+def _extend_spells(spells, starts, probed_s, unheard, silent, since, now, seconds):
     """Those of the NICs that are listed; the others' end. `probed_s` is for each NIC of each rack."""
     is_unheard, is_silent = _are_listed(starts[0], starts[-1], unheard), _are_listed(starts[0], starts[-1], silent)
     for rack in range(len(probed_s)):
@@ -274,3 +282,7 @@ def _extend_spells(spells, starts, probed_s, unheard, silent, since, seconds):
             spells.listed_s[nic] = spells.listed_s[nic] + seconds if unheard_s > 0 else 0.0
             if is_silent[nic - starts[0]]:
                 spells.unheard_s[nic], spells.unheard_at[nic] = np.inf, -np.inf
+            if not spells.unheard_s[nic]:
+                spells.listed_at[nic] = np.inf
+            elif spells.listed_at[nic] == np.inf:
+                spells.listed_at[nic] = -np.inf if is_silent[nic - starts[0]] else now

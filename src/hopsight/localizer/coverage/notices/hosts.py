@@ -131,6 +131,7 @@ class Hosts:
         # If far more probes lack that copy than those ports were sent, the mirror is missing or delaying it.
         unreached_share = np.bincount(tors, ~is_reached)[tors] / np.bincount(tors)[tors]
         is_off &= undelivered < COPY_MARGIN * unreached_share * (delivered + undelivered)
+        is_off &= delivered >= 2 * np.bincount(tors, is_reached)[tors]  # or any port may by chance have had no copy
         is_silent = is_probed & is_sure & (~has_egress | (is_reached & (self._off_at[nics] < now - WAKING_S)))
         self._off_at[nics[is_off]] = now
         self._note_other_ports(nics, now)

@@ -46,13 +46,18 @@ class Notices:
         unlocated = Unlocated(evidence, trials, self._reasons, self._probers.alone_at)
         gear = Gear(evidence, self._check.rival_at, self._reasons)
         self._sources: list[Source] = [gear, unlocated, self._last_hop, self._probers, hosts]
-        self.moved, self.take_over, self.review = hosts.moved, self._check.take_over, self._last_hop.review
+        self.moved, self.take_over = hosts.moved, self._check.take_over
         self.streams = self._last_hop.ports.streams
         self.has_last_hop_loss, self.dark_pods = self._last_hop.in_whole_rack, unlocated.dark_pods
 
     def add(self, rows: np.ndarray) -> None:
         self._last_hop.add(rows)
         self._probers.add(rows)
+
+    def review(self, now: float) -> None:
+        """Every holder of a cell calls this. Only its owner calls `of`."""
+        self._last_hop.review(now)
+        self._probers.fade(now)
 
     def of(self, reasons: np.ndarray, blindness: str | None, now: float) -> tuple[list[Notice], np.ndarray]:
         """A view's `notices` and `port_floors`."""

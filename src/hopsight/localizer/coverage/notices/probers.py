@@ -38,13 +38,17 @@ class Probers:
         if self._only_top:
             _count_by_end(rows, self._lost)
 
+    def fade(self, now: float) -> None:
+        """A standby does so too, or it would tell of long past losses as it took over."""
+        fade, self._faded_at = math.exp((self._faded_at - now) / ACTIVE_S), now
+        self._bounced *= min(fade, 2 * ENOUGH / (self._bounced.sum() + 1))  # or heavy loss would linger
+        self._lost *= min(fade, 4 * ENOUGH / (self._lost.sum() + 1))
+
     def find(self, now: float) -> Iterator[Finding]:
         """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
         do, by way of several borders. A prober's trial has all of them bounce the same probes."""
         fabric, baselines, bounced = self._site.fabric, self._evidence.baselines.fresh(now), self._bounced
-        fade, self._faded_at = math.exp(-min(now - self._faded_at, SILENT_S) / ACTIVE_S), now
-        bounced *= min(fade, 2 * ENOUGH / (bounced.sum() + 1))  # or heavy loss would linger
-        self._lost *= min(fade, 4 * ENOUGH / (self._lost.sum() + 1))
+        self.fade(now)
         if self._do_all_top_switches_lose(now):
             self.alone_at[[len(fabric) + fabric.prober_names.index(name) for name in baselines]] = now
         for node, lost in enumerate(bounced, len(fabric)):
