@@ -31,6 +31,7 @@ from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.inference.undercount import Undercount
 from hopsight.localizer.naming import Naming
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import (
@@ -86,8 +87,8 @@ class Events:
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, fault, node = self._site, proof.fault, int(proof.fault["node"])
-        worst, listed, hops = self._by_routed_probes(proof, now) or (proof.extent.worst, *self._listed(proof, now))
-        interval = Loss.measured(worst["events"], worst["events"] / worst["rate"])
+        routed = self._by_routed_probes(proof, now)
+        worst, listed, hops = routed or (proof.extent.worst, *self._listed(proof, now))
         event = AlertEvent(
             switch=site.name_of(node),
             seq=0,
@@ -98,9 +99,7 @@ class Events:
             traffic_class=None if proof.extent.traffic == ANY else list(site.probing.classes)[proof.extent.traffic],
             large_packets=proof.extent.spares_small,
             congestion_ruled_out=bool(fault["pattern"] != QUEUE),
-            loss=interval.model_copy(
-                update={"lost": round(worst["rate"] * worst["probed"]), "of": round(worst["probed"])}
-            ),
+            loss=(Undercount() if routed else proof.extent.undercount).loss_of(worst),
             evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
             either=either.of_proof(self._evidence, fault, listed, hops, now),

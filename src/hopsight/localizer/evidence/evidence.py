@@ -45,6 +45,7 @@ class Evidence:
         self.flows, self.history = Flows(self.known), History(self.places, self.mirrors.tallies)
         # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
         self.short_of_tor = LossLog(ROWS_KEPT // 32)
+        self.unweighed = LossLog(ROWS_KEPT // 32)  # marked losses that may lie far beyond their last copies
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
         self.can_loop = np.ones(site.nodes, bool)  # whether loopbacks can get to each node and back
@@ -101,6 +102,8 @@ class Evidence:
                 note_probing(self.places, self.links.table, kept, now)
                 self.log.add(kept)
                 _count_news(kept, self.news)
+            if len(far := rows.take(_may_lie_far_on(rows))):
+                self.unweighed.add(far)
             if len(short := rows.take(_short_of_silent_hosts(rows))):
                 self.short_of_tor.add(short)
                 tors = short["path"]["node"][np.arange(len(short)), short["loss"]["outward_hops"]]
@@ -357,6 +360,15 @@ def _may_be_evidence(links, is_missed, rows):
         is_kept[number] &= not _has_no_way_up(links, row)
         is_kept[number] &= row["beyond"] < 1 or row["path"][row["seen_at"]]["weights"][HOST] > 0
     return np.flatnonzero(is_kept)
+
+
+@kernel
+def _may_lie_far_on(rows):
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        is_far = row["beyond"] >= 1 and row["path"][row["seen_at"]]["weights"][HOST] == 0
+        is_so[number] = is_far and not row["loss"]["flags"] & (UNMARKED | SILENT_HOST)
+    return np.flatnonzero(is_so)
 
 
 @hot

@@ -17,6 +17,7 @@ class History:
     def __init__(self, places: Places, tallies: np.ndarray) -> None:
         """`tallies` are the mirrors', whose CUTS are never cleared."""
         self._places, self._tallies = places, tallies
+        self.counted_since = np.full(len(places.is_tried), -np.inf)  # when each node's present count began
         self._reviews = deque[tuple[float, np.ndarray, np.ndarray, np.ndarray]](maxlen=REVIEWS_KEPT)
 
     def note(self, now: float) -> None:

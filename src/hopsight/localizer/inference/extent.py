@@ -12,6 +12,7 @@ from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, ENTERIN
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM, unit_of
+from hopsight.localizer.inference.undercount import Undercount, undercount_of
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -41,6 +42,7 @@ class Extent(NamedTuple):
     is_across: bool  # it spares what goes down through it, and what goes up
     is_one_way: bool  # not so for a link that loses both ways, or whose lost probes were all to cross it both ways
     worst: np.void  # the fault; but fitted to the large probes alone, if it loses far more of those
+    undercount: Undercount
 
 
 def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
@@ -95,7 +97,8 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
         bool(of_small.sum() < -RIVAL_ODDS and _is_alike(seen[..., LARGE], seen[..., 0])),
         not may_take_others and all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
         bool(fault["port"] == NONE or _is_one_way(weighing, besides, events)),
-        _within_runs(_less_hosts(worst, weighing, hops), weighing, hops),
+        worst := _within_runs(_less_hosts(worst, weighing, hops), weighing, hops),
+        undercount_of(evidence, weighing, worst),
     )
 
 

@@ -224,6 +224,7 @@ class Trials(dict[int, Trial]):
             link.count(evidence, self.sought_of(link.fault), now)
             link.probed = 0.0
         evidence.places.forget(node)
+        evidence.history.counted_since[node] = now
 
     def end(self, node: int) -> None:
         if self.pop(node).fault is not None:

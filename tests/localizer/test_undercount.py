@@ -1,0 +1,63 @@
+"""An alert's interval holds the true loss, though a proof weighs only some of the probes that the fault took."""
+
+import pytest
+
+from hopsight.base.records import Loss
+from hopsight.localizer.events import Events
+from hopsight.localizer.inference import undercount
+from hopsight.localizer.search.trial import Aim
+from hopsight.topology.graph import DOWN
+
+LEAF, SPINE = "leaf-3-0", "spine-0-0"
+
+
+def told(bench, switch: str) -> Loss:
+    return Events(bench.evidence).of(bench.verdict(switch), Aim(DOWN, 0), bench.now).loss
+
+
+def with_short_runs(bench) -> Loss:
+    bench.drop(SPINE, 0.02, behind="border-*")
+    for _ in bench.rounds(1):
+        bench.send(bench.loopbacks("spine-0-*"), 40)
+        bench.send(bench.loopbacks(SPINE), 1000, run=2)
+    return told(bench, SPINE)
+
+
+def test_the_interval_allows_for_the_last_probes_of_runs(bench):
+    loss = with_short_runs(bench)
+    assert loss.low < 0.02 < loss.high < 0.03
+
+
+def test_in_a_large_fleet_so_does_the_estimate(bench, monkeypatch):
+    monkeypatch.setattr(undercount, "LARGE_FLEET", 10)
+    loss = with_short_runs(bench)
+    assert loss.estimate == pytest.approx(0.02, rel=0.25)
+    assert loss.lost / loss.of == pytest.approx(loss.estimate, rel=0.01)
+
+
+def test_the_interval_allows_for_a_count_that_began_before_the_fault(bench):
+    bench.probe(bench.loopbacks("spine-0-*"), seconds=1)
+    bench.drop(SPINE, 0.005, behind="border-*")
+    bench.probe(bench.loopbacks("spine-0-*"), seconds=1.25)
+    loss = told(bench, SPINE)
+    assert loss.low < 0.005 < loss.high < 0.01
+
+
+def test_it_is_no_wider_than_chance_makes_it_where_every_loss_was_weighed(bench):
+    bench.drop(SPINE, 0.005, behind="border-*")
+    bench.probe(bench.loopbacks("spine-0-*"))
+    loss = told(bench, SPINE)
+    assert loss.low < 0.005 < loss.high < 2 * loss.low
+
+
+def test_probes_that_were_counted_while_the_copies_before_the_fault_were_lost_do_not_thin_its_rate(bench):
+    """The copies went to analyzers that had failed. The fault is proved just after they move to another."""
+    below = bench.loopbacks("leaf-*-0")
+    turning = [[*route[:3], spine, route[0]] for route in below for spine in (SPINE, "spine-0-1")]
+    bench.drop(LEAF, 0.03, ahead=SPINE, eats_copy=True)
+    bench.missing = dict.fromkeys([SPINE, LEAF, "tor-*"], 1.0)
+    bench.probe(bench.loopbacks(LEAF, SPINE), rate=12_000)
+    bench.missing = {}
+    bench.probe(turning + below, seconds=0.5)
+    loss = told(bench, LEAF)
+    assert loss.estimate > 0.03 / 4 and loss.low < 0.03 < loss.high
