@@ -256,3 +256,15 @@ def test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room(new
         return streams["runs"] @ (streams["run"] * (streams["first"] == trial.node) * streams["marked"])
 
     assert probes_ordered(40) > 2 * probes_ordered(30) > 0
+
+
+@pytest.mark.parametrize("still_lost", [0, 0.001])
+def test_a_neighbours_unproved_fault_puts_off_an_all_clear_only_until_its_deadline(new_bench, still_lost):
+    """The leaf lost probes after copying them. Those that the ToR loses, the leaf could only have eaten."""
+    bench = new_bench(searching=True)
+    routes = bench.loopbacks(LEAF)
+    trial = proved(bench, LEAF, routes + bench.loopbacks("leaf-*-0"), 0.005, ahead="spine-*")
+    bench.watch.trials.may_try[bench.number[TOR]] = False  # as when its policed mirror keeps it from being proved
+    bench.drop(TOR, 0.005, ahead="leaf-*")
+    bench.drop(LEAF, still_lost, ahead="spine-*")
+    assert is_ever_over(bench, trial, (routes, round(500 / RUN))) == (not still_lost)

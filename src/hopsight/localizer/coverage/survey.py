@@ -19,6 +19,7 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE, LONE_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.search.spells import InheritedSpells
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -57,8 +58,7 @@ class Surveyor:
         self._captures, self._upper_hosts = Captures(), UpperHostTest(evidence)
         self._with_unreached_chips = cached_method(self._find_unreached_chips, 1)
         self._all_probed = set[str](), -np.inf  # by which probers every rack last was, and when
-        self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
-        self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
+        self.spells = InheritedSpells(self._site.fabric, trials, now)
         self.far_ends: list[int] = []  # of lossy links that no alert names
         self.notices, self.lossy_links = Notices(evidence, trials, now), LossyLinks(evidence, now)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
@@ -70,18 +70,8 @@ class Surveyor:
     def take_over(self, view: Coverage, now: float) -> None:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
         that had not been located keeps its notice until there has been time to see it again."""
-        number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
         self.notices.take_over(view.notices, now)
-        for name, seconds in view.clean_s.items():
-            if (trial := self._trials.get(number.get(name, -1))) and not trial.is_promising:
-                # A standby knows only of the time since it began, and in that it must not have seen the fault.
-                own_s, trial.clean_s = trial.clean_s, max(trial.clean_s, seconds * (is_new or not trial.was_seen))
-                if trial.clean_s > own_s:
-                    gaps = view.gaps.get(name, (0.0, 0.0))
-                    if unseen_s := self.unseen_s.pop(trial.node, self.restart_s and self.restart_s + gaps[1]):
-                        gaps = trial.clean_s - own_s * (not is_new), unseen_s
-                    trial.gaps = gaps if gaps[1] else trial.gaps
-        self.restart_s = 0.0
+        self.spells.take_over(view, now)
 
     def blindness(self, now: float) -> str | None:
         baselines = self._evidence.baselines.fresh(now).values()
@@ -96,6 +86,7 @@ class Surveyor:
         self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], avoided: Avoided, now: float
     ) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
+        self.spells.review(alerted, now)
         odds[0, self._with_unreached_chips(avoided.spared)] = np.inf
         may_be_lossy, is_lossy = self._lossy_mirrors(now)
         reasons = self._reasons(odds, clean, may_be_lossy, alerted, maintenance, now)

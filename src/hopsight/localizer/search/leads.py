@@ -5,16 +5,18 @@ import math
 import numpy as np
 
 from hopsight.base.records import Wait
-from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST
+from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
 from hopsight.localizer.inference.neighbours import could_lose
-from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import may_be_policers
+from hopsight.localizer.inference.undercount import is_placed_at
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.search.other_links import OtherLink
 from hopsight.localizer.search.screen import LOUDER, QUIETER
@@ -25,8 +27,11 @@ from hopsight.localizer.tuning import (
     KNOWN_MARGIN,
     LARGE_SHARE,
     LEAST_EVENTS,
+    QUIET_S,
     RECENT_S,
+    RIVAL_ODDS,
     SILENT_S,
+    SMALL_SHARE,
     SOUGHT,
     TINY_SHARE,
     WIDE_MARGIN,
@@ -93,13 +98,36 @@ def may_be_worse_for_large(evidence: Evidence, weighing: Weighing) -> bool:
     return bool(lost * math.log(critical / fault["rate"]) - spared > -2 * CLEAR_ODDS)
 
 
-def note_recurrence(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing) -> None:
+def _may_be_own(evidence: Evidence, fault: np.void, rows: np.ndarray) -> np.ndarray:
+    """For each row: whether the fault could have lost it, were it to hit every class and size. The last probe of a run
+    could have been lost anywhere beyond its last copy, so it counts only if its copies end at the fault."""
+    wide = np.array([fault])[0]
+    wide["traffic"], wide["sort"] = ANY, 0
+    is_told = is_placed_at(wide, rows) | (rows["loss"]["flags"] & TAIL == 0)
+    return np.asarray(could_lose(evidence.places, wide, rows) & is_told)
+
+
+def _is_elsewhere(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing, sought: float) -> bool:
+    """Whether a new lead says nothing of the fault. The fault's own losses are counted from the log, since a weighing
+    holds only those that its lead could have had."""
+    if weighing.margin >= RIVAL_ODDS and weighing.fault["pattern"] != QUEUE:
+        return False
+    logged = evidence.log.since(trial.first_row)
+    is_own = _may_be_own(evidence, fault, logged)
+    lost = float(logged["loss"]["probes" if fault["pattern"] == RANDOM else "events"] @ is_own)
+    return bool(lost <= min(SMALL_SHARE * weighing.fault["events"], sought / 2 * probed_by(evidence.places, fault)))
+
+
+def note_recurrence(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing, sought: float) -> None:
     """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
     took a probe here and there going on, when a policer beside it takes whole runs."""
     rows, events = weighing.rows, weighing.rows["loss"]["events"] * weighing.shares
     is_there = may_be_there(evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
+    trial.is_elsewhere = trial.is_promising and _is_elsewhere(evidence, trial, fault, weighing, sought)
     if trial.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
         is_there &= could_lose(evidence.places, fault, rows)
+    elif trial.is_elsewhere and trial.clean_s > QUIET_S:
+        is_there &= _may_be_own(evidence, fault, rows)
     if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
         is_there &= events @ may_be_policers(evidence, rows) < LARGE_SHARE * events.sum()
     trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0

@@ -87,6 +87,7 @@ class Trial:
     rival: int = NONE
     is_explained: bool = False  # its lead, by other switches' known faults
     is_masked: bool = False  # a full queue, a policer or another switch's fault explains its lead's losses better
+    is_elsewhere: bool = False  # its fault could not have had them, and they may be another switch's or a queue's
     queue_shown_at: float = -math.inf  # when long runs last showed a full queue at its switch
     promising_since: float = math.inf
     crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
@@ -217,7 +218,7 @@ class Trial:
     def break_spell(self, now: float) -> None:
         """New losses end its clean spell. If they are most likely another cause's, they can only hide some of its own.
         They then count as a gap, which puts off the all-clear no further than its deadline."""
-        if self.is_masked:
+        if self.is_masked or self.is_elsewhere:
             self.gaps = self.clean_s, self.gaps[1] if self.has_gaps else RECENT_S / 2
             return
         if self.clean_s > ACTIVE_S:
@@ -266,11 +267,12 @@ class Trial:
         spell begins again, as far as the deadline for an all-clear allows."""
         is_plain = self.fault is not None and (self.fault["rate"] > LOUD or self.fault["pattern"] == QUEUE)
         is_overdue = is_plain and self.clean_s > QUIET_S + 2 * ACTIVE_S
+        is_due = self.clean_s + self.gaps[1] > LONGEST_QUIET_S
         return (
             self.clean_s > QUIET_S
-            and (self.clean_s - self.gaps[0] > QUIET_S or self.clean_s + self.gaps[1] > LONGEST_QUIET_S)
+            and (self.clean_s - self.gaps[0] > QUIET_S or is_due)
             and self.clean >= (OVERDUE_ODDS if is_overdue else 3 * CLEAR_ODDS)
             and now - self.probed[1] < 1
-            and not self.is_promising
+            and (not self.is_promising or (self.is_elsewhere and is_due))
             and all(link.is_over for link in self.links.values())
         )

@@ -363,7 +363,7 @@ class Trials(dict[int, Trial]):
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
             trial.is_masked = self._is_masked(trial, weighing, now)
-            note_recurrence(self._evidence, trial, trial.fault, weighing)
+            note_recurrence(self._evidence, trial, trial.fault, weighing, self.sought_of(trial.fault))
             if weighing.is_queueing and has_lone_losses(
                 self._evidence, trial.fault, trial.clean_s, now, trial.worked_on
             ):
