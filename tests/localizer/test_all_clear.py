@@ -268,3 +268,15 @@ def test_a_neighbours_unproved_fault_puts_off_an_all_clear_only_until_its_deadli
     bench.drop(TOR, 0.005, ahead="leaf-*")
     bench.drop(LEAF, still_lost, ahead="spine-*")
     assert is_ever_over(bench, trial, (routes, round(500 / RUN))) == (not still_lost)
+
+
+def test_a_policer_that_a_new_owner_meets_for_the_first_time_does_not_end_a_quiet_faults_clean_spell(new_bench):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR) + bench.loopbacks(TOR)
+    trial = proved(bench, TOR, routes, 0.002, behind="leaf-*")
+    bench.probe(routes, seconds=12, rate=2000)
+    bench.drop(TOR, 0.05, behind="leaf-*", ahead="leaf-*", shape="whole")
+    bench.probe(routes, seconds=0.375, rate=20_000)
+    bench.drops.clear()
+    bench.probe(routes, seconds=2, rate=2000)
+    assert trial.clean_s > 12

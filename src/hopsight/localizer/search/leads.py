@@ -15,7 +15,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.inference.policed import may_be_policers
+from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
 from hopsight.localizer.inference.undercount import is_placed_at
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.search.other_links import OtherLink
@@ -24,9 +24,11 @@ from hopsight.localizer.search.trial import Aim, Trial, is_promising
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     CLEAR_ODDS,
+    GROSS_LOSS,
     KNOWN_MARGIN,
     LARGE_SHARE,
     LEAST_EVENTS,
+    LOUD,
     QUIET_S,
     RECENT_S,
     RIVAL_ODDS,
@@ -98,13 +100,18 @@ def may_be_worse_for_large(evidence: Evidence, weighing: Weighing) -> bool:
     return bool(lost * math.log(critical / fault["rate"]) - spared > -2 * CLEAR_ODDS)
 
 
-def _may_be_own(evidence: Evidence, fault: np.void, rows: np.ndarray) -> np.ndarray:
-    """For each row: whether the fault could have lost it, were it to hit every class and size. The last probe of a run
-    could have been lost anywhere beyond its last copy, so it counts only if its copies end at the fault."""
-    wide = np.array([fault])[0]
+def _may_be_own(evidence: Evidence, fault: np.void, lead: np.void, rows: np.ndarray) -> np.ndarray:
+    """For each row: whether the fault could have lost it, were it to hit every class and size.
+
+    The last probe of a run could have been lost anywhere beyond its last copy, so it counts only if its copies end at
+    the fault. Quiet random loss does not cut runs short, as a policer does that a new owner has yet to learn of.
+    """
+    wide, losses = np.array([fault])[0], rows["loss"]
     wide["traffic"], wide["sort"] = ANY, 0
-    is_told = is_placed_at(wide, rows) | (rows["loss"]["flags"] & TAIL == 0)
-    return np.asarray(could_lose(evidence.places, wide, rows) & is_told)
+    is_like = is_placed_at(wide, rows) | (losses["flags"] & TAIL == 0)
+    if fault["pattern"] == RANDOM and fault["rate"] < LOUD and lead["rate"] < GROSS_LOSS:
+        is_like &= ~fits_a_policer(losses) | (losses["together"] == 1)
+    return np.asarray(could_lose(evidence.places, wide, rows) & is_like)
 
 
 def _is_elsewhere(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing, sought: float) -> bool:
@@ -113,7 +120,7 @@ def _is_elsewhere(evidence: Evidence, trial: Trial, fault: np.void, weighing: We
     if weighing.margin >= RIVAL_ODDS and weighing.fault["pattern"] != QUEUE:
         return False
     logged = evidence.log.since(trial.first_row)
-    is_own = _may_be_own(evidence, fault, logged)
+    is_own = _may_be_own(evidence, fault, weighing.fault, logged)
     lost = float(logged["loss"]["probes" if fault["pattern"] == RANDOM else "events"] @ is_own)
     return bool(lost <= min(SMALL_SHARE * weighing.fault["events"], sought / 2 * probed_by(evidence.places, fault)))
 
@@ -127,7 +134,7 @@ def note_recurrence(evidence: Evidence, trial: Trial, fault: np.void, weighing: 
     if trial.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
         is_there &= could_lose(evidence.places, fault, rows)
     elif trial.is_elsewhere and trial.clean_s > QUIET_S:
-        is_there &= _may_be_own(evidence, fault, rows)
+        is_there &= _may_be_own(evidence, fault, weighing.fault, rows)
     if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
         is_there &= events @ may_be_policers(evidence, rows) < LARGE_SHARE * events.sum()
     trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
