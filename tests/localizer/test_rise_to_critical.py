@@ -246,6 +246,25 @@ def test_nor_is_a_link_by_proofs_that_only_lean_towards_its_chip(new_bench, odds
     assert [event.peer for _, event in desk.ledger.alerts] == peers
 
 
+@pytest.mark.parametrize("is_on_chip", [True, False])
+def test_a_new_owner_does_not_narrow_a_chips_alert_to_the_link_by_which_it_follows_it(new_bench, is_on_chip) -> None:
+    desk, spine, leaf = Desk(new_bench(), most=0), "spine-0-0", "leaf-1-0"
+    bench, node = desk.bench, desk.bench.number[spine]
+    bench.drops.clear()
+    bench.drop(spine, 0.01, behind=leaf)
+    bench.probe(bench.loopbacks("spine-0-*"), rate=48_000)
+    proof = bench.verdict(spine)
+    chip = int(bench.site.graph.chip[proof.fault["port"]] ^ (not is_on_chip))
+    said = {"chip": chip, "kind": "loss", "severity": "critical", "loss": Loss.measured(100, 10_000)}
+    desk.ledger.append_alert(AlertEvent(switch=spine, seq=1, at=0, state="firing", **said))
+    desk.run(1)
+    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    for _ in range(3):
+        trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
+        desk.run(0.25)
+    assert [event.peer for _, event in desk.ledger.alerts] == ([None] if is_on_chip else [None, leaf])
+
+
 def test_total_loss_does_not_go_to_and_fro_between_two_true_kinds(new_bench, monkeypatch):
     desk = Desk(new_bench(), most=0)
     bench, node = desk.bench, desk.bench.number[TOR]
