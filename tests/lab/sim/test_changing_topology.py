@@ -126,15 +126,16 @@ def test_a_successor_knows_a_policer_that_it_never_met_and_its_forerunner_is_fre
     assert [part() for part in forerunner] == [None] * 3
 
 
+@pytest.mark.parametrize("probing", [ONE_CELL, THREE_CELLS], ids=["one cell", "three cells"])
 @pytest.mark.usefixtures("no_tail")
-def test_racks_that_go_back_to_a_restarted_prober_stay_observed():
+def test_racks_that_go_back_to_a_restarted_prober_stay_observed(probing: dict):
     kills = [{"at": at, "for": 3, "kind": "kill", "process": "prober-0"} for at in (1, 7.1)]
     unobserved = set[str]()
 
     def watch(at, picture) -> None:
         unobserved.update(picture.unobserved if any(3 <= at - kill["at"] <= 6 for kill in kills) else ())
 
-    simulation(14, ONE_CELL, *kills).run(watch)
+    simulation(14, probing, *kills).run(watch)
     assert not unobserved
 
 

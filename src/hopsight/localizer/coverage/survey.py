@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.base.caches import cached_method
 from hopsight.base.records import Coverage, Reason, Suspect, Tally, Wait
-from hopsight.cluster.messages import MirrorHealth
+from hopsight.cluster.messages import Baseline, MirrorHealth
 from hopsight.localizer.coverage.captures import Captures
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
 from hopsight.localizer.coverage.lossy_links import LossyLinks
@@ -44,6 +44,11 @@ STOPPED = "hopsight is blind: no prober is sending, and it can alert on nothing.
 OVERLOADED = "loss that is due only a warning, while a localizer is short of CPU"
 CURABLE = Reason.watched, Reason.too_few_probes, Reason.loss_not_located  # by more probes
 UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
+
+
+def _is_at_work(told: Baseline) -> bool:
+    """All the racks that it has probed lately may be in other cells."""
+    return not told.deaf and bool(told.hosts[:, SENT].any() or told.idle_s < told.seconds)
 
 
 class Surveyor:
@@ -131,13 +136,14 @@ class Surveyor:
         prober first tells of it. Such a rack counts as probed for as long as it would after its prober's death."""
         baselines = self._evidence.baselines
         fresh = baselines.fresh(now)
-        is_told = np.zeros(len(baselines.hosts), bool)
+        is_own = self._site.scope.owned[: len(self._site.fabric)]
+        is_told = ~is_own[self._site.fabric.first_tor :]
         for told in fresh.values():
             is_told[told.first_rack :][: len(told.racks)] = True
-        if is_told.all() and baselines.is_probed[: len(self._site.fabric)].all():
-            self._all_probed = set(fresh), now
+        if is_told.all() and baselines.is_probed[: len(is_own)][is_own].all():
+            self._all_probed = {name for name, told in fresh.items() if len(told.racks)}, now
         probers, at = self._all_probed
-        at_work = {name for name, told in fresh.items() if told.hosts[:, SENT].any() and not told.deaf}
+        at_work = {name for name, told in fresh.items() if _is_at_work(told)}
         return np.asarray(~baselines.is_probed & (probers <= at_work and now - at < SILENT_S / 2))
 
     def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:
