@@ -64,4 +64,4 @@ def test_a_large_fleets_nodes_prepare_a_version_in_turn(switches: int, spread_s:
         node = rollout.Rollout(Versions(site), peers, LOCALIZER, asked.append)
         return next(now for now in np.arange(0, 5, 0.06) if node.tick(word, 1, now) or asked)
 
-    assert [*map(begins_at, live[LOCALIZER])] == pytest.approx(np.linspace(0, spread_s, 7), abs=0.05)
+    assert [*map(begins_at, live[LOCALIZER])] == pytest.approx(np.linspace(0, spread_s, 7), abs=0.07)

@@ -35,6 +35,9 @@ class Rollout:
         self.wanted = versions.current.fingerprint
         self._said: dict[tuple[str, str], VersionsHeld] = {}  # by role and name
         self._needed_at: dict[int, float] = {}
+        self._lacked_since: dict[int, float] = {}
+        turns_s = min(TURNS_S_PER_SWITCH * len(versions.current.site.fabric), LONGEST_TURNS_S)
+        self._turns_s = turns_s if turns_s > REVIEW_S else 0.0
         self._announced: object = None
         self._reviewed_at = self._announced_at = self._chosen_at = self._rests_until = -math.inf
         self._preparing_s, self._awaited, self._began_at = 0.0, list[str](), math.inf
@@ -47,14 +50,15 @@ class Rollout:
         if now < self._reviewed_at + REVIEW_S:
             return
         self._reviewed_at, versions, live = now, self._versions, self._peers.live(PROBER)
+        self._began_at = min(self._began_at, now)
         probers = [said for name in live if (said := self._said.get((PROBER, name)))]
         first = self._said.get((PROBER, live[0])) if live else None
         if self._role == PROBER and live[:1] == [self._peers.name]:
             self._choose(applied, now)
         elif first and first.wanted != self.wanted:
             self.wanted, self._chosen_at = first.wanted, now
-        is_due = self.wanted in versions.held or now + REVIEW_S > self._chosen_at + self._turn_s()
-        self._hold([said.current for said in probers] + ([self.wanted] if is_due else []), now)
+        is_left_behind = 2 * sum(said.current not in versions.held for said in probers) >= max(len(probers), 1)
+        self._hold([*(said.current for said in probers), self.wanted], is_left_behind, now)
         versions.is_settled = len(probers) == len(live) and all(said.current in versions.held for said in probers)
         followed = versions.held.get(first.current, versions.current) if first else versions.current
         if self._role == PROBER:
@@ -65,24 +69,25 @@ class Rollout:
 
     def _choose(self, applied: int, now: float) -> None:
         """It gives up on a version that the ledger cannot give it, or that some node cannot get, for a newer one."""
+        soonest = max(self._began_at, self._chosen_at) + REST_PER_PREPARING * self._turns_s  # if it is newly the first
         if self.wanted != self._versions.current.fingerprint and now < self._chosen_at + 2 * LONGEST_REST_S:
             self._rests_until = now + min(max(REST_PER_PREPARING * self._preparing_s, LEAST_REST_S), LONGEST_REST_S)
-        elif applied not in (0, self.wanted) and now >= self._rests_until:
+        elif applied not in (0, self.wanted) and now >= max(self._rests_until, soonest):
             self.wanted, self._chosen_at = applied, now
 
-    def _turn_s(self) -> float:
-        """How long after a version is chosen this node begins to prepare it."""
+    def _is_its_turn(self, waited_s: float) -> bool:
+        """To prepare a version that it has known of for so long."""
         nodes = [(role, name) for role in ROLES for name in self._peers.live(role)]
-        share = sum(node < (self._role, self._peers.name) for node in nodes) / max(len(nodes), 1)
-        return share * min(TURNS_S_PER_SWITCH * len(self._versions.current.site.fabric), LONGEST_TURNS_S)
+        return waited_s * len(nodes) >= self._turns_s * sum(node < (self._role, self._peers.name) for node in nodes)
 
-    def _hold(self, needed: list[int], now: float) -> None:
-        """The most urgent come first."""
+    def _hold(self, needed: list[int], is_left_behind: bool, now: float) -> None:
+        """The most urgent come first. A node that lacks what half of the probers run waits for no turn."""
         versions = self._versions
         versions.held[versions.current.fingerprint] = versions.current  # a prober may change to one after a long pause
         self._needed_at |= dict.fromkeys([*needed, versions.current.fingerprint], now)
-        for fingerprint in dict.fromkeys(needed):
-            if fingerprint not in versions.held and (version := self._fetch(fingerprint)):
+        self._lacked_since = {it: self._lacked_since.get(it, now) for it in needed if it not in versions.held}
+        for fingerprint, since in self._lacked_since.items():
+            if (is_left_behind or self._is_its_turn(now - since)) and (version := self._fetch(fingerprint)):
                 versions.held[fingerprint] = version
         self._needed_at = {fingerprint: at for fingerprint, at in self._needed_at.items() if now - at < KEPT_S}
         for fingerprint in versions.held.keys() - self._needed_at.keys():
@@ -108,8 +113,7 @@ class Rollout:
 
     def _is_ahead(self, now: float) -> bool:
         """A node that has said nothing yet is taken to hold the base, as all do where nothing was ever applied."""
-        self._began_at, current = min(self._began_at, now), self._versions.current
-        is_new = now < self._began_at + LONGEST_WAIT_S
+        is_new, current = now < self._began_at + LONGEST_WAIT_S, self._versions.current
         return is_new and any(current.tag or node in self._said for node in self._lacking(current.fingerprint))
 
     def _announce(self, now: float) -> None:

@@ -28,6 +28,7 @@ from hopsight.plan.site import Site
 FIRST_REST_S, LONGEST_REST_S = 0.05, 5.0  # from the sixth error in a row, long enough for a standby to take over
 SOUND_AFTER_S = 30.0
 TURN_S = PASS_S / 2  # chosen: after so much work the node reads its messages again, and the lightest cell goes first
+AGE_SPREAD = 0.2  # derived: the most with which a new host still has a decider within a minute
 LOAD_MEMORY_S = 1.0  # chosen: a cell's load is averaged over about this long
 
 log = structlog.get_logger()
@@ -154,12 +155,16 @@ class LocalizerNode:
             case []:
                 cell.started_at = now
                 self._start(cell, now)
-            case [(seat, _)] if now - seat.began_at >= seat.drift.replaced_at_age_s:
+            case [(seat, _)] if now - seat.began_at >= seat.drift.replaced_at_age_s * self._lifespan(cell):
                 self._start(cell, now)
             case [(last_seat, forerunner), (seat, successor)] if now - seat.began_at >= LEARNING_S:
                 successor.inherit(forerunner, self._versions.between(last_seat.version, seat.version, cell.number))
                 cell.seated, seat.is_learning, successor.may_lead = cell.seated[1:], False, True
                 self.counters["deciders_replaced"] += 1
+
+    def _lifespan(self, cell: HeldCell) -> float:
+        """As a share of the usual. Deciders that began together would otherwise all get successors at one moment."""
+        return 1 + AGE_SPREAD * cell.number / len(self._site.cells)
 
     def _start(self, cell: HeldCell, now: float) -> None:
         """Seats a decider on the version that the fleet runs: as the successor, if the cell has a decider."""
