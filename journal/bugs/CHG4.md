@@ -9,5 +9,13 @@
 
 **Fixed.** A changed file restarted them too. The first prober now applies it, once the others have it.
 
-**Not tried.** Cells that go by name. At 12,000 switches the number of cells changes once for every 2,000 or so that are added. A prober's new link needs a new interface in its configuration,
-and so a restart of that prober in any case. See [live-topology.md](../live-topology.md).
+So did any change of the switches' order, as when someone moves one entry of the file. The fewest switches that are out of order now count as removed and added again, if they are at most a tenth.
+`tests/lab/sim/test_changing_topology.py::test_a_faulty_tor_that_moves_to_the_end_of_the_file_keeps_its_alert_and_the_others_stay_watched`
+
+**Not built.** At 12,000 switches the number of cells changes once for every 2,000 or so that are added. Two designs were thought through:
+
+- *Cells that come and go while nodes run.* The holders, the placement, the fence and the settings that nodes compare all hold the number. And a decider above the pods tells its faults only to the cells of its own version,
+  so for 12 s a new cell would not know of a faulty spine. That could give a false page, which is worse than the restart.
+- *Keeping the number, and letting the cells grow.* Every reader of a view would need that number besides the topology. It only puts the restart off, since a fleet that has grown so much needs more localizers.
+
+A prober's new link needs a new interface in its configuration, and so a restart of that prober in any case. See [live-topology.md](../live-topology.md).

@@ -11,6 +11,7 @@ from hopsight.cluster.translation import translated
 from hopsight.plan.site import Site
 from hopsight.topology.folding import Folding, differs_only_in_hosts
 from hopsight.topology.renumbering import Renumbering
+from hopsight.topology.steps import keeping_order
 
 
 class Version:
@@ -71,7 +72,7 @@ class Versions:
             found = back.reversed()
         elif cell is None:
             old, new = ((site.fabric, site.graph, site.cells) for site in (source.site, target.site))
-            found = Renumbering.of_fleets(old, new)
+            found = keeping_order(Renumbering.of_fleets(old, new))
         else:
             found = self.between(source, target).in_cell(source.folding(cell), target.folding(cell))
         self._renumberings[key] = found

@@ -1,5 +1,6 @@
 """Which changes of topology running nodes can take in. Any other restarts them: see journal/live-topology.md."""
 
+from bisect import bisect_left
 from typing import NamedTuple
 
 import numpy as np
@@ -7,7 +8,9 @@ import numpy as np
 from hopsight.topology.cells import Cells, divide
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
+from hopsight.topology.renumbering import Renumbering
 
+MOST_REORDERED = 0.1  # chosen: of the switches. Each waits for a successor, so with many a restart costs less
 REMEMBERED = 16  # chosen: more than are applied before an api node sees the first of them in use
 
 
@@ -20,14 +23,42 @@ _divisions: dict[tuple[int, int | None], Division] = {}  # replaced as a whole, 
 
 
 def is_small_step(old: Fabric, new: Fabric, cell_size: int | None) -> bool:
-    """The probers and their links stay, as do the number of levels and of cells, and the order of the switches."""
+    """The probers and their links stay, as do the number of levels and of cells, and most switches' order."""
     (old_cells, old_ways), (new_cells, new_ways) = divided(old, cell_size), divided(new, cell_size)
     found = np.array([new.number.get(name, NONE) for name in old.names])
     return (
         old_ways == new_ways
         and (old.levels, old_cells.uppers, len(old_cells)) == (new.levels, new_cells.uppers, len(new_cells))
-        and bool((np.diff(found[found != NONE]) > 0).all())
+        and len(_out_of_order(found)) <= MOST_REORDERED * len(old)
     )
+
+
+def keeping_order(change: Renumbering) -> Renumbering:
+    """Plans and reports name stretches of numbers. So a switch that has changed places goes, and comes as a new one."""
+    if not (moved := _out_of_order(change.nodes)):
+        return change
+    nodes, graph = change.nodes.copy(), change.source
+    nodes[moved] = NONE
+    nics = np.where(nodes[graph.owner[graph.nic_port]] == NONE, NONE, change.nics)
+    return Renumbering(graph, change.target, nodes, nics)
+
+
+def _out_of_order(numbers: np.ndarray) -> list[int]:
+    """The places of the fewest numbers without which the rest, but for NONE, would rise."""
+    places = np.flatnonzero(numbers != NONE)
+    if (np.diff(numbers[places]) > 0).all():
+        return []
+    least_ends, lengths, moved = list[int](), list[int](), list[int]()  # of rising runs: for each length; each place
+    for number in numbers[places].tolist():
+        lengths.append(length := bisect_left(least_ends, number) + 1)
+        least_ends[length - 1 : length] = [number]
+    left = len(least_ends)
+    for place, length in zip(places.tolist()[::-1], lengths[::-1], strict=True):
+        if length == left:
+            left -= 1
+        else:
+            moved.append(place)
+    return moved
 
 
 def divided(fabric: Fabric, cell_size: int | None) -> Division:

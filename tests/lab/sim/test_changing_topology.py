@@ -96,6 +96,18 @@ def test_an_alert_stays_open_when_all_its_tors_hosts_leave_the_topology():
 
 
 @pytest.mark.usefixtures("no_tail")
+def test_a_faulty_tor_that_moves_to_the_end_of_the_file_keeps_its_alert_and_the_others_stay_watched():
+    run = simulation(20, THREE_CELLS, loss(0, 20, "tor-0-1"), loss(4, 16, "tor-1-1"))
+    told = topology_of(run.scenario)
+    told.switches.sort(key=lambda switch: switch.name == "tor-0-1")
+    record = run.run(lambda at, _: run._topologies.apply(build_fabric(told)) if at == 3 else None)
+    paged = [(alert.switch, alert.state) for alert in record.alerts if alert.state != "updated"]
+    assert paged == [("tor-0-1", "firing"), ("tor-1-1", "firing")] and record.firing[-1].seen_at < 8
+    doubted = {it.seen_at: {name for name in it.not_healthy if name.startswith("tor-0")} for it in record.coverage}
+    assert [doubted[at] for at in (5, 10, 15, 19)] == 4 * [{"tor-0-1"}]  # at 16 the successor begins to seek the fault
+
+
+@pytest.mark.usefixtures("no_tail")
 def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is_watched_again():
     fields = {"duration": 26, "fabric": FABRIC | {"pods": 4}, "probing": ONE_CELL | {"cell_size": 14}}
     run = Simulation(Scenario.model_validate(fields | {"topology_churn": {}, "events": [loss(0, 26, "tor-2-1")]}))
