@@ -43,7 +43,7 @@ The cost is that a mistake in a shared check now blinds both.
 
 | run | cause | state |
 | --- | --- | --- |
-| `changes`, P7 and P38 | [AUD1](bugs/AUD1.md) | mended. The drill's own checks still know nothing of the meant stop for a full ledger, so the whole run still fails |
+| `changes`, P7 and P38 | [AUD1](bugs/AUD1.md) | mended, but its slowest case has not come again in a run. The drill's own checks still know nothing of the meant stop for a full ledger, so the whole run still fails |
 | `stutters`, P29 | the lab's draws show one stall of 4.99 s in that rack, and one of 4.86 s for the host named on seed 9930. Each overlapped a node's failure. The system calls a host silent after 5 s, with no margin | see [OUT16](bugs/OUT16.md) |
 | `restores`, P41 | [N318](bugs/N318.md): 177 for a budget of 150 | no new mend was tried |
 | `together`, late outcomes | the first of the wrong verdicts above | mended in the check |

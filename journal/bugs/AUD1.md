@@ -14,3 +14,6 @@ asked the stopped etcds for a quorum, and parsed its whole log again. The advice
 SHA-256 is unchanged; a file's size and time would not show a flipped bit. Each guard reports which rescues it has tried in vain, and `give-up-store` is advised only once all have.
 
 **A wrong guess.** We took the parsing for the whole cause. With only that mended, the rounds were still 0.8 s apart, and the slowest outcome took 9.0 s in a run that needed no rescue.
+
+**What is not shown.** A second reading of a made-up log of 90,000 records takes 0.09 s, where the first takes 0.42 s. The gain for a whole restart was not measured: in the one run with both changes
+(slowest outcome 6.0 s) the damaged store was not chosen to start, and with the tests' short logs old and new were alike.
