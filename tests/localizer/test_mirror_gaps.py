@@ -62,3 +62,18 @@ def test_what_a_switch_eats_with_the_copy_does_not_read_higher_for_its_gaps(benc
     fault["mode"] = EATEN
     eaten, fault["mode"] = probed_by(bench.evidence.places, fault), SHOWN
     assert eaten > 2 * probed_by(bench.evidence.places, fault) and weighing.fault["rate"] < 0.0013
+
+
+def test_a_large_fleets_trial_begins_again_after_a_gap_whose_looks_all_came_at_once(new_bench):
+    """As when an analyzer is cut off, and the others wait a second for its copies."""
+    bench, tor = new_bench(searching=True, pods=26, tors_per_pod=40), "tor-3-3"
+    bench.probe(routes := bench.to_hosts(tor)[:8], 0.25, 4000)
+    bench.drop(tor, 0.001, behind="leaf-*")
+    for _ in bench.rounds(0.25):
+        bench.lose_unmarked(routes, 8)
+    for missing in [1] * 8 + [0] * 2:
+        bench.missing[tor], bench.now = missing, bench.now + 0.125
+        bench.send(routes, 125)
+    bench.probe(routes, 1.5, 16_000)
+    trial = bench.watch.trials[bench.number[tor]]
+    assert trial.was_critical and trial.fault["mode"] == SHOWN

@@ -3,7 +3,8 @@ what it hears is put into that fabric's numbers, and what it says is put back in
 
 import math
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import fields, replace
+from functools import cached_property
 
 import numpy as np
 
@@ -17,6 +18,7 @@ from hopsight.localizer.tuning import FULL_RATE, LARGE_FLEET
 from hopsight.localizer.watch import Watch
 from hopsight.plan.rounds import BOOST, NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
 from hopsight.plan.site import Site
+from hopsight.topology.cells import Cells
 from hopsight.topology.folding import Folding
 from hopsight.topology.graph import NONE, UPPER, build_graph
 from hopsight.topology.scope import Scope
@@ -25,6 +27,14 @@ from hopsight.topology.scope import Scope
 # are, the probers cut the greediest (`prober/orders.py`).
 OVERBOOKING = 2.0
 REMINDER_S = 0.15  # chosen: a prober that has no probes to send for the cell hears from it only this often
+
+
+class CellSite(Site):
+    @cached_property
+    def cells(self) -> Cells:
+        """The fleet's. The small fabric would pass for a fleet of one cell, which works in rounds half as long."""
+        assert self.scope.folding
+        return self.scope.folding.cells
 
 
 def site_of(site: Site, cell: int, folded: Callable[[int], Folding] | None = None) -> Site:
@@ -38,6 +48,7 @@ def site_of(site: Site, cell: int, folded: Callable[[int], Folding] | None = Non
     if site.nodes > LARGE_FLEET:  # whose background would use up all that each cell is given; see `Dispatcher.orders`
         marked = min(max(even_share * marked, 2 * FULL_RATE), marked)
     (graph, listed), rates = build_graph(folding.fabric), replace(site.rates, marked=marked)
+    site = CellSite(*(getattr(site, field.name) for field in fields(site)))
     return replace(
         site, fabric=folding.fabric, graph=graph, listed=listed, routing=Routing(graph), rates=rates, scope=scope
     )

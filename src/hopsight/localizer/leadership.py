@@ -61,6 +61,7 @@ class Leadership:
         has_listened = now - max(self.active_since, self._stalled_at) > STALL_S
         # A newcomer would tell the other cells that its own has no fault.
         may_presume = self._peers.cells == 1 or now - self.active_since > STALL_S
+        may_lead = may_lead and bool(others or may_presume)  # to one that has just woken, the other holder seems dead
         in_charge = may_lead and all(
             (fitness, rank) > (heard[name], own) if name in heard else has_listened or (may_presume and own < rank)
             for name, rank in others.items()

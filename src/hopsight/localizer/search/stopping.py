@@ -83,6 +83,17 @@ def has_counted_a_gap(evidence: Evidence, trial: Trial) -> bool:
     return bool(trial.was_dark and mirrors.is_flickering[node] and trial.is_promising)
 
 
+def is_misled_by_a_gap(evidence: Evidence, trial: Trial, now: float) -> bool:
+    """When an analyzer fails, the looks of that second wait and then come together, so no pass finds the mirror dark.
+    What the switch lost meanwhile seems dropped before its copy. That fits best and cannot be proved, and at a large
+    fleet's rate of probes it takes many seconds to outweigh."""
+    if not evidence.mirrors.is_flickering[trial.node]:
+        trial.steady_at = now
+        return False
+    seems_eaten = trial.lead is not None and trial.is_promising and trial.lead["mode"] == EATEN
+    return bool(seems_eaten and trial.steady_at >= trial.began_at)
+
+
 def has_stopped(evidence: Evidence, trial: Trial) -> bool:
     """Its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would keep it
     from being cleared, or hide a quiet fault."""

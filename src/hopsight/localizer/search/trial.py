@@ -92,6 +92,7 @@ class Trial:
     promising_since: float = math.inf
     crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
     was_dark: bool = False  # its mirror seemed to have stopped
+    steady_at: float = -math.inf  # when its mirror was last known to have had no gap
     # Once a fault has been proved
     fault: np.void | None = None
     fault_aim: Aim | None = None

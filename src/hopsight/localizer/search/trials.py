@@ -49,6 +49,7 @@ from hopsight.localizer.search.stopping import (
     has_overrun_mirror,
     has_stopped,
     is_due_second_count,
+    is_misled_by_a_gap,
     may_eat_replies,
     may_go_on_unnamed,
     odds_of_loss,
@@ -621,7 +622,8 @@ class Trials(dict[int, Trial]):
         if self._is_withdrawn(trial):
             self.end(node)
             return
-        if has_overrun_mirror(self._evidence, trial, now) or has_counted_a_gap(self._evidence, trial):
+        is_misled = self.is_crowded and is_misled_by_a_gap(self._evidence, trial, now)
+        if is_misled or has_overrun_mirror(self._evidence, trial, now) or has_counted_a_gap(self._evidence, trial):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead
