@@ -2,14 +2,25 @@
 
 import os
 import time
+from itertools import product
 from random import Random
 
 import numpy as np
 import pytest
 
 from hopsight.wire.rings import DESCRIPTOR
-from hopsight.wire.shared_rings import BLOCK_BYTES, CONSUMER, PRODUCER, TAKEN, Bank, CopyingSender, Receiver, Shape
-from hopsight.wire.trains import offsets_of, pack, unpack
+from hopsight.wire.shared_rings import (
+    BLOCK_BYTES,
+    CONSUMER,
+    PLACE_BYTES,
+    PRODUCER,
+    TAKEN,
+    Bank,
+    CopyingSender,
+    Receiver,
+    Shape,
+)
+from hopsight.wire.trains import Packets, offsets_of, pack, unpack
 
 
 def bank_of(rings: int, slots: int, pool_bytes: int) -> Bank:
@@ -90,3 +101,16 @@ def test_a_reader_that_is_always_a_little_behind_keeps_the_sender_to_the_start_o
         sender.send(lot)
         assert len(unpack(receiver.receive())) == 100
     assert not bank.data[3 * BLOCK_BYTES : bank.pool(0).stop].any()
+
+
+@pytest.mark.parametrize("margin", [0, 1, 63, 64, 200])
+def test_a_packet_in_two_parts_arrives_whole_wherever_it_is_split_and_however_near_the_ends_of_its_data(margin):
+    bank, chance = bank_of(1, 1024, 1 << 20), Random(margin)
+    sender, receiver = CopyingSender(bank, 0), Receiver(bank, 10)
+    for head, tail in product(range(1, 190), (0, 1, 49, 64, 1300)):
+        packet, place = chance.randbytes(head + tail), np.int64(margin + head + PLACE_BYTES).tobytes()
+        data = bytearray(chance.randbytes(margin) + packet[:head] + place + packet[head:] + chance.randbytes(margin))
+        train = pack([packet]).trains
+        train["offset"], train["tail"], train["gap"] = margin, tail, PLACE_BYTES
+        sender.send(Packets(np.frombuffer(data, np.uint8), train))
+        assert all_heard(receiver) == [packet]

@@ -6,7 +6,8 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 LINE_BYTES = 64
-INT32, BYTE_POINTER, LINE = ir.IntType(32), ir.IntType(8).as_pointer(), ir.VectorType(ir.IntType(64), LINE_BYTES // 8)
+BYTE, INT32 = ir.IntType(8), ir.IntType(32)
+BYTE_POINTER, LINE = BYTE.as_pointer(), ir.VectorType(BYTE, LINE_BYTES)
 
 
 def _element(context, builder, array_type, array, index):
@@ -42,6 +43,28 @@ def stream_lines(_, target, offset, source, lines):
         return context.get_dummy_value()
 
     return types.void(target, types.int64, source, types.int64), build
+
+
+@intrinsic
+def stream_spliced(_, target, offset, source, source_offset, split, rest, rest_offset):
+    """Writes a cache line straight to memory, without reading it first. Its first `split` bytes are those of a line's
+    length of `source`, and the others those of `rest`. Both are read whole. `offset` must be a line's start.
+    Other cores are sure to see it only after `finish_streaming`."""
+
+    def build(context, builder, signature, args):
+        to, first, second = (
+            builder.bitcast(_element(context, builder, signature.args[at], *args[at : at + 2]), LINE.as_pointer())
+            for at in (0, 2, 5)
+        )
+        split = builder.insert_element(LINE(None), builder.trunc(args[4], BYTE), INT32(0))
+        split = builder.shuffle_vector(split, split, ir.VectorType(INT32, LINE_BYTES)(None))
+        is_first = builder.icmp_signed("<", LINE(list(range(LINE_BYTES))), split)
+        line = builder.select(is_first, builder.load(first, align=1), builder.load(second, align=1))
+        store = builder.store(line, to, align=LINE_BYTES)
+        store.set_metadata("nontemporal", builder.module.add_metadata([INT32(1)]))
+        return context.get_dummy_value()
+
+    return types.void(target, types.int64, source, types.int64, types.int64, rest, types.int64), build
 
 
 @intrinsic

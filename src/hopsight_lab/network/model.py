@@ -98,12 +98,14 @@ class Network:
 
     def due(self, now: float, with_copies: bool = True) -> Iterator[tuple[str, Packets]]:
         """All that reaches a prober or an analyzer by now, replies first. Each lot is valid until the next is taken."""
-        return ((receiver, written(lot)) for receiver, lot in self.arriving(now, with_copies))
+        return ((receiver, written(lot)) for receiver, lot in self.arriving(now, with_copies, is_read_later=False))
 
-    def arriving(self, now: float, with_copies: bool = True) -> Iterator[tuple[str, Packets | Unwritten]]:
+    def arriving(
+        self, now: float, with_copies: bool = True, is_read_later: bool = True
+    ) -> Iterator[tuple[str, Packets | Unwritten]]:
         """The same, for a caller that reads them later."""
         garbage_per_second = float(self.events.garbage_per_second[0]) / len(self._workers)
-        for receiver, packets in self._released(now, with_copies):
+        for receiver, packets in self._released(now, with_copies, is_read_later):
             if garbage_per_second:
                 peek = packets.peek if isinstance(packets, Unwritten) else partial(_peek, packets)
                 self._garbage.overhear(receiver, packets.trains, peek)
@@ -113,7 +115,9 @@ class Network:
         if garbage_per_second:
             self.next_due_at = min(self.next_due_at, now + PERIOD_S)
 
-    def _released(self, now: float, with_copies: bool) -> Iterator[tuple[str, Packets | Unwritten]]:
+    def _released(
+        self, now: float, with_copies: bool, is_read_later: bool
+    ) -> Iterator[tuple[str, Packets | Unwritten]]:
         queued_until = self._release_replies(self._tables, now)
         for prober, replies in _empty(self._tables.to_probers, self.probers):
             yield prober, _by_time(replies) if self._has_jitter else replies
@@ -123,7 +127,10 @@ class Network:
             stop, copies = 0, self._tables.leaving.in_order
             for analyzer, lot in _empty(self._tables.to_analyzers, self.analyzers):
                 start, stop = stop, stop + sum(lot.trains["count"].tolist())
-                yield analyzer, Unwritten(self, _copy_of(copies[start:stop]), _copy_of(lot.trains))
+                if is_read_later:
+                    yield analyzer, Unwritten(self, _copy_of(copies[start:stop]), _copy_of(lot.trains))
+                else:
+                    yield analyzer, self.write_copies(copies[start:stop], lot.trains, True)
         self.next_due_at = min(self.next_due_at, queued_until)
 
     def write_copies(self, copies: np.ndarray, trains: np.ndarray, is_last_use: bool) -> Packets:

@@ -12,6 +12,7 @@ from hopsight.base.jit import inner, signed
 from hopsight.base.memory import expect
 from hopsight.wire.octets import fold, get64, put64, word_sum
 from hopsight.wire.shared_rings import PLACE_BYTES
+from hopsight.wire.streaming import expect_later
 from hopsight_lab.network.dataplane.conditions import queue_of
 from hopsight_lab.network.dataplane.express_faults import is_spared, list_risks, note_crossing
 from hopsight_lab.network.dataplane.express_loopbacks import unwrap, watch_routes
@@ -146,25 +147,28 @@ def _follow_paths(lane, nodes, shape, count, prober):
 
 
 @inner
-def _watch_paths(net, count):
+def _watch_paths(net, lot):
     """Notes the ports on them that have events. Returns how many."""
     lane, nodes, path, watched, others = net.lane[0], net.nodes, net.lane[0].paths, 0, np.uint64(0)
-    for packet in range(count):
+    for packet in range(lot.packets):
+        expect_later(lot.data, start_of(lot, lot.packets + packet))  # the next lot arrives while this one is worked on
         expect(net.links, lane.last_links[packet])
         expect(net.node_events, lane.places[packet] * EVENTS_PER_NODE)
-        traits = 0
+        traits, listed = 0, others
         for hop in range(2 * TIERS - 1):
-            traits |= nodes[path[hop, packet]].traits
+            own = nodes[path[hop, packet]].traits
+            lane.chosen[listed], listed = packet * 2 * TIERS + hop, listed + np.uint64(own & LINK_EVENTS != 0)
+            traits |= own
         is_clear = lane.clear[packet] & (traits & (SPRAYS | OFF) == 0)
         lane.traits[packet] = traits * is_clear
         lane.clear[packet], lane.queues[packet] = is_clear, queue_of(lane.words[0, packet] >> 50 & 0x3F)
         watched = watch(net, watched, packet, 1, lane.queues[packet], lane.places[packet], lane.last_links[packet])
-        lane.chosen[others], others = packet, others + np.uint64(is_clear & (traits & LINK_EVENTS != 0))
-    for packet in lane.chosen[:others]:
-        for hop in range(2 * TIERS - 1):
-            here, ahead = nodes[path[hop, packet]], nodes[path[hop + 1, packet]]
-            link = here.first_link + (here.uplinks + ahead.place_below if hop < TIERS - 1 else ahead.place_above)
-            watched = watch(net, watched, signed(packet), 1, lane.queues[packet], signed(here.switch), link)
+        others = listed if is_clear else others
+    for chosen in lane.chosen[:others]:
+        packet, hop = divmod(signed(chosen), 2 * TIERS)
+        here, ahead = nodes[path[hop, packet]], nodes[path[hop + 1, packet]]
+        link = here.first_link + (here.uplinks + ahead.place_below if hop < TIERS - 1 else ahead.place_above)
+        watched = watch(net, watched, packet, 1, lane.queues[packet], signed(here.switch), link)
     return watched
 
 
@@ -176,7 +180,7 @@ def _note_faulty(net, lot):
             row = hop - (hop >= TIERS)  # the ToR is crossed twice
             if net.nodes[path[row, packet]].traits & FAULTY:
                 nic = signed(addressee(net, lot.data, start_of(lot, packet))) if row == TIERS - 1 else NONE
-                behind = nic if hop == TIERS else signed(path[row - 1, packet])  # before the first is the last
+                behind = nic if hop == TIERS else signed(path[(row - 1) % (2 * TIERS), packet])  # the prober is last
                 ahead = nic if hop == TIERS - 1 else signed(path[row + 1, packet])
                 size, queue = lot.size if hop < TIERS else RESET_BYTES, lane.queues[packet]
                 note_crossing(net, packet, 1, (behind, signed(path[row, packet]), ahead), (size, size), (queue, queue))
@@ -214,7 +218,7 @@ def look_over(net, prober, lot, now):
         _make_resets(lane, lot.size, lot.packets, signed(sender.address))
         _find_hosts(lane, net.calm_hosts, lot.packets, now)
         _follow_paths(lane, net.nodes, shape, lot.packets, sender)
-        watched = _watch_paths(net, lot.packets)
+        watched = _watch_paths(net, lot)
         _note_faulty(net, lot)
     list_risks(net, lot.packets, now)
     pass_watched(net, lot, watched, net.wire_free_at[prober])

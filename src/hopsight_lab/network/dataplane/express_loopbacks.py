@@ -6,7 +6,7 @@ from hopsight.base.jit import inner, signed
 from hopsight.base.memory import expect
 from hopsight.wire.octets import are_equal, copy_bytes, put_raw64
 from hopsight.wire.shared_rings import PLACE_BYTES
-from hopsight.wire.streaming import LINE_BYTES
+from hopsight.wire.streaming import LINE_BYTES, expect_later
 from hopsight_lab.network.dataplane.conditions import is_mark, queue_of
 from hopsight_lab.network.dataplane.express_faults import note_crossing
 from hopsight_lab.network.dataplane.express_ports import watch
@@ -87,6 +87,9 @@ def watch_routes(net, sender, lot, layers):
     lane, watched = net.lane[0], 0
     for run in range(_find_runs(net, lot, layers)):
         first, stop = signed(lane.chosen[run]), signed(lane.chosen[run + 1])
+        for packet in range(first, stop):  # the next lot's headers arrive while this one is worked on
+            for line in range(0, layers * IP_BYTES + LINE_BYTES, LINE_BYTES):
+                expect_later(lot.data, start_of(lot, lot.packets + packet) + line)
         with_route = _watch_route(net, sender, lot, layers, first, stop - first, watched)
         watched = max(watched, with_route)
         for packet in range(first, stop):

@@ -3,12 +3,14 @@
 from hopsight.base.jit import inner
 from hopsight.wire.octets import copy_bytes
 from hopsight.wire.shared_rings import PLACE_BYTES
+from hopsight.wire.streaming import LINE_BYTES
 from hopsight_lab.network.dataplane.lot import tail_slot
 
 
 @inner
 def has_room(outbox, size):
-    return outbox.used[0] + outbox.used[2] + size <= len(outbox.data) and outbox.used[1] < len(outbox.trains)
+    filled = outbox.used[0] + max(outbox.used[2], LINE_BYTES)
+    return filled + size <= len(outbox.data) and outbox.used[1] < len(outbox.trains)
 
 
 @inner
@@ -16,7 +18,7 @@ def keep_tail(outbox, data, at, length):
     """Where the outbox has those bytes."""
     kept = outbox.tails[tail_slot(at)]
     if kept.source != at or kept.length < length:
-        outbox.used[2] += length
+        outbox.used[2] += length + LINE_BYTES * (not outbox.used[2])  # a tail at the very end would be slow to send
         kept.source, kept.length, kept.place = at, length, len(outbox.data) - outbox.used[2]
         copy_bytes(outbox.data, kept.place, data, at, length)
     return kept.place

@@ -1,8 +1,11 @@
 """The arrays that the data plane works on. Switches, NICs and probers are all nodes, numbered in that order."""
 
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+
+from hopsight_lab.network.dataplane.by_address import ByAddress
 
 PROBER, BORDER, SPINE, LEAF, TOR, FIFTH_LEVEL, NIC = range(7)  # only a topology file has a fifth level
 LOSS, BLACKHOLE, CORRUPTION, HOST_TROUBLE, MIRROR_OFF, MIRROR_LOSS, MIRROR_DELAY = range(7)
@@ -119,7 +122,7 @@ LANE = _record(
     traits=f"{LANE_PACKETS}i8",  # of all those switches, if it is clear
     queues=f"{LANE_PACKETS}i8",
     wire_times=f"{LANE_PACKETS + 1}f8",
-    chosen=f"{LANE_PACKETS + 1}u4",  # the packets that a stage has picked out
+    chosen=f"{2 * TIERS * LANE_PACKETS}u4",  # the packets, or their hops, that a stage has picked out
     first_risks=f"{LANE_PACKETS}u4",  # its range of `Tables.risks`; 0 only if it crosses no faulty switch
     end_risks=f"{LANE_PACKETS}u4",
     met="i8",  # rows of `Tables.met` in use
@@ -240,7 +243,8 @@ class Listed(NamedTuple):
     bond_mates: np.ndarray  # int32, by node: a NIC's other half, if its host is bonded to two ToRs; or else itself
 
 
-class Tables(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Tables(ByAddress):
     # One for the whole lab, in memory that its workers share.
     settings: np.ndarray  # one SETTINGS
     nodes: np.ndarray  # NODE
