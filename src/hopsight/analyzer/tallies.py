@@ -5,8 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.analyzer.join import is_planned
-from hopsight.base.jit import hot, inner, kernel, signed
-from hopsight.base.memory import claim
+from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import (
     CROSSING,
     CUT,
@@ -29,10 +28,6 @@ from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
 from hopsight.topology.routes import ports_of_hop, way_of_hop
 
-# The table of counts is far larger than any cache. So each count is fetched when its addition is listed, and the list
-# is worked off once it has so many (chosen).
-ADDITION, MOST_LISTED = np.dtype([("key", "i4"), ("probes", "i4"), ("runs", "f8")], align=True), 128
-
 
 class Tallies(NamedTuple):
     graph: Graph
@@ -40,47 +35,28 @@ class Tallies(NamedTuple):
     classes: int
     counts: np.ndarray  # probes and runs: the tallies, the ports that loopbacks got over, and then the crossings
     touched: np.ndarray  # how many of them are not 0, and which
-    additions: np.ndarray
-    listed: np.ndarray  # how many of those
 
     @classmethod
     def of(cls, site: Site) -> "Tallies":
         ports = len(site.graph.peer)
         keys = site.nodes * TALLIES + ports + crossing_key(2 * (ports + site.nodes), 0, 0, site.classes)
         counts, touched = np.zeros((keys, 2), np.float32), np.zeros(keys + 2, np.int32)
-        additions, listed = np.zeros(MOST_LISTED, ADDITION), np.zeros(1, np.uint32)
-        return cls(site.graph, site.fabric.egress, site.classes, counts, touched, additions, listed)
+        return cls(site.graph, site.fabric.egress, site.classes, counts, touched)
 
     def take(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The `crossings`, `looped` and `tallies` of messages.Evidence. All counts are 0 afterwards."""
         first_port = len(self.graph.level) * TALLIES
-        touched = self.touched[1 : 1 + _add_listed(self.counts, self.touched, self.additions, self.listed)]
-        touched.sort()  # a localizer then meets each switch's counts in a row
+        self.touched[1 : 1 + self.touched.item(0)].sort()  # a localizer then meets each switch's counts in a row
         return _take(self.counts, self.touched, first_port, first_port + len(self.graph.peer))
-
-
-@hot
-def _add_listed(counts, touched, additions, listed):
-    """Returns how many counts are not 0."""
-    filled = np.uint64(touched[0])
-    for addition in additions[: listed[0]]:
-        count, touched[1:][filled] = counts[np.uint32(addition["key"])], addition["key"]
-        filled += np.uint64(count[0] == 0)
-        count[0] += addition["probes"]
-        count[1] += addition["runs"]
-    touched[0], listed[0] = filled, 0
-    return touched[0]
 
 
 @inner
 def _add(tallies, key, probes, runs):
     if probes:
-        claim(tallies.counts, 2 * key)
-        addition = tallies.additions[tallies.listed[0]]
-        addition["key"], addition["probes"], addition["runs"] = key, probes, runs
-        tallies.listed[0] += 1
-        if tallies.listed[0] == MOST_LISTED:
-            _add_listed(tallies.counts, tallies.touched, tallies.additions, tallies.listed)
+        count, touched = tallies.counts[np.uint64(key)], tallies.touched[0]
+        tallies.touched[np.uint64(touched + 1)], tallies.touched[0] = key, touched + (count[0] == 0)
+        count[0] += probes
+        count[1] += runs
 
 
 @inner

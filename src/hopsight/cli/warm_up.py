@@ -109,7 +109,7 @@ def warm_up_prober() -> None:
     losses.warm_up()
     flights.warm_up()
     unanswered(sent.rows)
-    Delays(site, 0, flights.sent_at).time(sent, np.zeros(0, int), np.zeros(0))
+    Delays(site, 0, flights).time(sent, np.zeros(0, int), np.zeros(0))
     follow_up.note_lost(losses.on_same_route(Avoided(), Avoided(), follow_up.take_lost()))
     follow_up.note_lost(PLAN.segments)
     follow_up.segments(0.0, 1.0)

@@ -14,6 +14,7 @@ MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 # Any NamedTuple or dtype in these modules can travel. Give a new field a default, so that an older node is understood.
 DIALECT = Dialect([messages, holders, shared])
 _TUPLE, _ARRAY = "(", "["  # no counter has such a name
+LENT_BYTES = 8192  # chosen: a shorter array is copied in less time than it takes to lend it
 
 
 def encode(message: tuple, dialect: Dialect = DIALECT) -> bytes:
@@ -22,7 +23,8 @@ def encode(message: tuple, dialect: Dialect = DIALECT) -> bytes:
 
 def _flatten(dialect: Dialect, value: Any) -> object:
     if isinstance(value, np.ndarray):
-        return {_ARRAY: [dialect.dtype_numbers[value.dtype], list(value.shape), value.tobytes()]}
+        items = value.tobytes() if value.nbytes < LENT_BYTES else value.ravel().view(np.uint8).data
+        return {_ARRAY: [dialect.dtype_numbers[value.dtype], list(value.shape), items]}
     if isinstance(value, np.generic):
         return value.item()
     return {_TUPLE: [dialect.tuple_numbers[type(value)], *value]}

@@ -264,7 +264,11 @@ class TakingOver(NamedTuple):
 
 def aged(message: Any, seconds: float) -> Any:
     """The message as it should read that much later."""
-    return message._replace(age_s=message.age_s + seconds) if "age_s" in getattr(message, "_fields", ()) else message
+    if "age_s" not in (names := getattr(message, "_fields", ())):
+        return message
+    fields = [*message]  # `_replace` takes three times as long
+    fields[names.index("age_s")] += seconds
+    return tuple.__new__(type(message), fields)
 
 
 class Peers(Protocol):

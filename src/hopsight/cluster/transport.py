@@ -26,6 +26,7 @@ QUEUE_MESSAGES, HANDSHAKE_MS = 1000, 2000
 # ZeroMQ takes in a whole frame before it knows who is calling, so a long message goes in many short ones.
 PART_BYTES = 64 << 10
 MAX_FRAME_BYTES = PART_BYTES + 64  # CURVE adds 33
+AT_ONCE, MORE_FOLLOWS = int(zmq.NOBLOCK), int(zmq.SNDMORE)  # as enums they are slow
 
 
 def configured_transports(config: Config) -> dict[str, Service]:
@@ -34,13 +35,26 @@ def configured_transports(config: Config) -> dict[str, Service]:
     return found | {f"{LOCALIZER}/{name}": service for name, service in config.localizers.items()}
 
 
-def _send_in_parts(socket: zmq.Socket, message: bytes) -> None:
+def _send_in_parts(socket: zmq.Socket, head: bytes, body: bytes) -> None:
     """ZeroMQ delivers all of the parts, or none."""
-    if len(message) <= PART_BYTES:
-        socket.send(message, zmq.NOBLOCK)
-    else:
-        whole = memoryview(message)
-        socket.send_multipart([whole[at : at + PART_BYTES] for at in range(0, len(whole), PART_BYTES)], zmq.NOBLOCK)
+    if len(head) + len(body) <= PART_BYTES:
+        socket.send(head + body, AT_ONCE)
+        return
+    wholes = memoryview(head), memoryview(body)
+    *parts, last = (whole[at : at + PART_BYTES] for whole in wholes for at in range(0, len(whole), PART_BYTES))
+    for part in parts:
+        socket.send(part, AT_ONCE | MORE_FOLLOWS)
+    socket.send(last, AT_ONCE)
+
+
+def _receive_parts(socket: zmq.Socket) -> bytes | None:
+    try:
+        parts = [socket.recv(AT_ONCE, copy=False)]
+    except zmq.Again:
+        return None
+    while parts[-1].more:
+        parts.append(socket.recv(AT_ONCE, copy=False))
+    return b"".join(parts)  # type: ignore[arg-type]
 
 
 @dataclass
@@ -190,7 +204,7 @@ class Transport:
         dialects, description = self._interpreter.about(label)
         header = msgpack.packb([WIRE_VERSION, *dialects, self._topology, self._dated, self.filed, fields, self.fabric])
         try:
-            _send_in_parts(self._peers[label].socket, b"".join((bytes([len(header)]), header, description, body)))
+            _send_in_parts(self._peers[label].socket, bytes([len(header)]) + header + description, body)
             self._liveness.note_sent(label, accepted=True)
         except zmq.Again:
             self.counters["letters_dropped"] += bool(body)
@@ -199,9 +213,9 @@ class Transport:
     def collect(self) -> list[tuple[str, tuple]]:
         """The messages waiting, each with its sender's name. Also keeps the heartbeats going."""
         received = [self._own.popleft() for _ in range(len(self._own))]
-        while len(received) < QUEUE_MESSAGES and self.inbox.getsockopt(zmq.EVENTS):
+        while len(received) < QUEUE_MESSAGES and (parts := _receive_parts(self.inbox)) is not None:
             try:
-                if letter := self._open(b"".join(self.inbox.recv_multipart())):
+                if letter := self._open(parts):
                     received.append(letter)
             except MALFORMED:
                 self.counters["letters_malformed"] += 1

@@ -51,6 +51,8 @@ class Restriction:
 
 def spans(items: range, is_left_out: np.ndarray) -> list[range]:
     """What remains of the items, in stretches."""
+    if not is_left_out[items.start : items.stop].any():  # nearly always, and five times as quick
+        return [range(items.start, items.stop)] if items else []
     edges = np.flatnonzero(np.diff(is_left_out[items.start : items.stop], prepend=True, append=True)) + items.start
     return [range(start, stop) for start, stop in edges.reshape(-1, 2).tolist()]
 

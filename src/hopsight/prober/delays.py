@@ -15,9 +15,11 @@ from hopsight.base.repairs import DelayReport, StandingQueue
 from hopsight.cluster.messages import CHANGED, PROMPT
 from hopsight.plan.rounds import STEP_S, aim, key_of
 from hopsight.plan.site import Site
+from hopsight.prober.flight import Flights
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, STEPS_KEPT, Round
 from hopsight.prober.tuning import (
     FALSE_QUEUE_CHANCE,
+    LARGE_FLEET_TIMING_S,
     LEAST_LATE,
     LEAST_TIMED,
     LEAST_WITNESSES,
@@ -35,7 +37,7 @@ from hopsight.wire.tokens import slot_of
 LEAST_S, BINS_PER_DECADE, BINS = 1e-5, 12, 72
 BIN_ENDS_S = (LEAST_S * 10 ** (np.arange(BINS) / BINS_PER_DECADE)).astype(np.float32)
 SHEDDING_SAMPLES = 0.1  # chosen: the share that a prober takes while it has no time for all of its probes
-FADE, WITNESSES = 0.7, 2048
+FADE, WITNESSES, FIRST_STRIDE = 0.7, 2048, 64
 SLICE = np.dtype([("due_at", "f8"), ("began_at", "f8")])
 # For each port and class: when a quick loopback last left by it, and the late ones since then, of which the first.
 PORT = np.dtype([("quick_at", "f8"), ("first_late_at", "f8"), ("late", "i8")])
@@ -45,9 +47,8 @@ TOTALS = np.dtype([("quick", "i8"), ("late", "i8"), ("witnesses", "i8")])
 
 
 class Delays:
-    def __init__(self, site: Site, prober: int, ended_at: np.ndarray) -> None:
-        """`ended_at` is `Flights.sent_at`."""
-        self._site, self._node, self._ended_at = site, len(site.fabric) + prober, ended_at
+    def __init__(self, site: Site, prober: int, flights: Flights) -> None:
+        self._site, self._node, self._ended_at = site, len(site.fabric) + prober, flights.sent_at
         racks = len(site.fabric) - site.fabric.first_tor
         self._counts = np.zeros((racks + 1, site.classes, BINS), np.float32)  # the last is for the loopbacks
         self._kept = np.zeros((racks, site.classes), np.float32)  # how many of those are from before the last report
@@ -57,8 +58,9 @@ class Delays:
             np.zeros(WITNESSES, WITNESS),
         )
         self._totals, self._route = np.zeros(1, TOTALS), np.zeros(MAX_HOPS, np.int32)
-        self._sample: list[tuple[np.ndarray, np.ndarray]] = []
-        self._stride, self._heard, self._next_slice, self._timed_at = 64, 0, 0, 0.0
+        self._sample, self._timing_s = flights.sample, TIMING_S if site.batching == 1 else LARGE_FLEET_TIMING_S
+        self._next_slice, self._timed_at = 0, 0.0
+        self._sample.begin(self._sample.counts["stride"].item() or FIRST_STRIDE)
         self._quick_s, self._racks = 0.0, range(0)  # no loopback that came home sooner can have waited in a queue
 
     def take_over(self, old: "Delays", change: Renumbering, racks: range) -> None:
@@ -72,26 +74,22 @@ class Delays:
         is_kept = ((ports == NONE) == (old._witnesses["ports"] == NONE)).all(axis=1)
         self._witnesses[is_kept], self._witnesses["ports"][is_kept] = old._witnesses[is_kept], ports[is_kept]
         self._slices, self._first_reply, self._totals = old._slices, old._first_reply, old._totals
-        self._stride, self._next_slice, self._timed_at = old._stride, old._next_slice, old._timed_at
+        self._next_slice, self._timed_at = old._next_slice, old._timed_at
         self._quick_s, self._racks = old._quick_s, racks
-
-    def sample(self, tickets: np.ndarray, arrivals: np.ndarray) -> None:
-        """Of replies as they are read. `arrivals` may be the longer."""
-        first, self._heard = -self._heard % self._stride, self._heard + len(tickets)
-        if first < len(tickets):
-            which = slice(first, len(tickets), self._stride)
-            self._sample.append((tickets[which].copy(), arrivals[which].copy()))
 
     def follow(self, rounds: Iterable[Round], next_slice: int, due_at: float, pace: float, now: float) -> None:
         """Call it after each attempt to send a slice, with the time at which that began."""
         if next_slice != self._next_slice:
             self._next_slice, self._slices[(next_slice - 1) % SLICES_KEPT] = next_slice, (due_at - SLICE_S, now)
-        if now < self._timed_at + TIMING_S or not self._sample:
+        if now < self._timed_at + self._timing_s:
             return
-        tickets, arrivals = map(np.concatenate, zip(*self._sample, strict=True))
-        wanted = self._site.probing.delay_samples * min(now - self._timed_at, 2 * TIMING_S)
+        heard, tickets, arrivals = self._sample.so_far()
+        if not heard:
+            return
+        wanted = self._site.probing.delay_samples * min(now - self._timed_at, 2 * self._timing_s)
         wanted *= 1 if pace >= 1 else SHEDDING_SAMPLES
-        self._stride, self._heard, self._sample, self._timed_at = math.ceil(self._heard / wanted) | 1, 0, [], now
+        self._sample.begin(math.ceil(heard / wanted) | 1)
+        self._timed_at = now
         slots = tickets >> INDEX_BITS
         for sent in (sent for sent in rounds if sent.plan.topology in (0, self._site.fabric.fingerprint)):
             if sent.is_baseline and len(own := np.flatnonzero(slots == slot_of(sent.first, sent.plan.round))):
