@@ -2,7 +2,7 @@
 
 An api node checks and builds only an excerpt round what differs from its last file, and the ledger stores only the difference.
 At 12,000 switches a changed host takes 0.7 s and under a kilobyte, where it took 6 s and 2.3 MB. Reading the file, and each node's tables, still cost by the fleet's size.
-A file that changes on the machines is applied by the first prober, so it restarts nothing either. Constant changes cost little at 1,200 switches, but too much at 12,000 on one machine.
+A file that changes on the machines is applied by the first prober, so it restarts nothing either. Constant changes cost little at 1,200 switches, but cost too much at 12,000 on one machine until [changes-at-size.md](changes-at-size.md).
 
 **The problem.** Larkfield changes a host every 2 s. [Live changes](live-topology.md) took 6 s each to apply, and would have archived 100 GB a day.
 
@@ -98,4 +98,4 @@ One commit, `83d62eaf`, ran it without and with the changes, alternately, on one
 
 So the host cost much, but not all: run 6 waited half as long as runs 1 and 3, and did no better. It kept over 99.8% healthy until the prober's death at second 20, and lost that from the prober's return, when a successor was learning too.
 No 50 ms passed without probes. An `apply` took 2.2 and 2.8 s at the median, and the first 10 and 20 s. So the 37 took 112 and 126 s, and the changes really came only every 3 s or so. The probers took in 11 and 13 versions.
-[CHG6](bugs/CHG6.md) says what to try next.
+[changes-at-size.md](changes-at-size.md) has what was done about it.

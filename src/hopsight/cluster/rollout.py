@@ -20,7 +20,7 @@ KEPT_S = 10.0  # derived: after a prober has left a version, its last round is l
 LEAST_REST_S, LONGEST_REST_S = 0.5, 10.0  # chosen: between one change and the choice of the next
 REST_PER_PREPARING = 4  # chosen: so that preparing takes at most a fifth of any node's time
 # Measured: on one machine, a large fleet's nodes that all prepare at once take the cores from the probers. So they
-# begin in turn, over this long for each switch, and at most the second (journal/cost-of-a-change.md).
+# begin in turn, over this long for each switch, and at most the second (journal/changes-at-size.md).
 TURNS_S_PER_SWITCH, LONGEST_TURNS_S = 0.0002, LONGEST_REST_S / REST_PER_PREPARING
 LONGEST_WAIT_S = 5.0  # chosen: after its start, for the others to fetch a prober's version. It then probes anyway
 ROLES = PROBER, ANALYZER, LOCALIZER
