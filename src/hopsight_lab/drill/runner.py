@@ -5,7 +5,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import asdict
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -27,8 +27,9 @@ from hopsight_lab.record.reading import read_rows
 from hopsight_lab.record.record import Run
 from hopsight_lab.scenario.conditions import PlannedWork
 from hopsight_lab.scenario.fabric_file import FabricFile
-from hopsight_lab.scenario.schema import ProcessFailure, Scenario
+from hopsight_lab.scenario.schema import ProcessFailure, Scenario, SwitchFault
 
+LAST_FAULTS_S = 0.5  # measured: at 12,000 switches the faults that run to the end take 0.1 s to be ended
 TAIL_S = 12.5
 TICK_S = 0.5
 
@@ -137,6 +138,11 @@ class _Drill:
             self._churn.apply_each, self._cluster.new_client, self._sleep_until, self._out / files.LOGS / "churn.log"
         )
         self._watch_until(duration, "running")
+        # An alert may list what a fault drops in its last moment, so the record must have that too.
+        faults = [
+            run for run, event in zip(events, self._scenario.events, strict=True) if isinstance(event, SwitchFault)
+        ]
+        wait(faults, LAST_FAULTS_S)
         lab.stop_recording()
         used_s = {role: total_s - before_s[role] for role, total_s in self._cpu_seconds().items()}
         self._localizer_cores = cores_between(localizers_s, self._cluster.nodes.localizer_cpu_seconds(), duration)
