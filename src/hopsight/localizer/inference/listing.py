@@ -8,7 +8,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.look_alikes import may_be_hosts
 from hopsight.localizer.inference.policed import fits_a_policer
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
+from hopsight.localizer.tuning import LARGE_FLEET, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
 
 
 def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
@@ -32,7 +32,18 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     )
     by_known = rows["explained"] / (rows["explained"] + weighing.fault["rate"])
     doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known + _way_left(rows))
-    return np.sort(every[is_fit][np.argsort(doubts[is_fit], kind="stable")][:listed])
+    best = every[is_fit][np.argsort(doubts[is_fit], kind="stable")]
+    if evidence.site.scope.fleet_nodes > LARGE_FLEET:
+        best = _spread_over_looks(best, rows["at"][best], doubts[best])
+    return np.sort(best[:listed])
+
+
+def _spread_over_looks(best: np.ndarray, times: np.ndarray, doubts: np.ndarray) -> np.ndarray:
+    """The same rows, with all but the first of each look put after others that are about as sure. A large fleet's looks
+    have many, equally sure. But what misplaces one, such as an analyzer's failure, may misplace them all."""
+    is_repeat = np.ones(len(best), bool)
+    is_repeat[np.unique(times, return_index=True)[1]] = False
+    return best[np.argsort(doubts + STRAY_SHAPE * is_repeat, kind="stable")]
 
 
 def _way_left(rows: np.ndarray) -> np.ndarray:
