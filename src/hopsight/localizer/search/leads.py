@@ -117,7 +117,9 @@ def _may_be_own(evidence: Evidence, fault: np.void, lead: np.void, rows: np.ndar
 def _is_elsewhere(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing, sought: float) -> bool:
     """Whether a new lead says nothing of the fault. The fault's own losses are counted from the log, since a weighing
     holds only those that its lead could have had."""
-    if weighing.margin >= RIVAL_ODDS and weighing.fault["pattern"] != QUEUE:
+    pattern, by_policer = weighing.fault["pattern"], weighing.shares @ fits_a_policer(weighing.rows["loss"])
+    is_like_gear = pattern == QUEUE or (pattern == OUTAGE and by_policer > LARGE_SHARE * weighing.shares.sum())
+    if weighing.margin >= RIVAL_ODDS and not is_like_gear:
         return False
     logged = evidence.log.since(trial.first_row)
     is_own = _may_be_own(evidence, fault, weighing.fault, logged)

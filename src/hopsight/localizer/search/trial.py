@@ -87,7 +87,7 @@ class Trial:
     rival: int = NONE
     is_explained: bool = False  # its lead, by other switches' known faults
     is_masked: bool = False  # a full queue, a policer or another switch's fault explains its lead's losses better
-    is_elsewhere: bool = False  # its fault could not have had them, and they may be another switch's or a queue's
+    is_elsewhere: bool = False  # its fault could not have had them, and they may be another switch's or sound gear's
     queue_shown_at: float = -math.inf  # when long runs last showed a full queue at its switch
     promising_since: float = math.inf
     crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
