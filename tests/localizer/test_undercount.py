@@ -5,6 +5,7 @@ import pytest
 from hopsight.base.records import Loss
 from hopsight.localizer.events import Events
 from hopsight.localizer.inference import undercount
+from hopsight.localizer.recount import allowing_for
 from hopsight.localizer.search.trial import Aim
 from hopsight.topology.graph import DOWN
 
@@ -41,6 +42,23 @@ def test_the_interval_allows_for_a_count_that_began_before_the_fault(bench):
     bench.probe(bench.loopbacks("spine-0-*"), seconds=1.25)
     loss = told(bench, SPINE)
     assert loss.low < 0.005 < loss.high < 0.01
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_also_when_the_fault_is_very_young_and_a_stray_loss_came_long_before(bench, monkeypatch, is_large):
+    monkeypatch.setattr(undercount, "LARGE_FLEET", 10 if is_large else 1000)
+    for rate, seconds in ((2e-5, 2), (0.001, 0.625)):
+        bench.drop(SPINE, rate, behind="border-*")
+        bench.probe(bench.loopbacks("spine-0-*"), seconds, rate=96_000)
+    loss = told(bench, SPINE)
+    assert loss.low < 0.001 < loss.high < 0.003
+    assert loss.estimate > 0.0005 * is_large
+
+
+def test_a_lower_rate_that_may_be_chance_keeps_the_rate_of_both_counts_in_its_interval():
+    first, second = Loss.measured(15, 11_000), Loss.measured(9, 17_700)
+    told = allowing_for(first, second)
+    assert second.high < 0.001 < told.high < first.high and told.estimate == second.estimate
 
 
 def test_it_is_no_wider_than_chance_makes_it_where_every_loss_was_weighed(bench):

@@ -11,6 +11,13 @@ from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, LEAST_EVENTS
 LEAST_LOSSES = 1.5 * LEAST_EVENTS  # derived: so many seem four times too frequent once in 200
 
 
+def allowing_for(told: Loss, lower: Loss) -> Loss:
+    """A new count is told only because it came out lower, perhaps by chance. So its interval reaches as high as that of
+    both counts together."""
+    both = Loss.measured(told.lost + lower.lost, max(told.of + lower.of, 1))
+    return lower.model_copy(update={"high": max(lower.high, both.high)})
+
+
 @dataclass
 class Recount:
     fault: np.void  # as the alert has it

@@ -18,12 +18,13 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import LARGE_FLEET, LEAST_EVENTS, WIDE_MARGIN
+from hopsight.localizer.tuning import LARGE_FLEET, LEAST_EVENTS, RIVAL_ODDS, WIDE_MARGIN
 
 MOST_AT_ENDS = 2  # derived: in runs of two, as many losses are of a run's last probe as of any other
 # Chosen: losses that no copy placed raise the estimate by this factor, if they are that many. They may be a
 # neighbour's, and an estimate must be right to within a factor of 4 either way.
 FOR_UNPLACED = 2.5
+ONSET_ODDS = 2.5  # chosen: from these odds that a fault began during its count, the interval allows for that
 
 
 class Undercount(NamedTuple):
@@ -43,8 +44,8 @@ class Undercount(NamedTuple):
 
 
 def undercount_of(evidence: Evidence, weighing: Weighing, worst: np.void) -> Undercount:
-    """Of `worst`, which is the fault as it is to be told. The ends of runs raise only a large fleet's estimate: there
-    most marked loopbacks go in runs of two."""
+    """Of `worst`, which is the fault as it is to be told. The ends of runs and the onset raise only a large fleet's
+    estimate: there most marked loopbacks go in runs of two, and the proofs that an update needs are slow to come."""
     fault, lost = weighing.fault, weighing.rows["loss"]["probes"] * weighing.shares
     if fault["pattern"] != RANDOM:
         return Undercount()
@@ -55,11 +56,13 @@ def undercount_of(evidence: Evidence, weighing: Weighing, worst: np.void) -> Und
     every["mode"] = EATEN  # which counts the probes that its mirror did not copy too
     probed = probed_by(evidence.places, every)
     with_ends = min(1 + at_ends / lost.sum(), MOST_AT_ENDS)
-    likely = with_ends if evidence.site.scope.fleet_nodes > LARGE_FLEET else 1.0
+    since_onset, odds = _since_onset(evidence, weighing, lost)
+    since_onset = max(since_onset * min(fault["rate"] / worst["rate"], 1), 1)  # `worst` may allow for it already
+    likely = with_ends * (since_onset if odds > RIVAL_ODDS else 1)
+    likely = likely if evidence.site.scope.fleet_nodes > LARGE_FLEET else 1.0
     if lost.sum() + logged_unplaced + unplaced > FOR_UNPLACED * max(fault["rate"], worst["rate"]) * probed:
-        likely = FOR_UNPLACED
-    most = max((logged + unweighed) / probed / fault["rate"], with_ends)
-    most = max(most, with_ends * _since_first_loss(evidence, weighing, lost) * min(fault["rate"] / worst["rate"], 1))
+        likely = max(likely, FOR_UNPLACED)
+    most = max((logged + unweighed) / probed / fault["rate"], with_ends * (since_onset if odds > ONSET_ODDS else 1))
     return Undercount(float(likely), float(max(most, likely)), float(lost.sum() ** 2 / (lost @ lost)))
 
 
@@ -88,11 +91,16 @@ def _count_possible(evidence: Evidence, fault: np.void, log: LossLog) -> tuple[f
     return float(lost.sum()), float(lost @ is_at_end), float(lost @ is_unplaced)
 
 
-def _since_first_loss(evidence: Evidence, weighing: Weighing, lost: np.ndarray) -> float:
-    """How many times higher the rate is without the probes before its first loss, which it may not yet have met."""
-    fault, times, node = weighing.fault, weighing.rows["at"], int(weighing.fault["node"])
+def _since_onset(evidence: Evidence, weighing: Weighing, lost: np.ndarray) -> tuple[float, float]:
+    """A count may begin before its fault does. For the likeliest onset: how many times higher the rate has been since
+    then, and the odds for that against a steady rate."""
+    fault, node = weighing.fault, int(weighing.fault["node"])
     cells = [is_hit.py_func(fault, cell) for cell in range(evidence.places.total.shape[1])]
-    began, later = evidence.history.between(node, times[weighing.shares > 0.5].min(), np.inf)
-    share_lost = lost[times > began].sum() / lost.sum()
-    share_probed = later[:, cells, PROBES].sum() / evidence.places.own(node)[ALL, cells, PROBES].sum().clip(1)
-    return float(share_lost / share_probed) if share_lost > 1 / 2 and share_probed else 1.0
+    times, probed = evidence.history.probes_so_far(node, cells)
+    probed_later = 1 - probed / evidence.places.own(node)[ALL, cells, PROBES].sum().clip(1)
+    lost_later = ((weighing.rows["at"] > times[:, None]) @ lost / lost.sum()).clip(max=1 - 1e-9)
+    if not (is_higher := (lost_later > probed_later) & (probed_later > 0)).any():
+        return 1.0, 0.0
+    found, expected = lost_later[is_higher], probed_later[is_higher]
+    odds = fault["events"] * (found * np.log(found / expected) + (1 - found) * np.log((1 - found) / (1 - expected)))
+    return float((found / expected)[odds.argmax()]), float(odds.max())
