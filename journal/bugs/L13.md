@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_stutters.py::test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_policed_mirrors`; expected to fail: `tests/lab/sim/test_stutters.py::test_tors_that_drop_replies_are_alerted_in_time_beside_a_prober_that_drops_a_few_more`
-- **Known issue:** While a `prober_loss` notice is up, quiet loss can be alerted late or never, from about 50 racks on; stop that prober.
+- **Test:** `tests/lab/sim/test_stutters.py::test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_policed_mirrors`, `tests/lab/sim/test_stutters.py::test_tors_that_drop_replies_are_alerted_in_time_beside_a_prober_that_drops_a_few_more`, `tests/lab/sim/test_lossy_prober.py`
+- **Known issue:** A prober that loses probes keeps its racks if most probers do so, or if the probers reach different switches. Quiet loss in those racks can then be alerted late or never, from about 50 racks on; mend or stop that prober.
 
 **How it showed.** In a simulated audit, 5 of 8 misses were beside a prober that lost 0.2%. With one that lost 1.1% and every mirror
 policed (`production:700004`), a spine that lost 0.1% and a border that lost 0.9% were never alerted. With 48 ToRs and no policer, four
@@ -19,5 +19,14 @@ only the losses that it did copy.
 
 **Fix.** Behind policed mirrors the cause was [N460](N460.md): the lossy prober explained the border's uncopied losses as well. The test was an expected failure until then.
 
-**What is left.** With 50, 100 or 200 ToRs and a prober that loses 0.2% of its replies, three of its ToRs that lose 0.1% of replies are not alerted in 11 s. They do not
+**What that left.** With 50, 100 or 200 ToRs and a prober that loses 0.2% of its replies, three of its ToRs that lose 0.1% of replies are not alerted in 11 s. They do not
 read healthy. Loss on the way down is alerted in time, and with a sound prober so is all of it.
+
+**It was the audit's worst miss.** The audit's late ToRs had been put down to their policed mirrors, untraced. We simulated `crowded --seed 470001` without its failing nodes,
+with its quiet ToR faults moved into the 20 s in which one of its two probers loses 0.2%. Twelve ToRs never became suspects, and all twelve were that prober's. No marked probe had been ordered for them.
+
+**Second fix.** The attempt above, kept this time, for fleets of over 40 racks (`search/lossy_probers.py`). It had been judged on small fabrics, where marked watches hide the need.
+The prober stands down by the same message as one that stutters, so it takes its racks back if the others fail. It sends 4,000 marked loopbacks a second to the top switches meanwhile,
+and returns about 11 s after its loss ends. In the test the three ToRs are paged in 1.0 to 2.0 s.
+
+**What is left.** It keeps its racks if fewer sound probers than lossy ones would remain, or if some switch is within only some probers' reach. No test has those.

@@ -2,13 +2,13 @@
 
 Otherwise its racks would get few probes, or would change hands at each pause; and a rack that has just changed hands
 gets little follow-up. One that no reply reaches stands down too, as when its links to the fabric are cut, and so
-does one that reaches no analyzer.
+does one that reaches no analyzer, or that a localizer has shown to lose probes.
 """
 
 import math
 
 from hopsight.cluster.messages import PROBER, Peers, Resting
-from hopsight.prober.tuning import DEAF_REST_S, DEAF_ROUNDS, MOST_PAUSED_S, REST_S
+from hopsight.prober.tuning import DEAF_REST_S, DEAF_ROUNDS, LOSSY_REST_S, MOST_PAUSED_S, REST_S
 
 TELL_S = 0.05  # well within a heartbeat, so that the others do not hear that it is back before they hear this
 
@@ -19,6 +19,11 @@ class Rests:
         self._until: dict[str, float] = {}  # for each prober, by this one's clock
         self._paused_s, self._woke_at, self._told_at = 0.0, -math.inf, -math.inf
         self._deaf_rounds, self._heard_at = 0, -math.inf
+        self.lossy_until = -math.inf
+
+    def note_lossy(self, told_at: float) -> None:
+        self.lossy_until = told_at + LOSSY_REST_S
+        self._until[self._peers.name] = max(self._until.get(self._peers.name, told_at), self.lossy_until)
 
     def note_pause(self, seconds: float, now: float) -> None:
         """Pauses add up until it has run for REST_S without one."""

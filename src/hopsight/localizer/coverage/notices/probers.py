@@ -10,6 +10,7 @@ from hopsight.base.records import CUT_OFF, Wait
 from hopsight.cluster.messages import SCATTERED, UNMARKED
 from hopsight.localizer.coverage.notices.check import Finding
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.search.lossy_probers import to_stand_down
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S
@@ -56,12 +57,14 @@ class Probers:
             if (trial := self._trials.get(node)) and self._is_alone_in_losing(trial, lost, now):
                 self.alone_at[node] = now
             own, has_peers = baselines.get(self._site.name_of(node)), len(baselines) == len(bounced) > 1
+            is_spared = self._site.name_of(node) in to_stand_down(self._evidence, now)
             if own and own.deaf and not len(own.racks):
                 yield Finding("prober_loss", node, CUT_OFF)
             elif text := self._evidence.baselines.own_drops(self._site.name_of(node), now):
                 yield Finding("prober_loss", node, text)
             elif trial and trial.fault is not None and trial.is_active(now):
                 text = f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
+                text += ", so the others probe its racks" * bool(own and not len(own.racks) and is_spared)
                 yield Finding("prober_loss", node, text)
             elif has_peers and excess.sum() > 2 * BEYOND_CHANCE and excess[:-1].sum() > BEYOND_CHANCE / 2:
                 yield Finding("prober_loss", node, "its own NIC or machine loses probes")
