@@ -64,6 +64,17 @@ def test_hosts_have_time_to_answer_once_their_tor_is_back(bench) -> None:
     assert of_a_silent_host(bench, 2) == {("hosts_off", TOR)}
 
 
+def test_also_under_a_standby_that_takes_over_just_then(bench) -> None:
+    dead = np.zeros(1, FAULT)[0]
+    dead["rate"] = 1
+    bench.evidence.known.set(bench.number[TOR], dead)
+    for _ in bench.rounds(6):
+        report(bench, (first_nic(bench),))
+    bench.evidence.known.set(bench.number[TOR], None)
+    assert not of_a_silent_host(bench, 2)
+    assert of_a_silent_host(bench, 2) == {("hosts_off", TOR)}
+
+
 def test_a_dead_rack_is_not_called_overloaded_for_a_slow_host_that_is_really_in_another(bench) -> None:
     for _ in bench.rounds(4):
         report(bench, answered=0.1, slow=0.15)

@@ -16,7 +16,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import LOUD, RECENT_S
+from hopsight.localizer.tuning import LOUD, RECENT_S, SILENT_S
 from hopsight.prober.losses import SENT, TO_SLOW
 from hopsight.topology.graph import NONE, UPPER
 
@@ -38,7 +38,7 @@ class Notices:
     def __init__(self, evidence: Evidence, trials: Trials, now: float) -> None:
         self._site, self._evidence, self._check = evidence.site, evidence, Check(evidence.site, now)
         self._reasons = np.zeros(len(self._site.fabric), np.uint8)  # each switch's, in the view that is being made
-        self._is_below_loss = np.zeros(self._site.nodes, bool)
+        self._is_below_loss, self._viewed_at = np.zeros(self._site.nodes, bool), now
         deliveries = evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]
         hosts = Hosts(self._site, evidence.baselines, deliveries, evidence.links.table["passed_at"])
         self._probers, self._blindness = Probers(evidence, trials), Blindness()
@@ -55,13 +55,15 @@ class Notices:
         self._probers.add(rows)
 
     def review(self, now: float) -> None:
-        """Every holder of a cell calls this. Only its owner calls `of`."""
+        """Only a cell's owner calls `of`. A standby must know as much of the last seconds when it takes over."""
         self._last_hop.review(now)
         self._probers.fade(now)
+        if now - self._viewed_at > SILENT_S:
+            self._note_rivals(now)
 
     def of(self, reasons: np.ndarray, blindness: str | None, now: float) -> tuple[list[Notice], np.ndarray]:
         """A view's `notices` and `port_floors`."""
-        self._reasons[:], self._blindness.why = reasons, blindness
+        self._reasons[:], self._blindness.why, self._viewed_at = reasons, blindness, now
         self._note_rivals(now)
         told = self._check.review([self._blindness] if blindness else self._sources, now)
         named = [nic for spell in told[:MOST_NOTICES] for nic in spell.finding.nics]
