@@ -10,6 +10,8 @@ from hopsight.localizer.inference.policed import fits_a_policer
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import LARGE_FLEET, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
 
+MOMENT_S = 0.125  # chosen: a proof's losses span at least two of these
+
 
 def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
     """As many rows as can be listed with hardly a chance that two are another's; none if three cannot. Those that a
@@ -34,15 +36,15 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known + _way_left(rows))
     best = every[is_fit][np.argsort(doubts[is_fit], kind="stable")]
     if evidence.site.scope.fleet_nodes > LARGE_FLEET:
-        best = _spread_over_looks(best, rows["at"][best], doubts[best])
+        best = _spread_in_time(best, rows["sent_by"][best] // MOMENT_S, doubts[best])
     return np.sort(best[:listed])
 
 
-def _spread_over_looks(best: np.ndarray, times: np.ndarray, doubts: np.ndarray) -> np.ndarray:
-    """The same rows, with all but the first of each look put after others that are about as sure. A large fleet's looks
-    have many, equally sure. But what misplaces one, such as an analyzer's failure, may misplace them all."""
+def _spread_in_time(best: np.ndarray, moments: np.ndarray, doubts: np.ndarray) -> np.ndarray:
+    """The same rows, with all but the first of each moment put after others that are about as sure. A large fleet's
+    probes come in bursts, and what misplaces one, such as an analyzer's failure, may misplace them all."""
     is_repeat = np.ones(len(best), bool)
-    is_repeat[np.unique(times, return_index=True)[1]] = False
+    is_repeat[np.unique(moments, return_index=True)[1]] = False
     return best[np.argsort(doubts + STRAY_SHAPE * is_repeat, kind="stable")]
 
 
