@@ -1,5 +1,6 @@
 """An alert is resolved within a minute of its fault's end, though few probes fit; and never while the loss goes on."""
 
+import numpy as np
 import pytest
 
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
@@ -280,3 +281,29 @@ def test_a_policer_that_a_new_owner_meets_for_the_first_time_does_not_end_a_quie
     bench.drops.clear()
     bench.probe(routes, seconds=2, rate=2000)
     assert trial.clean_s > 12
+
+
+def test_nor_does_unproved_loss_on_one_link_hold_open_the_alert_for_a_fault_that_hit_them_all(new_bench):
+    """The spine eats what it loses, so the copies are those that the leaf's fault left."""
+    bench = new_bench(searching=True)
+    routes = bench.loopbacks(LEAF)
+    trial = proved(bench, LEAF, routes + bench.loopbacks("leaf-*-0"), 0.005, ahead="spine-*")
+    bench.watch.trials.may_try[bench.number[SPINE]] = False
+    bench.drop(SPINE, 0.005, behind="leaf-*", eats_copy=True)
+    assert is_ever_over(bench, trial, (routes, round(500 / RUN)))
+
+
+@pytest.mark.parametrize("strays", [1, 2])
+def test_in_a_large_fleet_one_stray_and_the_faults_old_losses_do_not_end_its_clean_spell(new_bench, strays: int):
+    bench = new_bench(searching=True)
+    routes, trials = bench.to_hosts(TOR), bench.watch.trials
+    trial = proved(bench, TOR, routes, 0.002, behind="leaf-*")
+    trials.count_afresh(trial, bench.now)
+    trials.is_crowded = True
+    for lost, seconds in ((6, 4.5), (strays, 2)):
+        bench.drop(TOR, 1, behind="leaf-*")
+        bench._dropped = lambda _, runs, run: np.tile(np.arange(run) == 3, (runs, 1))
+        bench.send(routes, lost)
+        bench.drops.clear()
+        bench.probe(routes, seconds, rate=400)
+    assert (trial.clean_s > 4) == (strays == 1)

@@ -143,6 +143,8 @@ def note_recurrence(evidence: Evidence, trial: Trial, fault: np.void, weighing: 
     if fault["node"] < evidence.site.fabric.first_tor and evidence.can_loop_at(fault):
         # With its ToR's copies lost, a stalled host's probe seems lost here. A fault would take loopbacks too.
         is_there &= rows["loss"]["flags"] & SLOW_HOST == 0
+    in_spell = events @ (rows["at"] > trial.weighed_at - trial.clean_s)
+    trial.has_one_stray = bool(trial.clean_s > SILENT_S and in_spell < 1.5)
     trial.recurred_at = rows["at"][is_there & (weighing.shares > TINY_SHARE)].max(initial=-math.inf)
 
 

@@ -109,6 +109,7 @@ class Trial:
     kind_checked_at: float = -math.inf  # when its alert's kind was last compared with the evidence
     lost_at: float = -math.inf  # when it last lost a probe
     recurred_at: float = -math.inf  # when one was last lost that may be its fault's
+    has_one_stray: bool = False  # its lead's other losses are all from before its clean spell, of some seconds
     share_at_fault: float = 1.0  # of its lead's losses, those that may be at its fault's port or chip
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
     gaps: tuple[float, float] = (0.0, 0.0)  # in that spell: `clean_s` at the last, and how long they all took

@@ -770,7 +770,8 @@ class Trials(dict[int, Trial]):
             is_going_on = (
                 trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
             )  # beyond background
-            is_going_on = is_going_on and not trial.is_explained
+            # In a large fleet nearly every spell has gaps, and so no time to spare for a second start.
+            is_going_on = is_going_on and not trial.is_explained and not (self.is_crowded and trial.has_one_stray)
             trial.lost_at, trial.was_seen = now, trial.was_seen or is_going_on
             if is_going_on:
                 trial.break_spell(now)
