@@ -83,7 +83,8 @@ def edited(told: TopologyFile, edits: tuple[Edit, ...]) -> TopologyFile:
             unwired.update(switch.ports)
         elif switch.name in ends or not gone.isdisjoint(switch.ports):
             cut = gone.union(*(edit.unlinked for edit in edits if switch.name in edit.unlinked))
-            switches.append(_rewired(switch, cut, [edit.linked[0] for edit in edits if switch.name in edit.linked]))
+            added = [host for edit in edits if switch.name in edit.linked for host in _moved_ports(told, edit)]
+            switches.append(_rewired(switch, cut, added))
             unwired |= cut
         else:
             switches.append(switch)
@@ -91,6 +92,12 @@ def edited(told: TopologyFile, edits: tuple[Edit, ...]) -> TopologyFile:
     for name in unwired.difference(*(switch.ports for switch in switches)):
         hosts.pop(name, None)
     return told.model_copy(update={"switches": switches, "hosts": hosts})
+
+
+def _moved_ports(told: TopologyFile, move: Edit) -> list[str]:
+    """The host, once for each of its NICs on the ToR that it leaves."""
+    host = move.linked[0]
+    return [host] * max(1, sum(switch.ports.count(host) for switch in told.switches if switch.name in move.unlinked))
 
 
 def _rewired(switch: Switch, cut: set[str], added: list[str]) -> Switch:

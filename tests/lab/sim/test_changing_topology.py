@@ -34,6 +34,15 @@ def no_tail(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Simulation, "_length_s", lambda run: run.scenario.duration)
 
 
+def test_a_host_with_two_nics_on_its_tor_moves_with_both():
+    told, host = topology_of(Scenario(duration=1, fabric=FABRIC)), "host-0-0-0"
+    told.hosts[host].append("192.0.2.77")
+    tor = next(switch for switch in told.switches if switch.name == "tor-0-0")
+    tor.ports, tor.chips = [*tor.ports, host], []
+    moved = build_fabric(edited(told, (Edit(unlinked=(host, "tor-0-0"), linked=(host, "tor-1-1")),)))
+    assert [moved.names[tor] for tor in moved.nic_switch[np.array(moved.nic_host) == host]] == 2 * ["tor-1-1"]
+
+
 def test_hosts_come_go_and_move_with_no_gap_in_probing_and_no_switch_the_worse_for_it():
     run = simulation(18, THREE_CELLS, churn={"host_every": 2})
     steps = steps_of(run.scenario)
