@@ -12,7 +12,7 @@ from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE
 from hopsight.localizer.coverage.healthy import is_bounded
 from hopsight.plan.rates import BUSY_KEPT_SHARE
-from hopsight.plan.rounds import BOOST, NICS, SEGMENT, SWITCHES, Avoided, Plan, segment
+from hopsight.plan.rounds import BOOST, NICS, RACKS, SEGMENT, SWITCHES, Avoided, Plan, segment
 from hopsight.prober.boosts import Boosts, crossings_of
 from hopsight.topology.graph import BOUNCE, UPPER, ports_of
 
@@ -142,3 +142,17 @@ def test_a_spine_stays_healthy_while_the_baseline_reaches_each_of_its_chips_by_m
     spared = tuple(graph.peer[ports[:of_one_chip]].tolist())
     view = bench.watch.surveyor.report([], [], {}, Avoided(spared=spared), bench.now)
     assert (view.reasons[bench.number["spine-0-0"]] == Reason.watched) == is_healthy
+
+
+def test_racks_that_lost_nothing_get_no_top_up_because_most_others_were_boosted(new_bench):
+    """As with a fault at a border."""
+    bench = new_bench(**BUSY)
+    list(at_lean_pace(bench, 10))
+    racks, classes = range(len(bench.site.fabric.rack_start) * 2 // 3), range(bench.site.classes)
+    shape = {"purpose": BOOST, "marked": False, "large": True}
+    boosts = np.array(
+        [segment(RACKS, rack, 2000, traffic=each, **shape) for rack in racks for each in classes], SEGMENT
+    )
+    bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boosts)), bench.now)
+    list(at_lean_pace(bench, 2))
+    assert not len(bench.watch.dispatcher.orders([], bench.now).streams)

@@ -17,6 +17,9 @@ from hopsight.plan.rounds import BOOST, RACKS, SEGMENT, SWITCHES, segment
 MARGIN = 0.5  # derived: in odds, what one period's probes earn; a test that has just had a loss must do without those
 MOST_SHARE = 0.12  # measured: of the baseline's large probes to racks (journal/top-ups.md)
 LEAST_TELLING = 0.75  # chosen: of a rack's probes, the share whose loss must be told from a slow or silent host
+# Derived: so many tests have had no boost, even with a fault at a border. The median one has, and by its measure all
+# the rest would be topped up just when probes are shortest (journal/full-machine.md).
+UNBOOSTED_SHARE = 0.25
 KINDS = np.array(
     [
         segment(kind, 0, WATCH_RATE, purpose=BOOST, marked=False, large=True, visits=visits)
@@ -47,12 +50,13 @@ class TopUps:
 
     def _choose(self, now: float) -> np.ndarray:
         """By the odds as they will be in a second. The tests nearest to the bar come first, and one that speaks for the
-        promised loss is left to the search. None gets more to spare than the usual ToR has."""
+        promised loss is left to the search. None gets more to spare than the baseline gives."""
         (odds, clean), expiring = (each[:, self._tors] for each in self._bounds.odds()), self._bounds.expiring()
         is_own, expiring = self._site.scope.owned[self._tors], expiring[self._tors]
         odds[0] += np.median(expiring[is_own], axis=0) - expiring
         odds[0, ..., :2] += self._bounds.excused()[self._tors, :, :2]  # a rack's boost is told of before its loss
-        odds, usual = _by_kind(best_of(odds)), -np.median(_by_kind(clean[0, is_own]), axis=(1, 2), keepdims=True)
+        usual = np.quantile(-_by_kind(clean[0, is_own]), UNBOOSTED_SHARE, axis=(1, 2), keepdims=True)
+        odds = _by_kind(best_of(odds))
         spare = (usual - self._bounds.odds_of_a_loss / 2 - HEALTHY_ODDS).clip(MARGIN, self._bounds.odds_of_a_loss)
         ripe = min((now - self._started_at) / WINDOW_S, 1)
         needed = np.minimum(HEALTHY_ODDS * (2 * ripe - 1) + spare, usual - MARGIN / 2) * (usual > HEALTHY_ODDS * ripe)
