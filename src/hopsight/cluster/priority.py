@@ -5,7 +5,7 @@ import threading
 import time
 from pathlib import Path
 
-ANALYZERS_LEAD, NODES_LEAD = 10, 5  # measured: in nice values, over the lab and all else (journal/analyzers-first.md)
+ANALYZERS_LEAD, NODES_LEAD = 10, 5  # measured: in nice values, over all other work (journal/analyzers-first.md)
 SESSION_TURN_S, MOST_TURNS = 0.1, 300  # given: without root, Linux changes one session's nice value in so long
 
 

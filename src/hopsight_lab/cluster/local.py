@@ -13,9 +13,11 @@ import yaml
 from hopsight.api.client import ApiUnavailable, Client
 from hopsight.base.config import load_config
 from hopsight.cluster.holders import SWITCHES_PER_LOCALIZER
+from hopsight.cluster.priority import NODES_LEAD
 from hopsight.cluster.supervisor import Supervisor
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.topology.schema import TopologyFile
+from hopsight_lab.cluster.cores import CoreSharer
 from hopsight_lab.cluster.lockdown import Lockdown
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.cluster.relay import Relay
@@ -125,8 +127,10 @@ class Cluster:
             self.nodes.start(*self.config.stores, *self.config.apis, *self.config.analyzers)
             self.lab.start()
             for pid in self.lab.pids:
-                self.nodes.keep_behind_analyzers(pid)
+                self.nodes.keep_behind_analyzers(pid, NODES_LEAD)
             self.nodes.start()
+            if self.nodes.fills_machine:
+                started.enter_context(CoreSharer(self.nodes, self.lab))
             self._running = started.pop_all()
         return self
 

@@ -28,7 +28,7 @@ from hopsight_lab.network.veths import VethPorts
 from hopsight_lab.network.worker import Turns, fork_worker
 from hopsight_lab.scenario.schema import Event, ProcessFailure, Scenario, parse_event
 
-NICS_PER_WORKER = 26_000  # each counts once, and again for each class; these keep one core about a third busy
+NICS_PER_WORKER = 40_000  # each counts once, and again for each class; these keep one core about two thirds busy
 BUSY_NICS = 10_000  # counted likewise; a prober with more is busy
 SPARE_WORKERS = (
     4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
