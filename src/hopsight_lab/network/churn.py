@@ -32,12 +32,13 @@ class Step(NamedTuple):
 
 
 def steps_of(scenario: Scenario) -> list[Step]:
-    """No switch that an event names is ever removed, or loses a link or a host."""
+    """No switch that an event names, or whose host it names, is ever removed, or loses a link or a host."""
     if not (churn := scenario.topology_churn):
         return []
     told, chance = topology_as_told(scenario), random.Random(f"churn {scenario.seed}")
     named = {value for event in scenario.events for value in vars(event).values() if isinstance(value, str)}
-    free = [switch for switch in told.switches if switch.name not in named]
+    hosts = named.intersection(told.hosts)
+    free = [switch for switch in told.switches if switch.name not in named and hosts.isdisjoint(switch.ports)]
     names = {switch.name for switch in free}
 
     def draw(kind: str) -> Edit:

@@ -43,6 +43,12 @@ def test_a_host_with_two_nics_on_its_tor_moves_with_both():
     assert [moved.names[tor] for tor in moved.nic_switch[np.array(moved.nic_host) == host]] == 2 * ["tor-1-1"]
 
 
+def test_the_lab_leaves_the_rack_of_a_host_that_an_event_names_alone():
+    off = {"at": 0, "kind": "host_off", "host": "host-1-1-2"}
+    fields = {"duration": 100, "fabric": FABRIC, "events": [off], "topology_churn": {"host_every": 1}}
+    assert "host-1-1-" not in str(steps_of(Scenario.model_validate(fields)))
+
+
 def test_hosts_come_go_and_move_with_no_gap_in_probing_and_no_switch_the_worse_for_it():
     run = simulation(18, THREE_CELLS, churn={"host_every": 2})
     steps = steps_of(run.scenario)
