@@ -13,9 +13,11 @@ from hopsight.analyzer.runs import NEARBY
 from hopsight.cluster.messages import (
     DEAD_FLOW,
     DELIVERED,
+    DUE,
     FOR_LARGE,
     HELD,
     LOST,
+    MISSED,
     NEXT_SPARED,
     OVERDUE,
     PROMPT,
@@ -92,6 +94,26 @@ def test_the_rest_of_its_run_tells_random_loss_from_a_policer_and_an_outage(site
     assert traced.evidence.losses[["probes", "together", "arrived", "events"]].tolist() == [
         (len(lost), len(lost), 4, 1)
     ]
+
+
+@pytest.mark.parametrize(("copied", "due", "missed"), [(8, 0, 0), (6, 0, 0), (3, 7 + 7, 5)])
+def test_routed_runs_measure_a_mirror_that_cuts_them_short_and_that_no_loopback_passes(site, copied, due, missed):
+    """They pass it both ways, and each time count from their second copy on."""
+    traced = Traced(site, run=8)
+    for index in range(copied, 8):
+        traced.lose_copy(index, HOME - 1)
+    traced.look()
+    assert (traced.tallies[BORDER, DUE], traced.tallies[BORDER, MISSED]) == (due, missed)
+
+
+def test_a_loss_tells_of_the_later_probes_that_passed_a_mirror_without_a_copy(site):
+    traced = Traced(site)
+    traced.lose(1, INTO_SPINE)
+    for index in (2, 3):
+        traced.lose_copy(index, INTO_LEAF)
+    traced.look()
+    [loss] = traced.evidence.losses
+    assert (loss["due"][INTO_LEAF], loss["missed"][INTO_LEAF]) == (0, 2)
 
 
 @pytest.mark.parametrize(("late", "events"), [(0, 4), (16, 2), (400, 1)])

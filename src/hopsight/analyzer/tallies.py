@@ -28,6 +28,10 @@ from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
 from hopsight.topology.routes import ports_of_hop, way_of_hop
 
+UNLOOPED_S = 1.5  # chosen: three rounds of the census. What loopbacks found of a mirror before that is stale
+LEAST_CUT = 4  # chosen: chance does not take so many copies in a row
+CUT_S = 10.0  # chosen: after a mirror last cut a routed run short, such runs go on measuring it for this long
+
 
 class Tallies(NamedTuple):
     graph: Graph
@@ -35,13 +39,16 @@ class Tallies(NamedTuple):
     classes: int
     counts: np.ndarray  # probes and runs: the tallies, the ports that loopbacks got over, and then the crossings
     touched: np.ndarray  # how many of them are not 0, and which
+    planned_at: np.ndarray  # for each node, when the last probe was sent that was planned to pass it, and did
+    cut_at: np.ndarray  # and the last other run whose first copies came, but not its last
 
     @classmethod
     def of(cls, site: Site) -> "Tallies":
         ports = len(site.graph.peer)
         keys = site.nodes * TALLIES + ports + crossing_key(2 * (ports + site.nodes), 0, 0, site.classes)
         counts, touched = np.zeros((keys, 2), np.float32), np.zeros(keys + 2, np.int32)
-        return cls(site.graph, site.fabric.egress, site.classes, counts, touched)
+        planned_at, cut_at = np.full((2, site.nodes), -np.inf)
+        return cls(site.graph, site.fabric.egress, site.classes, counts, touched, planned_at, cut_at)
 
     def take(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The `crossings`, `looped` and `tallies` of messages.Evidence. All counts are 0 afterwards."""
@@ -102,7 +109,30 @@ def count_links(tallies, trace, prober, reach):
 
 
 @inner
-def tally_copies(tallies, row, trace, seen, passed, sprayed):
+def _needs_routed_probes(tallies, switch, cut, sent_at):
+    """Whether they are to measure its mirror. They cannot show the runs that it misses whole, so loopbacks do better.
+    But where none gets through, a mirror that is overrun would go on reading sound. `cut` is how many copies it
+    missed at the end of this run."""
+    if sent_at < tallies.planned_at[switch] + UNLOOPED_S:
+        return False
+    if cut >= LEAST_CUT:
+        tallies.cut_at[switch] = sent_at
+    return sent_at < tallies.cut_at[switch] + CUT_S
+
+
+@inner
+def _after_first_copy(seen, passed, point):
+    """The copies of a routed run that were due at that point after its first one there, and those that were missed.
+    Only a copy shows that the run took this switch, so up to that one they are no fair sample."""
+    due = missed = has_copied = 0
+    for index in range(len(seen)):
+        is_due, is_copied = has_copied * (passed[index] > point), signed(seen[index]) >> point & 1
+        due, missed, has_copied = due + is_due, missed + is_due * (1 - is_copied), has_copied | is_copied
+    return due, missed
+
+
+@inner
+def tally_copies(tallies, row, trace, seen, passed, sprayed, sent_at):
     """For one run. `passed` has the point up to which each of its probes' copies were due."""
     for point in range(2 * trace["hops"]):
         hop, switch = point >> 1, signed(trace["path"][point >> 1])
@@ -120,12 +150,19 @@ def tally_copies(tallies, row, trace, seen, passed, sprayed):
         tally(tallies, switch, size + VOUCHED, vouched)
         tally(tallies, switch, size + STRAYED, strayed)
         tally(tallies, switch, LOOPED, due * (trace["nic"] < 0 and not point & 1))
-        if is_planned(trace, hop):  # or else the switch would be known only where one of its copies had come
-            tally(tallies, switch, size + DUE, due)
-            tally(tallies, switch, size + MISSED, missed)
-            tally(tallies, switch, size + ENDINGS, int(due > 1))
-            tally(tallies, switch, size + CUT, int(in_a_row > 1))
-            tally(tallies, switch, size + CUT_SHORT, int(due > in_a_row > 1))
+        is_cut_short = due > in_a_row > 1
+        if not is_planned(trace, hop):
+            if not _needs_routed_probes(tallies, switch, in_a_row * is_cut_short, sent_at):
+                continue
+            due, missed = _after_first_copy(seen, passed, point)
+            in_a_row = min(in_a_row, missed)
+        elif due:
+            tallies.planned_at[switch] = max(tallies.planned_at[switch], sent_at)
+        tally(tallies, switch, size + DUE, due)
+        tally(tallies, switch, size + MISSED, missed)
+        tally(tallies, switch, size + ENDINGS, int(due > 1))
+        tally(tallies, switch, size + CUT, int(in_a_row > 1))
+        tally(tallies, switch, size + CUT_SHORT, int(is_cut_short))
 
 
 @inner

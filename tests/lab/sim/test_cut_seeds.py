@@ -15,6 +15,7 @@ CHECK_OF = {
     "dead-chip-reads-healthy": "overdue_never_healthy",
     "eaten-replies": "never_falsely_healthy",
     "last-hop-loss-after-a-stall": "never_falsely_healthy",
+    "lossy-prober-unmeasured-mirrors": "no_false_alerts",
     "shut-link": "no_false_alerts",
 }
 

@@ -1,4 +1,4 @@
-"""Where spines end no IP-in-IP, nothing measures the mirrors around them, and a policed one reads sound."""
+"""Where spines end no IP-in-IP, only routed probes can show that the mirrors around them are policed."""
 
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation

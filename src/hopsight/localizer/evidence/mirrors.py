@@ -235,6 +235,8 @@ def chance_missing(shares, loss, point):
     if loss["due"][point]:  # the rest of its run measures the mirror at that very moment
         share = (loss["missed"][point] + RUN / 2 * shares[LONE_COPY]) / (loss["due"][point] + RUN / 2)
         return min(1.0, COPY_MARGIN * max(share, shares[LONE_COPY]) + 1 / COPIES_KEPT)
+    if loss["missed"][point] > 1 and loss["nic"] >= 0:  # it was not copying just then, whatever loopbacks found before
+        return 1.0
     is_fragile = loss["flags"] & TAIL or (loss["flags"] & SLOW_HOST and not point & 1)
     if is_fragile or (loss["flags"] & SLOW_HOST and point > loss["last"] + 1):  # then a policer alone would do it
         return 1.0
