@@ -155,6 +155,27 @@ def test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds(new_bench, mos
         assert 0.001 / 4 < desk.ledger.latest_alerts()[TOR].loss.estimate < 4 * 0.001
 
 
+def warned(bench) -> Desk:
+    """For a ToR that has lost 0.05% until then."""
+    desk = Desk(bench, most=5000)
+    bench.drops[:] = [bench.drops[0]._replace(rate=rate) for rate in (1e-4, 4e-4)]
+    bench.watch.trials.count_afresh(Trial(bench.number[TOR], Stage.quiet, Aim(DOWN, 0), bench.now), bench.now)
+    while not desk.written():
+        desk.run(0.125)
+    assert desk.written() == [("firing", "warning")]
+    desk._most = 48_000
+    return desk
+
+
+@pytest.mark.parametrize(("rate", "is_told"), [(1e-4, True), (2e-6, False)], ids=["it goes on", "it has ended"])
+def test_so_is_a_warnings_but_only_while_its_loss_goes_on(new_bench, rate: float, is_told: bool) -> None:
+    for seed in range(3):
+        desk = warned(new_bench(searching=True, seed=seed))
+        desk.bench.drops[:] = [desk.bench.drops[0]._replace(rate=rate)]
+        desk.run(8)
+        assert (desk.ledger.latest_alerts()[TOR].loss.estimate < 3e-4) == is_told
+
+
 @pytest.mark.parametrize("lasts_s", [0.5, 2])
 def test_but_the_end_of_its_fault_is_not_told_as_a_lower_rate(new_bench, lasts_s: float) -> None:
     desk = paged(new_bench(searching=True), 24_000)

@@ -1,4 +1,4 @@
-"""A new page's rate, measured again between its fault's latest losses. No new proof is needed for that."""
+"""A new alert's rate, measured again between its fault's latest losses. No new proof is needed for that."""
 
 from dataclasses import dataclass, field
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.base.records import Loss
 from hopsight.localizer.inference.odds import odds_against
-from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, LEAST_EVENTS
+from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, CLEAR_ODDS, LEAST_EVENTS
 
 LEAST_LOSSES = 1.5 * LEAST_EVENTS  # derived: so many seem four times too frequent once in 200
 
@@ -33,9 +33,10 @@ class Recount:
             self.steps.append((lost - self.counted[0], max(probed - self.counted[1], 1.0)))
             self.counted, self.lost_at = (lost, probed), lost_at
 
-    def if_below(self, rate: float) -> Loss | None:
+    def if_below(self, rate: float, is_warning: bool = False) -> Loss | None:
         """It must be so even without the longest step, in which the fault may have paused or ended; and the losses must
-        be beyond background, or they may all be from after its end. No loss is used twice."""
+        be beyond background, or they may all be from after its end. No loss is used twice. A warning's loss may be
+        only five times background, and so few losses cannot prove that again; they need only lean that way."""
         self._drop_steps_before_fall(rate)
         latest = np.reshape(self.steps[::-1], (-1, 2))
         count = max(int(np.searchsorted(latest[:, 0].cumsum(), LEAST_LOSSES - 0.5)) + 1, LEAST_EVENTS)
@@ -44,7 +45,7 @@ class Recount:
         lost, probed = latest[:count].sum(axis=0).tolist()
         lost_then, probed_then = latest[latest[:count, 1].argmax()].tolist()
         is_below = lost < rate * probed and lost - lost_then < rate * (probed - probed_then)
-        is_going_on = odds_against(lost / probed, BACKGROUND, lost) > ALERT_ODDS
+        is_going_on = odds_against(lost / probed, BACKGROUND, lost) > (CLEAR_ODDS if is_warning else ALERT_ODDS)
         if not (is_below and is_going_on):
             return None
         self.steps.clear()
