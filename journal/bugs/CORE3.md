@@ -1,9 +1,23 @@
 # CORE3: A ToR without egress copies that drops nearly everything is not paged
 
-- **State:** open
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** none; `hopsight sweep replay production:9100009`
+- **Test:** `tests/lab/sim/test_nearly_dead.py`
 
-**How it showed.** In that simulated run a ToR with ERSPAN I and no egress copies drops 99% as packets leave. It is paged neither before nor after [the changes for scarce probes](../scarce-probes.md).
+**How it showed.** In `production:9100009` a ToR with ERSPAN I and no egress copies drops 99% as packets leave. It is paged neither before nor after [the changes for scarce probes](../scarce-probes.md).
 
-**Cause.** It is taken for a policer above silent hosts. No fix was tried.
+**Cause.** It is taken for a policer above silent hosts.
+
+It needed none of that day's other trouble. On 18 switches, 95% was paged in 0.7 s and 100% in 8.8 s, but 99% and 99.8% never.
+Runs that were lost whole were set aside as a shut link's or a policer's, so the rate read a fifth of the truth. At that rate no random fault takes 23 probes of 24, and the policer won by the very runs that refute it.
+
+**Fix.** `evidence/nearly_dead.py` counts what no policer does: it spares a probe amid a long run, or the ToR copies a reply and drops it. Where a ToR loses nine loopbacks in ten and does that, no policer and no shut link is a rival.
+Two counts were wrong as well. A run with one reply counted as a whole run that was answered, but as 1/24 of one that died. And such a reply counted as the rack's answering again.
+
+| lost, both ways | paged after, s | with sprayed runs and policed hosts |
+| --- | --- | --- |
+| 97%, 99%, 99.8% | 0.6, 0.6, 0.8 | 0.8, 0.6, 0.5 |
+| 99.95% | 0.6 | 1.2; not in 10 s by the loopbacks alone |
+| 99.99% | 7.1, as a ToR from which nothing leaves | not in 10 s |
+
+One run each.

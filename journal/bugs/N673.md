@@ -2,9 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_twin_leaves.py::test_at_equal_rates_the_pod_has_a_notice_that_stays`; what is left: `tests/lab/sim/test_twin_leaves.py::test_at_unequal_rates_the_worse_is_paged`
+- **Test:** `tests/lab/sim/test_twin_leaves.py::test_at_equal_rates_the_pod_has_a_notice_that_stays`, `tests/lab/sim/test_twin_leaves.py::test_at_unequal_rates_the_worse_is_paged`
 - **Found by:** a tester of the core, on real processes
-- **Known issue:** If all the leaves of a pod lose some percent on their links down, none is alerted, even at rates as unlike as 5% and 2%. The pod gets `ambiguous_loss` notices.
+- **Known issue:** If all the leaves of a pod lose some percent on their links down, at about the same rate, none is alerted: its ToRs could be losing that. The pod gets `ambiguous_loss` notices.
 
 **How it showed.** Both leaves lost 5% as probes left for the ToRs. The pod only read `partial`. At 5% and 2% a notice came and went.
 
@@ -15,10 +15,17 @@ Only the notice changes, and no probe. In the simulator it came 4 s after the lo
 
 **Cost.** The notice outlasts its loss by up to 5 s.
 
-**What is left.** At 5% and 2% the worse leaf's margin was between -8 and 1, where it needs 8. One cause that is alike on all the ToRs costs less than two faults, and the 40 losses that a
+**At unequal rates.** At 5% and 2% the worse leaf's margin was between -8 and 1, where it needs 8. One cause that is alike on all the ToRs costs less than two faults, and the 40 losses that a
 loud fault's weighing counts do not make that up. Counting more would also magnify the errors in the links' counts, and could page a sound leaf above lossy ToRs.
 
 **An attempt that failed.** To count up to 160 losses where the only other cause is one alike on the whole layer, and the leaves' mirrors are sound. On one seed both leaves were paged, after 7.6 and 8.1 s;
 on the other neither was, in 8 s. No leaf was paged in two runs with lossy ToRs. That was too little gain for the risk, and it was not kept.
 
 **The notice at equal rates** came from trials that keep beginning again, and on other draws it took 12 s. The pod's own measure of its loss now gives it, from a quarter of the share at which such losses stop counting as proof: after 4 s in that run.
+
+**Fix at unequal rates.** One cause in all the ToRs would take as many of the same routed probes from every leaf. A leaf that loses a third more than another, by four standard deviations and on more than one link, is weighed without the ToRs as rivals (`inference/worse_leaf.py`).
+At 5% and 2% both leaves are paged after 4.2 s, and after 3.1 s in a pod of five ToRs.
+
+**The first version paged sound leaves,** in two of seven runs with lossy ToRs: one leaf had been off, or its mirror had, so it had fewer losses in the last 5 s. The count is now only of an unbroken time in which all carried as many probes, and their mirrors worked.
+
+**What is left.** At equal rates the ToRs would give the same packets, and the pod has only its notice. At 20% and 8% the first version paged only the worse leaf.

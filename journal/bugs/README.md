@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (54)
+## Open, or partly fixed (50)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -15,8 +15,6 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late (partly fixed) | late or missed | none yet |
 | [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | none yet |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
-| [CORE2](CORE2.md) | A black hole for replies at a ToR without IP-in-IP is not paged | late or missed | `lab/sim/test_hard_to_place.py` |
-| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged | late or missed | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
@@ -42,7 +40,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N516](N516.md) | Without root, an analyzer's UDP capture overflows in a burst or a pause (partly fixed) | late or missed | `wire/test_spool.py` |
 | [N517](N517.md) | While just two analyzers are cut off from each other, sound switches read `partial` | other | `lab/sim/test_stutters.py` |
 | [N527](N527.md) | A top switch that eats probes is not paged beside a prober that loses more | late or missed | `lab/sim/test_side_by_side.py` |
-| [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted | late or missed | `lab/sim/test_side_by_side.py` |
+| [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted (partly fixed) | late or missed | `lab/sim/test_side_by_side.py` |
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
 | [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `api/notify/test_slow_peer.py` |
@@ -54,14 +52,13 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | see its file |
-| [TRU13](TRU13.md) | Sound switches are paged for a prober's own loss, where mirrors cannot be measured | wrong answer | `lab/sim/test_unmeasured_mirrors.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (633)
+## Fixed (638)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -142,6 +139,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `cluster/test_following.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |
+| [CORE2](CORE2.md) | A black hole for replies at a ToR without IP-in-IP is not paged | late or missed | `lab/sim/test_hard_to_place.py` |
+| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged | late or missed | `lab/sim/test_nearly_dead.py` |
 | [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details.py` |
 | [I1](I1.md) | A dead ToR in a fabric of two levels is never alerted | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I2](I2.md) | Replies that the only live prober drops page for sound top switches | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
@@ -656,6 +655,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [TRU10](TRU10.md) | A localizer that takes over gives a `last_hop_loss` notice for a fault long past | wrong answer | `localizer/test_notices.py` |
 | [TRU11](TRU11.md) | Below a dead switch, a sound host's port gets a `last_hop_loss` notice | wrong answer | `localizer/test_notices.py` |
 | [TRU12](TRU12.md) | Silent hosts are called off while their ToR's copies come late | wrong answer | `localizer/test_notices.py` |
+| [TRU13](TRU13.md) | Sound switches are paged for a prober's own loss, where mirrors cannot be measured | wrong answer | `lab/sim/test_unmeasured_mirrors.py`, `lab/sim/test_cut_seeds.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |

@@ -80,3 +80,9 @@ def test_a_black_hole_for_replies_is_paged_at_a_tor_that_ends_no_ip_in_ip() -> N
     hole = {"kind": "blackhole", "switch": "tor-0-1", "direction": "up", "rate": 0.05, "within": 5}
     [(_, seconds)] = times_to_alert(run([NO_DECAP | {"switch": "tor-0-1"}, hole], 6))
     assert seconds < 5
+
+
+def test_but_that_tor_is_not_paged_for_one_at_the_far_end_of_an_uplink() -> None:
+    hole = {"kind": "blackhole", "switch": "leaf-0-1", "peer": "tor-0-1", "direction": "up", "eats_mirror": True}
+    record = run([NO_DECAP | {"switch": "tor-0-1"}, hole | {"rate": 0.1}], 5)
+    assert all("leaf-0-1" in (alert.switch, alert.peer) for alert in record.claims)

@@ -36,3 +36,8 @@ def test_its_neighbours_are_not_named_for_what_it_loses(unlisted: str, fault: di
 def test_one_that_loses_replies_itself_is(monkeypatch: pytest.MonkeyPatch) -> None:
     fault = {"kind": "loss", "switch": "tor-1-1", "rate": 0.01, "direction": "up"}
     assert named("leaf-1-1", fault, monkeypatch) == {"tor-1-1"}
+
+
+def test_nor_are_its_tors_for_a_black_hole_that_lets_most_replies_by(monkeypatch: pytest.MonkeyPatch) -> None:
+    hole = {"kind": "blackhole", "switch": "leaf-1-1", "rate": 0.2, "direction": "up"}
+    assert not named("leaf-1-1", hole, monkeypatch)

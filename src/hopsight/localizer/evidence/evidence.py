@@ -16,6 +16,7 @@ from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, weight_of
 from hopsight.localizer.evidence.members import Members
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
+from hopsight.localizer.evidence.nearly_dead import NearlyDead
 from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY, add_crossings, build_places
 from hopsight.localizer.evidence.pods import Pods
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
@@ -48,7 +49,7 @@ class Evidence:
         self.unweighed = LossLog(ROWS_KEPT // 32)  # marked losses that may lie far beyond their last copies
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
-        self.can_loop = np.ones(site.nodes, bool)  # whether loopbacks can get to each node and back
+        self.can_loop = self.known.can_loop
         self._ways_home = WaysHome(site.graph)
         self.dying = np.zeros(site.fabric.levels)  # for each level, the share of routed probes that dead switches take
         self.unreachable: list[int] = []  # switches whose links from above are all shut
@@ -59,6 +60,7 @@ class Evidence:
         self.is_missed = np.zeros(site.nodes, bool)
         self._short_since = np.full(site.nodes, -np.inf)  # each ToR's first such probe since its last copy
         self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
+        self._nearly_dead = NearlyDead(site, self.mirrors, self.known.is_nearly_dead, now)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.members = Members(site, self.places, self.mirrors.in_view, self.links.ancestors)
@@ -88,11 +90,12 @@ class Evidence:
             then = self.mirrors.shares_when(sent_at, sent_by, nodes)
             since = self.mirrors.shares_with_gaps(sent_at, nodes)  # a slow host's reply may have passed at any time
             rows = observe(site.graph, site.fabric.egress, since, then, losses, now, sent_by)
-        self.links.note_racks(look.tallies, sent_at)
+        self.links.note_racks(look.tallies, rows, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         self.pods.add(rows, look.tallies, came_up, midway, now)
         if len(rows):
             self.policers.add(rows)
+            self._nearly_dead.add(rows)
             self.unplaced.allow_for(rows, now)
             explain(self.known, rows)
             self.flows.add(rows)
@@ -263,6 +266,7 @@ class Evidence:
         self.twins.review(now)
         self.links.retry(self.twins.not_off, now)
         self.pods.review(self.can_loop, now)
+        self._nearly_dead.review(now)
         self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
         self.avoided_at[[*self.links.avoided(), *self.twins.nodes()]] = now
         self.lifeless = self._find_lifeless()
@@ -271,10 +275,11 @@ class Evidence:
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)
         self.policers.review(now)
+        self.policers.rule_out(self.known.is_nearly_dead)
         self.can_loop[:] = self.policers.limits[LOOPBACKS] > TEST_RATE
         self.can_loop[self.unreachable + self.refusing] = False
         if not self.can_loop[: self.site.fabric.first_tor].all():
-            self.can_loop = self._ways_home.left(np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))
+            self.can_loop[:] = self._ways_home.left(np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))
         self.is_missed = self._has_vanished & ~self.can_loop & (self._has_stayed_away(now) | self._answer_by_partner())
         self.starved.review(now)
         self.gaps.review(self.can_loop, now)

@@ -37,12 +37,15 @@ class Known(Bundle):
     beside: np.ndarray  # for each node and side, the mean rate of its neighbours' faults
     missing: np.ndarray  # `Mirrors.shares`
     is_bypassed: np.ndarray  # as in `Links`
+    is_nearly_dead: np.ndarray  # for each node: see nearly_dead.py
+    can_loop: np.ndarray  # for each node: whether loopbacks can get to it and back
 
     @classmethod
     def of(cls, site: Site, places: Places, links: Links, missing: np.ndarray) -> "Known":
         faults, beside = np.zeros(site.nodes, FAULT), np.zeros((site.nodes, 2))
         others = np.zeros((site.nodes, MOST_OTHERS), FAULT)
-        return cls(places, links.table, faults, others, beside, missing, links.is_bypassed)
+        is_nearly_dead, can_loop = np.zeros(site.nodes, bool), np.ones(site.nodes, bool)
+        return cls(places, links.table, faults, others, beside, missing, links.is_bypassed, is_nearly_dead, can_loop)
 
     def set(self, node: int, fault: np.void | None, others: Sequence[np.void] = ()) -> None:
         self.others[node] = np.zeros((), FAULT)

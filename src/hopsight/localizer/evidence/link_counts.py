@@ -170,6 +170,13 @@ def sum_up_beside(places, links, ancestors, lost, faults, ports, now):
     return found
 
 
+@inner
+def is_swallowed(loss):
+    """The only reply to its run, and last copied as it came into its ToR."""
+    is_lone = (loss["flags"] == 0) & (loss["runs"] < loss["probes"])
+    return is_lone & (loss["nic"] >= 0) & (loss["last"] == 2 * loss["outward_hops"])
+
+
 @hot
 def note_racks(tallies, replied_at, reached_at, reached_since, routed_at, sent_at):
     for tally in tallies:
@@ -269,7 +276,10 @@ def _note_dying(graph, links, ancestors, egress, missing, row):
         has_stayed = not last and egress[node] == EGRESS_ALL and missing[node, 0, LONE_COPY] < LOSSY_MIRROR
         if has_stayed or graph.level[tor] > 1:
             return
-    unseen = _chance_unseen(graph, links, ancestors, missing, row)
+    loss, unseen = row["loss"], _chance_unseen(graph, links, ancestors, missing, row)
+    # A run counts as replied to if any of it was. So it has died if all its replies have, however few those were.
+    is_all = loss["last"] >= 2 * loss["outward_hops"] and not loss["flags"] & (SCATTERED | TAIL)
+    runs = loss["probes"] / loss["together"] if is_all else loss["runs"]
     for turn in range(2):
         for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side] + width(graph, node, side)):
             link = links[port]
@@ -282,9 +292,9 @@ def _note_dying(graph, links, ancestors, egress, missing, row):
             if not turn and rank <= best:
                 choices, best = 1 + choices * (rank == best), rank
             elif turn and rank == best:
-                link["dying"] += row["loss"]["runs"] / choices
-                link["unseen"] += row["loss"]["runs"] / choices * unseen
-                link["beyond"] += row["loss"]["runs"] / choices * (is_unlike and last == 1)
+                link["dying"] += runs / choices
+                link["unseen"] += runs / choices * unseen
+                link["beyond"] += runs / choices * (is_unlike and last == 1)
 
 
 @hot

@@ -18,6 +18,7 @@ from hopsight.localizer.evidence.link_counts import (
     State,
     cannot_copy_large,
     find_cut_off,
+    is_swallowed,
     note_deaths,
     note_eaten,
     note_lost,
@@ -78,8 +79,13 @@ class Links:
         self._inherited: set[int] = set()  # the links to them that have been taken for shut
         self._retried_until: dict[int, float] = {}  # of those, the ones that may yet show that they came back dead
 
-    def note_racks(self, tallies: np.ndarray, sent_at: float) -> None:
+    def note_racks(self, tallies: np.ndarray, rows: np.ndarray, sent_at: float) -> None:
+        """A stray reply that its ToR swallows does not show that the rack's replies go on."""
+        losses = rows["loss"][is_swallowed.py_func(rows["loss"])] if len(self.troubled) and len(rows) else ()
+        before = {(tor := loss["path"][loss["outward_hops"]]): self._replied_at[tor] for loss in losses}
         note_racks(tallies, self._replied_at, self.reached_at, self._reached_since, self._routed_at, sent_at)
+        for tor, replied_at in before.items():
+            self._replied_at[tor] = replied_at
 
     def has_replied(self, copied_at: np.ndarray) -> np.ndarray:
         """For each node: whether its hosts answered until about its last copy. It is so for one that has no hosts.

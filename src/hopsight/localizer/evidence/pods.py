@@ -29,15 +29,17 @@ from hopsight.cluster.messages import (
 )
 from hopsight.localizer.evidence.known import ANY, Known
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, is_placed
-from hopsight.localizer.evidence.mirrors import Mirrors
+from hopsight.localizer.evidence.mirrors import ANY_COPY, Mirrors
 from hopsight.localizer.evidence.places import ENTERING, PROBES, WAY
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     LARGE_SHARE,
     LEAST_EVENTS,
+    LOSSY_MIRROR,
     LOUD,
     QUIET_S,
     RECENT_S,
+    SIGMAS,
     SILENT_S,
     TINY_SHARE,
     WIDE_MARGIN,
@@ -91,6 +93,8 @@ class Traffic:
     outages: list[Outage] = field(default_factory=list)
     heavy: Outage | None = None  # the last time that all its ToRs lost much of it
     crossed: np.ndarray | float = 0.0  # fading: the routed probes that came down to each ToR, and then to each leaf
+    comparable_since: float = -math.inf  # see `Pods._compare_leaves`
+    compared_at: float = -math.inf
 
 
 class Pods:
@@ -109,6 +113,7 @@ class Pods:
         self._has = np.array([kind.has(self._cells) for kind in self._kinds])
         self._traffic = defaultdict[tuple[int, Kind], Traffic](Traffic)  # where probes have lately been lost
         self._watched = np.zeros(0, np.int64)  # in order: the pods where they were lost on their way to several ToRs
+        self.worse_leaves: list[int] = []  # of pods whose ToRs all lose much: those that lose more than another leaf
 
     def add(self, rows: np.ndarray, tallies: np.ndarray, before: np.ndarray, at: float, now: float) -> None:
         """Takes in one look. `before` is what `came_up` gave before the look's crossings were counted."""
@@ -133,7 +138,7 @@ class Pods:
 
     def review(self, can_loop: np.ndarray, now: float) -> None:
         seconds, self._reviewed_at = min(now - self._reviewed_at, RECENT_S), now
-        watched = {*self._watched.tolist()}
+        watched, self.worse_leaves = {*self._watched.tolist()}, []
         for (pod, kind), traffic in [*self._traffic.items()]:
             if pod not in watched:  # then nothing says what passed beside them
                 traffic.passes = sorted({stop.at for stop in traffic.stops})
@@ -209,6 +214,23 @@ class Pods:
             traffic.heavy = Outage(
                 last.since if last else float(at.max()), float(at.max()), sorted(sound), voids_losses
             )
+            self._compare_leaves(self._leaves[pod], rates[len(tors) :], traffic, stops, seconds, now)
+
+    def _compare_leaves(
+        self, leaves: np.ndarray, rates: np.ndarray, traffic: Traffic, stops: list[Stop], seconds: float, now: float
+    ) -> None:
+        """Only by the losses of an unbroken time in which each carried as many probes, and its mirror worked."""
+        is_copied = self._mirrors.shares[leaves, :, ANY_COPY].max() < LOSSY_MIRROR
+        if not is_copied or rates.min() < LARGE_SHARE * rates.max():
+            return
+        if now - traffic.compared_at > 1.5 * seconds:
+            traffic.comparable_since = now
+        traffic.compared_at = now
+        if stops := [stop for stop in stops if stop.at > traffic.comparable_since]:
+            lost = np.bincount([it.leaf for it in stops], [it.probes for it in stops], self._site.nodes)[leaves]
+            best = int(lost.argmin())
+            for leaf, rate in zip(leaves.tolist(), rates.tolist(), strict=True):
+                self.worse_leaves += [leaf] * _loses_more(stops, leaf, int(leaves[best]), max(rate / rates[best], 1))
 
     def _routed_down(self, nodes: np.ndarray, kind: Kind, now: float) -> np.ndarray:
         """A second, through each."""
@@ -237,6 +259,17 @@ class Pods:
         the rest of the wider kind may not have been probed."""
         found = [(kind, traffic) for (_, kind), traffic in self._traffic.items() if traffic.outages or traffic.heavy]
         return sorted(found, key=lambda it: -len(it[1].stops) - WIDE_MARGIN * (it[0].is_large + (it[0].traffic != ANY)))
+
+
+def _loses_more(stops: list[Stop], leaf: int, other: int, times_the_probes: float) -> bool:
+    """Beyond chance and beyond what their mirrors may differ by, and not only on its link to one ToR."""
+    weights = {leaf: 1.0, other: -times_the_probes / (1 - LOSSY_MIRROR)}
+    tors = np.unique([stop.tor for stop in stops], return_inverse=True)[1]
+    terms = np.array([stop.probes * weights.get(stop.leaf, 0) for stop in stops])
+    excess, variance = np.bincount(tors, terms), np.bincount(tors, terms**2)
+    is_rest = np.arange(len(excess)) != excess.argmax()
+    is_on_others = excess[is_rest].sum() > SIGMAS / 2 * math.sqrt(variance[is_rest].sum())
+    return bool(is_on_others and excess.sum() > SIGMAS * math.sqrt(variance.sum()))
 
 
 @kernel

@@ -116,6 +116,10 @@ class Policers:
         if is_least and self.policed_at[LOOPBACKS, switch] < min(ended_by, now - RECENT_S):
             self.limits[LOOPBACKS, switch] = np.inf
 
+    def rule_out(self, is_so: np.ndarray) -> None:
+        """For each node: what takes its loopbacks has been shown to be no policer."""
+        self.limits[LOOPBACKS, is_so], self.dropping_at[LOOPBACKS, is_so] = np.inf, -np.inf
+
     def review(self, now: float) -> None:
         """It clears the mirrors' tallies that it reads."""
         seconds, self._reviewed_at, lost, tallies = now - self._reviewed_at, now, self._lost, self._mirrors.tallies

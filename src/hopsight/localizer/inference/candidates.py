@@ -9,7 +9,8 @@ from hopsight.cluster.messages import CORRUPTED, PINNED
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
-from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_PORT, ENTERING, LEAVING, Places
+from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_PORT, ENTERING, LEAVING, SIDE, Places
+from hopsight.localizer.inference.even_uplinks import is_on_every_uplink
 from hopsight.localizer.inference.fit import best_fault, probed_at_port, probed_by
 from hopsight.localizer.inference.last_uplink import (
     are_out_of_use,
@@ -94,6 +95,10 @@ def best_weighing(
         return weighing
     if weighing.rival != NONE and known.places.graph.level[weighing.rival] < 0 and weighing.fault["events"] > ENOUGH:
         found = weigh(known, weighing.fault, short_of_probers(known, rows), work)
+        if found and found.margin > RIVAL_ODDS:
+            return found
+    if is_on_every_uplink(known, weighing):
+        found = weigh(known, weighing.fault, rows, work, known.places.first[node] + SIDE + 2 * LEAVING + UPPER)
         if found and found.margin > RIVAL_ODDS:
             return found
     if part := _telling_part(known, first):

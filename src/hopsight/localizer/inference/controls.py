@@ -42,10 +42,10 @@ def _may_be_dead(known, port):
 
 
 @kernel
-def is_side_clear(known, shares, fault, hop, events, logged, since):
+def is_side_clear(known, shares, fault, hop, events, logged, since, is_even):
     """For `events` routed losses whose last copy is from that hop, and whose next hop no copy showed. Loopbacks must be
-    crossing every link that they could have taken; and they must be more than missing copies would make of the losses
-    that happen further on, or than several switches beside it lose in the same way."""
+    crossing every link that they could have taken, unless the loss `is_even` over those; and they must be more than
+    missing copies would make of the losses further on, or than several switches beside it lose in the same way."""
     places, node, side, echoes, lost = known.places, signed(hop["node"]), signed(hop["way"]) & 1, 0.0, 0.0
     first, links, cell = places.graph.sides[2 * node + side], width(places.graph, node, side), hop["cell"] | PINNED
     by_known, least, unit = known.beside[node, side], np.inf, unit_of(fault["pattern"], True)
@@ -96,12 +96,8 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
             )
     echoes += (alike.sum() - alike.max()) / 2
     expected = least * links * fault["rate"]
-    return (
-        expected > LEAST_EVENTS + WIDE_MARGIN * lost
-        and lost < events / WIDE_MARGIN + 1
-        and events > WIDE_MARGIN * echoes
-        and fault["rate"] > WIDE_MARGIN * by_known
-    )
+    are_links_clear = is_even or (expected > LEAST_EVENTS + WIDE_MARGIN * lost and lost < events / WIDE_MARGIN + 1)
+    return are_links_clear and events > WIDE_MARGIN * echoes and fault["rate"] > WIDE_MARGIN * by_known
 
 
 @kernel

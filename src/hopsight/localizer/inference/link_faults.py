@@ -23,10 +23,10 @@ def _dead_ports(evidence: Evidence, node: int) -> list[int]:
 
 def is_on_dead_links(evidence: Evidence, weighing: Weighing) -> bool:
     """No policer and no shut link took those. But a dead neighbour says nothing of what is lost on the other links."""
-    rows = weighing.rows
+    rows, node = weighing.rows, int(weighing.fault["node"])
     looped = rows["loss"]["events"] * (weighing.shares > SURE) * (rows["loss"]["nic"] < 0)
     is_most = 2 * looped @ rows["is_on_dead_link"] >= looped.sum()
-    return bool(is_most and _dead_ports(evidence, int(weighing.fault["node"])))
+    return bool(is_most and (evidence.known.is_nearly_dead[node] or _dead_ports(evidence, node)))
 
 
 def widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:

@@ -10,6 +10,7 @@ from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.controls import is_far_end_clear, is_link_clear, is_side_clear, lost_at_hosts
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
+from hopsight.localizer.inference.even_uplinks import is_on_every_uplink
 from hopsight.localizer.inference.last_uplink import (
     last_uplink,
     loses_alike_at_hosts,
@@ -105,7 +106,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
         shares = evidence.mirrors.shares_with_gaps(
             since - RECENT_S, peers[known.beside[peers, side] > LOUD / WIDE_MARGIN]
         )
-        is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since)
+        is_even = side == UPPER and is_on_every_uplink(known, weighing)
+        is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since, is_even)
         # Loopbacks that have only just begun to pass a neighbour do not clear it of what was lost before.
         far_ports = evidence.site.graph.far_port[ports_of(evidence.site.graph, int(hop["node"]), side)]
         links = evidence.links.table[far_ports[far_ports != NONE]]

@@ -149,10 +149,10 @@ def _pick(known, node, rows, overrun_at):
             continue
         if (last["node"] == node and _may_have_gone_to_dead(known, row)) or _may_be_policed(row, overrun_at):
             continue
-        row["is_deniable"] = may_be_shut_out(known.links, row)
-        row["is_on_dead_link"] = (
-            loss["nic"] < 0 and known.links[last["ports"][LEAVING]]["state"] == State.dead and not row["is_deniable"]
-        )
+        is_nearly_dead = known.is_nearly_dead[last["node"]]
+        row["is_deniable"] = not is_nearly_dead and may_be_shut_out(known.links, row)
+        is_dead = is_nearly_dead or known.links[last["ports"][LEAVING]]["state"] == State.dead
+        row["is_on_dead_link"] = loss["nic"] < 0 and is_dead and not row["is_deniable"]
         if not row["is_deniable"] or worst_link(known.links, row):
             kind = (loss["flags"] & ~SCATTERED) * 8 + (loss["last"] & 1) * 4 + (loss["limit"] < 2 * loss["hops"]) * 2
             ahead = row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"]

@@ -8,10 +8,10 @@ from hopsight.cluster.messages import PINNED, SCATTERED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, has_many_left
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.places import PROBES, WAY
+from hopsight.localizer.evidence.places import LEAVING, PROBES, RUNS, WAY
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import LOSSY_MIRROR, LOUD, RECENT_S, SILENT_S, WIDE_MARGIN
-from hopsight.topology.graph import LOWER, is_above, ports_of
+from hopsight.localizer.tuning import ENOUGH, LOSSY_MIRROR, LOUD, RECENT_S, SILENT_S, WIDE_MARGIN
+from hopsight.topology.graph import LOWER, UP, UPPER, is_above, ports_of
 
 
 def may_have_gone_elsewhere(evidence: Evidence, rows: np.ndarray, hop: np.void, rate: float, now: float) -> bool:
@@ -56,4 +56,17 @@ def _do_all_lose_alike(evidence: Evidence, hop: np.void, nodes: np.ndarray, now:
     probed = RECENT_S * places.rates(places.first[nodes] + WAY + hop["way"], now)[:, is_routed, PROBES].sum(axis=1)
     shares, is_own = lost / probed.clip(1), nodes == hop["node"]
     is_told = ~is_own & (probed * shares[is_own].sum() > 1)
-    return bool(is_told.any() and (WIDE_MARGIN**2 * shares[is_told] > shares[is_own].sum()).all())
+    if not (is_told.any() and (WIDE_MARGIN**2 * shares[is_told] > shares[is_own].sum()).all()):
+        return False
+    is_tor = hop["node"] >= evidence.site.fabric.first_tor
+    return not (is_tor and any(_keeps_to_listed_links(evidence, tor, now) for tor in nodes[is_told | is_own].tolist()))
+
+
+def _keeps_to_listed_links(evidence: Evidence, tor: int, now: float) -> bool:
+    """One more leaf would get its share of that ToR's replies, whether it then lost them or not. So there is none if
+    all but half of such a share are seen at the listed ones."""
+    places, ports = evidence.places, ports_of(evidence.site.graph, tor, UPPER)
+    is_routed = np.arange(places.total.shape[1]) & PINNED == 0
+    rates = places.rates(np.append(places.first[tor] + WAY + UP, places.of_port[ports, 0] + LEAVING), now)
+    every, *listed = RECENT_S * rates[:, is_routed, RUNS].sum(axis=1)
+    return bool(len(ports) > 1 and every - sum(listed) + ENOUGH < every / (len(ports) + 1) / 2)

@@ -12,6 +12,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.evidence.places import ALL, BY_ALL, PROBES
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
+from hopsight.localizer.inference.even_uplinks import needs_count_by_uplink
 from hopsight.localizer.inference.fit import probed_at_port, probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.odds import odds_against
@@ -105,9 +106,13 @@ def has_stopped(evidence: Evidence, trial: Trial) -> bool:
 
 
 def has_enough(evidence: Evidence, trial: Trial, now: float) -> bool:
-    """More losses would add nothing, and the first may date from before a neighbour's fault was known."""
+    """More losses would add nothing, and the first may date from before a neighbour's fault was known. But a count
+    by uplink takes many hundreds."""
     is_full = evidence.news[trial.node] > 2 * ENOUGH and now - trial.began_at > 2
-    return bool(is_full and trial.lead is not None and trial.lead["events"] > ENOUGH)
+    if not is_full or trial.lead is None or trial.lead["events"] <= ENOUGH:
+        return False
+    is_thin = trial.lead["events"] * trial.lead["rate"] < 2 * ENOUGH  # that count's odds are about half of this
+    return not (trial.fault is None and is_thin and needs_count_by_uplink(evidence.known, trial.lead))
 
 
 def telling_probes(evidence: Evidence, trial: Trial, fault: np.void) -> np.void:

@@ -28,6 +28,7 @@ from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
+from hopsight.localizer.inference.worse_leaf import weigh_as_worse_leaf
 from hopsight.localizer.search.doubt import is_explained
 from hopsight.localizer.search.leads import (
     aim_at,
@@ -342,7 +343,8 @@ class Trials(dict[int, Trial]):
             for link in trial.links.values():
                 if not link.has_changed and node not in evidence.lifeless:
                     rows = rows_elsewhere(evidence.places, link.fault, rows)
-            weighing = weigh_as_dead(evidence, node, rows, work) or self._fault_or_congestion(trial, rows, work)
+            weighing = weigh_as_dead(evidence, node, rows, work) or weigh_as_worse_leaf(evidence, node, rows, work)
+            weighing = weighing or self._fault_or_congestion(trial, rows, work)
             if not weighing or weighing.margin <= 0:
                 break
         if weighing and self._shows_policer(weighing):

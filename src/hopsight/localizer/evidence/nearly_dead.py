@@ -1,0 +1,60 @@
+"""ToRs that drop nearly all that they should pass on.
+
+Next to no host answers and next to no loopback returns, as with silent hosts below an overrun policer of IP-in-IP. The
+few loopbacks that do return tell the two apart: a policer spares the first probes of a run, and a fault spares any.
+So do the few replies: the ToR copies each as it comes from its host, and no policer would then drop it.
+"""
+
+import math
+
+import numpy as np
+
+from hopsight.base.jit import hot
+from hopsight.cluster.messages import CORRUPTED, LOOPED, REPLIED, SCATTERED, TAIL, UNMARKED
+from hopsight.localizer.evidence.link_counts import is_swallowed
+from hopsight.localizer.evidence.mirrors import Mirrors
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LEAST_EVENTS, RECENT_S, SURE, WIDE_MARGIN
+from hopsight.plan.rounds import RUN
+from hopsight.plan.site import Site
+
+SPARED_FIRST, SPARED_OTHER = range(2)
+
+
+class NearlyDead:
+    def __init__(self, site: Site, mirrors: Mirrors, is_so: np.ndarray, now: float) -> None:
+        """It keeps `is_so` up to date, for each node."""
+        self._mirrors, self._is_so, self._reviewed_at = mirrors, is_so, now
+        self._tors = slice(site.fabric.first_tor, len(site.fabric))
+        self._lost = np.zeros(site.nodes)  # loopbacks that were last copied there, fading as those that passed do
+        self._runs = np.zeros((site.nodes, 2))  # fading: long runs of which it spared a probe or two, by which ones
+        self._swallowed = np.zeros(site.nodes)  # since the last review: see `is_swallowed`
+        self._excess = np.zeros(site.nodes)[self._tors]  # a cumulative sum of those, less the other runs with a reply
+
+    def add(self, rows: np.ndarray) -> None:
+        _count(rows, self._lost, self._runs, self._swallowed)
+
+    def review(self, now: float) -> None:
+        """Call it before `Links.review`, which clears the count of replies."""
+        seconds, self._reviewed_at, tors = now - self._reviewed_at, now, self._tors
+        lost, passed, (first, other) = self._lost[tors], self._mirrors.tallies[tors, LOOPED], self._runs[tors].T
+        is_no_policer = other > WIDE_MARGIN * first + np.where(self._is_so[tors], 1, LEAST_EVENTS)
+        excess = self._excess + 2 * self._swallowed[tors] - self._mirrors.tallies[tors, REPLIED]
+        self._excess, self._swallowed[:] = excess.clip(0, ENOUGH), 0
+        is_no_policer |= self._excess >= LEAST_EVENTS
+        self._is_so[tors] = is_no_policer & (lost > SURE * (lost + passed) + 1)
+        self._lost *= math.exp(-seconds / RECENT_S)
+        self._runs *= math.exp(-seconds / ACTIVE_S)
+
+
+@hot
+def _count(rows, lost, runs, swallowed):
+    for row in rows:
+        loss, node = row["loss"], row["path"][row["seen_at"]]["node"]
+        swallowed[node] += loss["probes"] * is_swallowed(loss)
+        if loss["nic"] >= 0 or loss["flags"] & (UNMARKED | CORRUPTED):
+            continue
+        lost[node] += loss["probes"]
+        if loss["arrived"] > RUN / 2:
+            runs[node, SPARED_FIRST] += loss["probes"] / loss["together"] * (loss["flags"] & TAIL != 0)
+            if loss["flags"] & SCATTERED and loss["together"] > SURE * loss["arrived"]:
+                runs[node, SPARED_OTHER] += loss["probes"] / loss["together"]

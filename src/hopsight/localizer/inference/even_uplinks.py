@@ -1,0 +1,52 @@
+"""A control for replies that a ToR loses in whole runs, where no loopback can test its uplinks.
+
+No copy shows which uplink such a run was to take. But routing spreads the runs evenly, so a link or a leaf that took
+them all would be short of that many among those that got through.
+"""
+
+import numpy as np
+
+from hopsight.cluster.messages import PINNED
+from hopsight.localizer.evidence.known import Known, is_hit
+from hopsight.localizer.evidence.losses import SHOWN
+from hopsight.localizer.evidence.places import BY_CHIP, LEAVING, RUNS, WAY
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import ENOUGH, RIVAL_ODDS
+from hopsight.topology.graph import NONE, UP, UPPER, first_tor_of, ports_of
+
+
+def needs_count_by_uplink(known: Known, fault: np.void) -> bool:
+    """Whether it may be such a fault. A bundle may get more than its share, and a dead member make up for that."""
+    graph, node = known.places.graph, int(fault["node"])
+    is_like = fault["mode"] == SHOWN and fault["pattern"] in (OUTAGE, FLOWS) and fault["slot"] < BY_CHIP
+    if not is_like or len(ports := ports_of(graph, node, UPPER)) < 2 or known.places.is_bundle[ports].any():
+        return False
+    return not known.can_loop[[node, *graph.peer[ports]]].all() and node >= first_tor_of(graph)
+
+
+def is_on_every_uplink(known: Known, weighing: Weighing) -> bool:
+    """Or at least not on any one alone."""
+    fault, rows, places, node = weighing.fault, weighing.rows, known.places, int(weighing.fault["node"])
+    if not needs_count_by_uplink(known, fault):
+        return False
+    every, losses, ports = np.arange(len(rows)), rows["loss"], ports_of(places.graph, node, UPPER)
+    is_lost = (losses["nic"] >= 0) & (rows["seen_at"] == losses["outward_hops"] + 1)
+    is_lost &= (rows["path"]["node"][every, rows["seen_at"] + 1] == NONE) & (losses["together"] == losses["arrived"])
+    if losses["events"] @ is_lost < ENOUGH:
+        return False
+    cells = [cell for cell in range(places.total.shape[1]) if is_hit.py_func(fault, cell) and not cell & PINNED]
+    passed = places.total[places.of_port[ports, 0] + LEAVING][:, cells, RUNS].sum(axis=1)
+    lost = float(losses["runs"] @ is_lost)
+    # Runs that got through with no leaf's copy may all have taken the other links, and hide that much of the gap.
+    unseen = places.total[places.first[node] + WAY + UP, cells, RUNS].sum() - passed.sum() - lost
+    return odds_of_even_loss(passed, lost - max(unseen, 0)) > RIVAL_ODDS
+
+
+def odds_of_even_loss(passed: np.ndarray, lost: float) -> float:
+    """Against the link that passed the fewest runs having had all those that were lost."""
+    fewest, total, links = float(passed.min()), float(passed.sum()), len(passed)
+    if lost <= 0 or fewest < max(total / links / 2, ENOUGH):
+        return -np.inf  # too few to show that routing spreads them evenly
+    share = max((total + lost) / links - lost, 1) / total
+    return float(-fewest * np.log(links * share) - (total - fewest) * np.log((1 - share) / (1 - 1 / links)))
