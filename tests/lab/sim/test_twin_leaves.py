@@ -11,11 +11,14 @@ NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
 LOSS = {"at": 1, "kind": "loss", "direction": "down", "stage": "egress"}
 
 
+def simulate(duration: float, *events: dict) -> Record:
+    fields = {"duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
+    return Simulation(Scenario.model_validate(fields)).run()
+
+
 @cache
 def run(*rates: float) -> Record:
-    events = [LOSS | {"switch": f"leaf-0-{number}", "rate": rate} for number, rate in enumerate(rates)]
-    fields = {"duration": 14, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
-    return Simulation(Scenario.model_validate(fields)).run()
+    return simulate(14, *(LOSS | {"switch": f"leaf-0-{number}", "rate": rate} for number, rate in enumerate(rates)))
 
 
 def test_at_equal_rates_the_pod_has_a_notice_that_stays() -> None:
@@ -26,3 +29,10 @@ def test_at_equal_rates_the_pod_has_a_notice_that_stays() -> None:
 
 def test_at_unequal_rates_the_worse_is_paged() -> None:
     assert "leaf-0-0" in {alert.switch for alert in run(0.05, 0.02).claims if alert.seen_at < 11}
+
+
+def test_above_lossy_tors_a_leaf_is_not_the_worse_because_its_twin_was_off() -> None:
+    eaten = LOSS | {"stage": "ingress", "eats_mirror": True, "rate": 0.04}
+    off = {"at": 0, "for": 5, "kind": "switch_off", "switch": "leaf-0-1"}
+    record = simulate(7, eaten | {"switch": "tor-0-0"}, eaten | {"switch": "tor-0-1"}, off)
+    assert not [alert for alert in record.claims if alert.switch.startswith("leaf")]

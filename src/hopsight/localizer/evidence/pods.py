@@ -210,17 +210,19 @@ class Pods:
         share = np.sort(shares[: len(tors)][is_sound])[(len(sound) - 1) // 2]
         last = traffic.heavy if traffic.heavy and at.max() < traffic.heavy.until + ACTIVE_S else None
         if is_alike and share > NOTICED:
-            voids_losses = bool(share > HEAVY or (last and last.voids_losses))
+            voids_losses = bool(share > HEAVY or len(self._leaves[pod]) > 1 or (last and last.voids_losses))
             traffic.heavy = Outage(
                 last.since if last else float(at.max()), float(at.max()), sorted(sound), voids_losses
             )
+        if (is_alike and share > NOTICED) or not self._known.can_loop[self._leaves[pod]].all():
             self._compare_leaves(self._leaves[pod], rates[len(tors) :], traffic, stops, seconds, now)
 
     def _compare_leaves(
         self, leaves: np.ndarray, rates: np.ndarray, traffic: Traffic, stops: list[Stop], seconds: float, now: float
     ) -> None:
         """Only by the losses of an unbroken time in which each carried as many probes, and its mirror worked."""
-        is_copied = self._mirrors.shares[leaves, :, ANY_COPY].max() < LOSSY_MIRROR
+        is_copied = self._mirrors.shares[leaves, :, ANY_COPY].max() <= LOSSY_MIRROR
+        is_copied &= self._mirrors.copied_at[leaves].min() > now - TOLD_S
         if not is_copied or rates.min() < LARGE_SHARE * rates.max():
             return
         if now - traffic.compared_at > 1.5 * seconds:

@@ -66,6 +66,14 @@ def one_link_of(
     return (found, False) if found and found.fault["port"] == port else (wide, bool(fault["events"] < ENOUGH))
 
 
+def loses_beside(known: Known, weighing: Weighing, port: int) -> bool:
+    """Whether several of its losses crossed other ports of that port's side, and not that one."""
+    graph, ports = known.places.graph, weighing.rows["path"]["ports"][np.arange(len(weighing.rows)), weighing.hops]
+    is_beside = np.isin(ports, ports_of(graph, int(graph.owner[port]), side_of(graph, port))).any(axis=1)
+    events = weighing.rows["loss"]["events"] * weighing.shares
+    return bool(events @ (is_beside & (ports != port).all(axis=1)) > LEAST_EVENTS - 0.5)
+
+
 def _lost_on_way_back(hops: np.ndarray, events: np.ndarray, stage: int) -> np.ndarray:
     """If nearly all those hops use one link, either way: the ones that use it only at the other stage. A link that
     loses both ways takes those too, so they say nothing against the other ports."""

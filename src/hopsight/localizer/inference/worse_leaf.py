@@ -1,4 +1,4 @@
-"""A leaf that loses more on its way down than its twins do, while all of them lose: see `evidence/pods.py`.
+"""A leaf that loses more on its way down than its twins do, where all its ToRs lose: see `evidence/pods.py`.
 
 One cause in all the ToRs fits such losses about as well, and is cheaper to suppose than a fault in each leaf. But it
 would take as many of the same routed probes from every leaf. Once that is refuted, the ToRs are no rivals.

@@ -97,6 +97,7 @@ class Trial:
     fault: np.void | None = None
     fault_aim: Aim | None = None
     spread_at: float = -math.inf  # when its losses last fitted the whole switch best, whichever way they went
+    had_company: bool = False  # other ports of its side lost too, before its fault had stood on one
     placed_at: float = -math.inf  # when `fault` was first proved on its present port
     links: dict[int, OtherLink] = field(default_factory=dict)  # its other bad links, by port
     aside: np.void | None = None  # a fault on one port or chip, while `fault` is another and not both are links
@@ -208,7 +209,8 @@ class Trial:
 
     def has_stood(self, now: float) -> bool:
         """Whether its fault has for some seconds been on the same port, with no sign of loss all over the switch."""
-        return self.is_active(now) and not self.needs_proof and now - max(self.placed_at, self.spread_at) > SILENT_S
+        is_alone = now - max(self.placed_at, self.spread_at) > SILENT_S and not self.had_company
+        return self.is_active(now) and not self.needs_proof and is_alone
 
     def resume_spell(self, culprit: int, now: float) -> None:
         """The losses that ended its clean spell have turned out to be that neighbour's. Some may have been its own, so

@@ -25,7 +25,7 @@ from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.rivals import is_on_link
-from hopsight.localizer.inference.several_links import one_link_of
+from hopsight.localizer.inference.several_links import loses_beside, one_link_of
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.inference.worse_leaf import weigh_as_worse_leaf
@@ -360,6 +360,8 @@ class Trials(dict[int, Trial]):
             port = NONE if trial.fault is None else int(trial.fault["port"])
             if weighing.fault["slot"] == BY_ALL and weighing.fault["events"] > ENOUGH / 2:
                 trial.spread_at = now
+            if port != NONE and now - trial.placed_at < SILENT_S and loses_beside(evidence.known, weighing, port):
+                trial.had_company = True
             weighing, may_be_links = one_link_of(
                 evidence.known, weighing, rows, work, port, trial.has_stood(now), trial.links
             )
@@ -540,6 +542,7 @@ class Trials(dict[int, Trial]):
             put_by(self._evidence, trial, now)
         trial.links.pop(int(fault["port"]), None)
         trial.placed_at = now if is_news or trial.fault is None or trial.needs_proof else trial.placed_at
+        trial.had_company &= trial.placed_at < now
         takes_small = proof.extent.lost[..., 0].sum() >= LEAST_EVENTS / 2 and not fault["sort"] & LARGE
         trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
