@@ -35,7 +35,7 @@ The cost is that a mistake in a shared check now blinds both.
 ## Three verdicts that were wrong
 
 - **A store without its disk.** Drills now count the quorum as lost if a second of three stores fails within 1 s of such a return. The audit's rule was taken over as it was.
-  That took two problems from the drill's own verdict on seed 9930.
+  That took two problems from the drill's own verdict on seed 9930. [A second reader undid this](changed-tests.md#since-148eb055) for the drills.
 - **P40** takes a link's alert from either end.
 - **`alerts_durable`** called every alert with several parts changed, since it compared the times at which the parts were read. The two feeds were equal.
 
@@ -46,5 +46,5 @@ The cost is that a mistake in a shared check now blinds both.
 | `changes`, P7 and P38 | [AUD1](bugs/AUD1.md) | mended, but its slowest case has not come again in a run. The drill's own checks still know nothing of the meant stop for a full ledger, so the whole run still fails |
 | `stutters`, P29 | the lab's draws show one stall of 4.99 s in that rack, and one of 4.86 s for the host named on seed 9930. Each overlapped a node's failure. The system calls a host silent after 5 s, with no margin | see [OUT16](bugs/OUT16.md) |
 | `restores`, P41 | [N318](bugs/N318.md): 177 for a budget of 150 | no new mend was tried |
-| `together`, late outcomes | the first of the wrong verdicts above | mended in the check |
+| `together`, late outcomes | the first of the wrong verdicts above | open: [OUT18](bugs/OUT18.md) |
 | `together`, 9% not healthy | only about 14 s of that run count as undisturbed, and all have loud faults in them. Simulated without the failures, both stretches pass | not traced further |

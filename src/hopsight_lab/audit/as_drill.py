@@ -11,6 +11,8 @@ from hopsight_lab.record.reading import read_record
 from hopsight_lab.record.record import NULL, Alert, Episode, Reading, Record, SeenOutcomes
 from hopsight_lab.scenario.schema import parse_event
 
+STARTING_S = 1.0  # no store's process has even loaded by then
+
 
 def strict_record(drill: Path, answers: dict[str, list[dict]], log: list[dict]) -> Record:
     """Only the ground truth is the drill's. It has no outcomes: a check takes those of the readers that it is about."""
@@ -19,9 +21,10 @@ def strict_record(drill: Path, answers: dict[str, list[dict]], log: list[dict]) 
     again = [row["event"] for row in answers["alerts/again"]]
     # The readers stop one by one, so the second reading is owed only what had come by the end of the run.
     again += [event for event in log[len(again) :] if event["seen_at"] >= truth.run.ended_at]
+    episodes = [_until_restored(until_it_may_vote(episode, truth), chores, zero) for episode in truth.episodes]
     return replace(
         truth,
-        episodes=[_until_restored(episode, chores, zero) for episode in truth.episodes] + _maintenance(truth, chores),
+        episodes=episodes + _maintenance(truth, chores),
         outcomes=unread,
         final_outcomes=unread,
         alerts=[_alert(event, event["seen_at"], zero) for event in log],
@@ -72,6 +75,16 @@ def _maintenance(truth: Record, chores: list[dict]) -> list[Episode]:
         start, end = chore["confirmed_at"] - truth.run.started_at, chore["ending_at"] - truth.run.started_at
         found.append(Episode(index, spec, start, end, truth.layout.place_of(spec)))
     return found
+
+
+def until_it_may_vote(episode: Episode, truth: Record) -> Episode:
+    """One of three stores that returns without its disk may not vote before it has a copy, and needs both others for
+    that. The audit brings this about on purpose, and then wants what is due in any outage. A drill excuses nothing."""
+    stores = [failure for failure in truth.failures if failure.spec.process.startswith("store")]
+    if episode not in stores or episode.spec.disk == "kept" or truth.scenario.cluster.stores > 3:
+        return episode
+    ends = (other.end for other in stores if episode.end < other.start < episode.end + STARTING_S)
+    return replace(episode, end=max(ends, default=episode.end))
 
 
 def _until_restored(episode: Episode, chores: list[dict], zero: float) -> Episode:

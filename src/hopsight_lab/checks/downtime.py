@@ -1,7 +1,7 @@
 """When the system's own processes were failed, and what that excuses."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from itertools import pairwise
 
 import numpy as np
@@ -10,8 +10,6 @@ from numpy.typing import ArrayLike
 from hopsight_lab.checks.limits import AFTERMATH_S, NOTICE_S, RECOVERY_S
 from hopsight_lab.record.record import Episode, Record
 from hopsight_lab.scenario.schema import Machines, ProcessFailure
-
-STARTING_S = 1.0  # no store's process has even loaded by then
 
 
 @dataclass(frozen=True)
@@ -94,23 +92,9 @@ class Downtime(Outages):
     """Those of a run that has been recorded."""
 
     def __init__(self, record: Record) -> None:
-        stores = [failure for failure in record.failures if failure.spec.process.startswith("store")]
-        if record.scenario.cluster.stores > 3:
-            stores = []  # the rest have a quorum, from which a store that returns can copy at once
-        failures = [_until_it_may_vote(failure, stores) for failure in record.failures]
-        super().__init__(failures, record.scenario.cluster, record.slack(RECOVERY_S))
+        super().__init__(record.failures, record.scenario.cluster, record.slack(RECOVERY_S))
         self._outage_counts_s = NOTICE_S if record.is_strict else AFTERMATH_S
 
     def news_until(self, end: float) -> float:
         """Until when an event that ended then may be reported. An outage soon after its end puts that off."""
         return self.deadline(end, self._outage_counts_s) + (AFTERMATH_S - self._outage_counts_s)
-
-
-def _until_it_may_vote(
-    failure: Episode[ProcessFailure], stores: list[Episode[ProcessFailure]]
-) -> Episode[ProcessFailure]:
-    """A store that returns without its disk may not vote before it has a copy, for which the others need a quorum."""
-    if not failure.spec.process.startswith("store") or failure.spec.disk == "kept":
-        return failure
-    ends = (other.end for other in stores if failure.end < other.start < failure.end + STARTING_S)
-    return replace(failure, end=max(ends, default=failure.end))

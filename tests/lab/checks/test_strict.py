@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from hopsight.base.records import Outcome
+from hopsight_lab.audit.as_drill import until_it_may_vote
 from hopsight_lab.record.layout import Layout
 from hopsight_lab.scenario.schema import Shape
 from tests.lab.checks.test_checks import (
@@ -97,13 +98,15 @@ def test_a_strict_record_gets_no_allowance(check, breakage):
 @pytest.mark.parametrize(
     ("disk", "gap_s", "has_quorum"), [("empty", 0.5, False), ("kept", 0.5, True), ("empty", 1.5, True)]
 )
-def test_a_store_that_is_back_without_its_disk_makes_no_quorum_before_it_can_have_a_copy(disk, gap_s, has_quorum):
+def test_only_the_audit_counts_a_store_that_is_back_without_its_disk_as_still_down(disk, gap_s, has_quorum):
     record = sound_record()
     fail(record, "store-0", 1, 6)
     record.episodes[-1].spec.disk = disk
     fail(record, "store-1", 6 + gap_s, 12)
     record.outcomes.seen_at[0] = 15
-    assert bool(complaints(record, "outcomes_in_time")) == has_quorum
+    assert complaints(record, "outcomes_in_time")
+    audited = replace(record, episodes=[until_it_may_vote(episode, record) for episode in record.episodes])
+    assert bool(complaints(replace(audited, is_strict=True), "outcomes_in_time")) == has_quorum
 
 
 def test_what_is_below_a_switch_is_worked_out_once():
