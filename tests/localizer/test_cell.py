@@ -9,6 +9,7 @@ import numpy as np
 
 from hopsight.base.config import Promise
 from hopsight.cluster.encoding import encode
+from hopsight.localizer.cell import site_of
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trials import Trials
 from hopsight.plan.site import Site
@@ -67,3 +68,13 @@ def test_a_cells_work_does_not_grow_with_the_fleet(monkeypatch):
     small, large = work_of_a_cell(24), work_of_a_cell(192)
     assert len(small) == 5
     assert {what: large[what] / small[what] for what in small if large[what] > 1.5 * small[what]} == {}
+
+
+def test_a_small_cell_of_a_busy_fleet_works_in_that_fleets_rounds(monkeypatch):
+    monkeypatch.syspath_prepend(BENCHMARKS)
+    from cell_load import scenario_with
+
+    scenario = scenario_with(20, cell_size=600)
+    site = Site.of(fabric_of(topology_of(scenario)), Promise(), scenario.system_probing, b"the rounds of one cell")
+    above_the_pods = site_of(site, 0)
+    assert len(above_the_pods.fabric) < 600 and above_the_pods.batching == site.batching == 2

@@ -43,3 +43,8 @@ def test_losing_a_machine_moves_only_its_cells_and_evenly(cells: int, machines: 
 
 def test_the_last_localizer_holds_every_cell() -> None:
     assert filled(homes(5, localizers(4, 1)), ["analyzer-3"]) == [["analyzer-3"]] * 5
+
+
+def test_no_owner_has_a_second_cell_while_a_standby_could_take_it() -> None:
+    placement = homes(7, [f"analyzer-{machine}{process}" for machine in range(6) for process in ("", "/1")])
+    assert not {owner for owner, _ in placement} & {standby for _, standby in placement}

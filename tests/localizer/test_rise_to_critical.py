@@ -413,3 +413,22 @@ def test_loopbacks_that_a_tor_refuses_raise_no_page_while_its_replies_get_home(b
     )
     desk.run(1)
     assert desk.written() == ([] if has_replies else [("firing", "critical")])
+
+
+def test_a_large_fleets_fault_that_was_proved_just_as_its_mirror_went_dark_is_paged_once_that_is_back(new_bench):
+    desk = Desk(bench := new_bench(searching=True, pods=26, tors_per_pod=40), 24_000)
+    routes, trials, tor = bench.to_hosts(TOR), bench.watch.trials, bench.number[TOR]
+    for _ in bench.rounds(0.25):
+        bench.lose_unmarked(routes, 8)
+    for _ in bench.rounds(5):
+        if trials[tor].stage is Stage.followed:
+            break
+        bench.send(routes, 125)
+    bench.missing[TOR] = 1
+    bench.probe(routes, 0.25)
+    trials[tor].proof = replace(trials[tor].proof, is_covered=False)
+    desk.run(0.75)
+    assert not desk.written()
+    bench.missing.clear()
+    desk.run(3)
+    assert desk.written()[:1] == [("firing", "critical")]

@@ -27,15 +27,18 @@ def homes(cells: int, localizers: Collection[str]) -> Placement:
 
 
 def filled(placement: Placement, live: Collection[str]) -> Placement:
-    """Holders that are live keep their cells. Each vacancy goes to the least loaded localizer of another machine."""
+    """Holders that are live keep their cells. Each vacancy goes to the least loaded localizer of another machine.
+    Owning a cell costs twice as much as standing by, so of two with as many cells it goes to one that owns none."""
     order, live = across_machines(live), set(live)
     placement = [[name for name in holders if name in live] for holders in placement]
     load = Counter(name for holders in placement for name in holders)
     pairs, vacancies = Counter(map(tuple, placement)), []
     for rank in range(min(HOLDERS_OF_A_CELL, len(order))):
+        owners = {holders[0] for holders in placement if holders}
         for holders in placement:
             if len(holders) == rank:
-                name = min(_fit_to_join(holders, order), key=lambda name: (load[name], pairs[*holders, name]))
+                fit = _fit_to_join(holders, order)
+                name = min(fit, key=lambda name: (load[name], name in owners, pairs[*holders, name]))
                 holders.append(name)
                 load[name] += 1
                 pairs[tuple(holders)] += 1
