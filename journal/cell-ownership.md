@@ -108,7 +108,7 @@ One of six analyzers' machines fails for 6 s in every 19. A virtual machine of 3
 
 | commit; seed | the pod's owner killed, paused, cut: s | the spine's | in time, of 249 | p50, p99, worst s | also failed |
 | --- | --- | --- | --- | --- | --- |
-| b13a591c; 4001 | 5.0, 4.3, 4.8 | 2.1, 8.3, 3.4 | 243 | 4.4, 13.1, 20.3 | [a false all-clear](bugs/CELL5.md); the lab began three events late |
+| b13a591c; 4001 | 5.0, 4.3, 4.8 | 2.1, 8.3, 3.4 | 243 | 4.4, 13.1, 20.3 | [`no_false_all_clear`](bugs/CELL5.md); the lab began three events late |
 | b13a591c; 4002 | 6.3, 3.4, 2.9 | 3.7, 4.3, 3.2 | 244 | 4.0, 11.2, never | |
 | b13a591c; 4003 | 4.3, 2.8, 4.7 | 3.1, 5.4, 3.8 | 244 | 3.9, 12.4, 14.3 | one alert [open too long](bugs/N966.md) |
 | 185706a1; 4001 | 3.0, 3.5, 3.7 | 2.4, 6.1, 6.7 | 243 | 4.1, 14.0, 17.0 | [only one of an alert's three probes bore it out](bugs/CELL5.md) |

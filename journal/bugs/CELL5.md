@@ -1,9 +1,25 @@
-# CELL5: While owners keep failing at full size, a false all-clear and weak evidence
+# CELL5: While owners keep failing at full size, two checks of alerts broke once each
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none yet
+- **Test:** `tests/localizer/test_listing.py`, `tests/lab/drill/test_end_of_record.py`. Neither case has been made to come again
 
-**How it showed.** Once each in six runs of `benchmarks/cell_owners.py` on `larkfield-production`, both at seed 4001. At b13a591c, the alert for `spine-7-15` was taken back at second 98 (`no_false_all_clear`): its bit errors began at 82, the owner of its cell was paused from 86 to 92, and it was paged at 102. At 185706a1, only one of the three probes in the alert for `tor-112-1` bore it out; the alert itself was right. [The runs](../cell-ownership.md).
+**How it showed.** Once each in six runs of `benchmarks/cell_owners.py` on `larkfield-production`, both at seed 4001. [The runs](../cell-ownership.md). The records were not kept.
 
-**Cause.** Not traced. The records were not kept.
+**`no_false_all_clear`, for `spine-7-15` at second 98.** Its bit errors began at 82, its cell's owner was paused from 86 to 92, and it was paged at 102.
+This was first read as an alert that was taken back. By the code it can hardly have been one:
+
+- An all-clear needs 30 clean seconds, and the alert was at most 16 s old.
+- A link's alert ends at once if its far end is paged for the same losses. But one localizer must have opened both within 5 s, and the only such neighbour, `border-7`, had been faulty since second 80.
+- The check also breaks on any update that leaves an overdue fault a `warning`.
+
+So it was most likely a warning that was updated before its late page. Eight such faults were simulated, with an analyzer's machine paused: one had a warning first, and all were paged within 4.3 s.
+Nine faults that lasted 66 s, with an analyzer failing every 9 s, never had more than 7.2 of the 30 clean seconds.
+
+**`alert_evidence`: one of three probes bore out the alert for `tor-112-1`.** Of 1,649 listed probes in simulations and a run at full size, none was wrong; nor of 150 where an analyzer was cut off just before the proofs.
+Of 6,253 rows that could have been listed, 6 were another switch's. So chance does not explain two of three, but one mishap could: at full size, 202 of 282 lists had two probes from the same 40 ms. Two things were changed.
+
+- A large fleet's alert now lists probes of different moments.
+- The lab stopped recording up to 0.1 s before it had ended the faults that last until a drill's end, as this one did. Probes that they dropped meanwhile would seem false. It now waits for them.
+
+**What is left.** Neither explanation is proved.

@@ -1,10 +1,10 @@
-# N966: Behind policers, a mended fault's alert can stay open for over 60 s
+# N966: A mended fault's alert can stay open for over 60 s
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_all_clear.py::test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room`
+- **Test:** `tests/localizer/test_all_clear.py::test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room` and those after it, `tests/localizer/test_spells.py`. Still failing: `test_nor_does_unproved_loss_on_one_link_hold_open_the_alert_for_a_fault_that_hit_them_all`
 - **Found by:** a sweep of new seeds
-- **Known issue:** Where mirrors are policed and many faults come at once, a mended fault's alert can stay open for over 60 s.
+- **Known issue:** A mended fault's alert can stay open for over 60 s while a neighbour has loss that is not yet proved and that leaves the same copies.
 
 **How it showed.** In `production:7800023` and `:7800037`, as at `5743450`. The draws have changed since, so those seeds are now other runs.
 
@@ -17,9 +17,9 @@ And strays from every way through the switch were set against the probes of one 
 **Fix.** The odds that an all-clear needs are unchanged. From its 35th clean second, a fault that still lacks them is served first, with up to 70% of the room, and only strays at its own place count against it.
 On that day both late alerts now resolve in time, 33 and 42 s after their faults. Only the second shows this fix: the first had other draws.
 
-**What is left.** It has not been shown to be enough at full size, where two to five alerts of 300 stayed open too long.
+**In large fleets,** two to five alerts of 300 still stayed open too long, and three in a hundred while a node failed every 30 s.
+Their clean spells had been ended by a neighbour's losses, by a policer or by one stray, or lost at a takeover. [rates-and-all-clears.md](../rates-and-all-clears.md#late-all-clears) has those four causes and their fixes; [TRU3](TRU3.md) and [TRU6](TRU6.md) are two more.
+An earlier guess, that losses which only crossed a link ended its spell, was dropped because three hand-built cases kept theirs. The bench shows it only while the neighbour is kept from being proved.
 
-**On real processes, at 1,200 switches.** In `tenth-production`, seed 9000101, a leaf's link resolved 72 s after its fault: 30 s after a fault was proved at another of its spines. The leaf had dropped no marked probe meanwhile.
-The guess was that losses which only crossed the link had ended its clean spell. A rule against that was written and taken out again, since three hand-built cases kept their spells without it. So the cause is not known.
-With owners failing every 19 s at 12,000 switches, two runs of six also had late all-clears, before the fixes below.
-[TRU3](TRU3.md) and [TRU6](TRU6.md) are two more causes. The audit's case, a leaf above policed ToRs, did not show in four small simulations.
+**What is left.** A neighbour's unproved loss that the mended fault could have had too, as when a spine eats what a leaf used to drop on its way up. That it is on one link, where the fault hit them all, would tell the two apart.
+But four losses end a spell, and so few do not show that they keep to one link. Each new holder also has to gather its own odds, which behind a policer takes about 20 s.
