@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import LARGE, PINNED, SCATTERED, SORTS, TAIL
-from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
+from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate, unnamed_rate
 from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY
@@ -194,10 +194,21 @@ def _other_links(row, at, stage, unit, is_routed_too):
     return max(side - probed[BY_PORT + stage, 1] - probed[BY_PORT + stage, 0] * is_routed_too, 0.0) / max(own, 1.0)
 
 
+@inner
+def _may_have_gone_to(known, row, peer, side, but):
+    """A run that another neighbour of that side lost whole, by a link that no copy shows and for no known reason."""
+    loss, last = row["loss"], row["path"][row["seen_at"]]
+    if loss["together"] < loss["arrived"] or row["path"][row["seen_at"] + 1]["node"] != NONE or last["node"] == but:
+        return False
+    port = port_towards(known.places.graph, signed(last["node"]), 1 - side, peer)
+    return last["way"] & 1 != side and port != NONE and not known_rate(known, row, peer) + unnamed_rate(known, row)
+
+
 @kernel
 def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
     """For a fault on one link: the switch at its far end must have been probed by its other links, and lose far
-    less. Were the fault that switch's, chance could spare all of its links but any one."""
+    less. Were the fault that switch's, chance could spare all of its links but any one. Where only a count put
+    whole runs on this link, those that its neighbours lose on an unknown link count against the far end too."""
     graph, far_port = known.places.graph, known.places.graph.far_port[fault["port"]]
     peer, side, expected, lost = signed(graph.owner[far_port]), side_of(graph, far_port), 0.0, 0.0
     stage, mode, step = (LEAVING, SHOWN, -1) if fault["mode"] == EATEN else (ENTERING, EATEN, 1)
@@ -209,9 +220,13 @@ def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
             expected += events[number] * _other_links(
                 row, hops[number] + step, stage, unit, is_routed_too and fault["sort"] < PINNED
             )
+    is_inferred = mode == EATEN and fault["pattern"] != RANDOM
+    is_inferred &= not (known.can_loop[fault["node"]] and known.can_loop[peer])
     for row in logged:
         if row["at"] < rows[0]["at"] - RECENT_S:
             continue
+        if is_inferred and _may_have_gone_to(known, row, peer, side, signed(fault["node"])):
+            lost += row["loss"]["events"] * is_hit(fault, row["path"][row["seen_at"]]["cell"])
         for at in near_hops(row):
             hop = row["path"][at]
             port = hop["ports"][stage]

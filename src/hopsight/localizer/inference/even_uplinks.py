@@ -26,7 +26,7 @@ def needs_count_by_uplink(known: Known, fault: np.void) -> bool:
 
 
 def is_on_every_uplink(known: Known, weighing: Weighing) -> bool:
-    """Or at least not on any one alone."""
+    """Or at least on more than half of them."""
     fault, rows, places, node = weighing.fault, weighing.rows, known.places, int(weighing.fault["node"])
     if not needs_count_by_uplink(known, fault):
         return False
@@ -44,9 +44,10 @@ def is_on_every_uplink(known: Known, weighing: Weighing) -> bool:
 
 
 def odds_of_even_loss(passed: np.ndarray, lost: float) -> float:
-    """Against the link that passed the fewest runs having had all those that were lost."""
-    fewest, total, links = float(passed.min()), float(passed.sum()), len(passed)
-    if lost <= 0 or fewest < max(total / links / 2, ENOUGH):
+    """Against the link that passed the fewest runs having had all those that were lost; or up to half of the links."""
+    total, links = float(passed.sum()), len(passed)
+    if lost <= 0 or passed.min() < max(total / links / 2, ENOUGH):
         return -np.inf  # too few to show that routing spreads them evenly
-    share = max((total + lost) / links - lost, 1) / total
-    return float(-fewest * np.log(links * share) - (total - fewest) * np.log((1 - share) / (1 - 1 / links)))
+    fewest, if_even = np.sort(passed).cumsum()[: links // 2], np.arange(1, links // 2 + 1) / links
+    if_not = np.maximum((total + lost) * if_even - lost, 1) / total
+    return float(min(fewest * np.log(if_even / if_not) + (total - fewest) * np.log((1 - if_even) / (1 - if_not))))
