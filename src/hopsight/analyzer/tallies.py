@@ -29,7 +29,7 @@ from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
 from hopsight.topology.routes import ports_of_hop, way_of_hop
 
 UNLOOPED_S = 1.5  # chosen: three rounds of the census. What loopbacks found of a mirror before that is stale
-LEAST_CUT = 4  # chosen: chance does not take so many copies in a row
+LEAST_CUT = 8  # derived: where a tenth of the copies come late, chance takes so many in a row once in 10^8
 CUT_S = 10.0  # chosen: after a mirror last cut a routed run short, such runs go on measuring it for this long
 
 

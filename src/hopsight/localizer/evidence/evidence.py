@@ -81,15 +81,15 @@ class Evidence:
         came_up, midway = self.pods.came_up(now), sent_at + look.seconds / 2
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
-        shares, sent_by = self.mirrors.shares, sent_at + look.seconds
+        shares, sent_by, are_policed = self.mirrors.shares, sent_at + look.seconds, self.policers.limit_any_mirror
         losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
         losses = self.members.name(losses, now)
-        rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by)
+        rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by, are_policed)
         if now - sent_by > SPAN_S and (losses["nic"] >= 0).any():
             nodes = rows["path"]["node"]
             then = self.mirrors.shares_when(sent_at, sent_by, nodes)
             since = self.mirrors.shares_with_gaps(sent_at, nodes)  # a slow host's reply may have passed at any time
-            rows = observe(site.graph, site.fabric.egress, since, then, losses, now, sent_by)
+            rows = observe(site.graph, site.fabric.egress, since, then, losses, now, sent_by, are_policed)
         self.links.note_racks(look.tallies, rows, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         self.pods.add(rows, look.tallies, came_up, midway, now)

@@ -189,14 +189,17 @@ def _unseen_on_way_home(graph, shares, row):
 
 
 @kernel
-def observe(graph, egress, shares, shares_then, losses, at, sent_by):
-    """A row for each loss. `shares` are the mirrors'; `shares_then` are as when these probes were sent."""
+def observe(graph, egress, shares, shares_then, losses, at, sent_by, are_policed):
+    """A row for each loss. `shares` are the mirrors'; `shares_then` are as when these probes were sent. Unless some
+    mirrors `are_policed`, the last copies of a run go missing by chance, and say nothing of the others."""
     rows = np.zeros(len(losses), ROW)
     for number, row in enumerate(rows):
         row["loss"], loss = losses[number], row["loss"]
         hops, outward, nic = signed(loss["hops"]), signed(loss["outward_hops"]), signed(loss["nic"])
         prober = len(egress) + signed(loss["prober"])
         row["at"], row["sent_by"], row["hops"], row["seen_at"] = at, sent_by, hops + 2, (loss["last"] >> 1) + 1
+        for point in range(0 if are_policed else 2 * hops):
+            loss["missed"][point] *= loss["due"][point] > 0
         _fill_in_path(graph, shares, loss)
         for h in range(-1, hops + 1):
             hop, node = row["path"][h + 1], signed(loss["path"][h]) if 0 <= h < hops else prober

@@ -70,6 +70,7 @@ class Policers:
         self._kept_up_at = np.full(site.nodes, now)  # when its mirror last missed few copies
         self.dropping_at = np.full((3, site.nodes), -np.inf)  # when each known policer last cut runs short
         self.are_any_known = False  # at switches, by the runs that they cut short: an outage takes whole ones too
+        self.limit_any_mirror = False  # or did once
         self._takes_whole = np.zeros((3, site.nodes), bool)  # as noted, until that has set a limit
         self._tails_before, self._looped_before = np.zeros((3, site.nodes)), np.zeros(site.nodes)  # at the last review
         self.overrun_at = -math.inf  # when the mirror of a switch that seems to lose much last was
@@ -77,7 +78,7 @@ class Policers:
     def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
         """Probes that keep under a limit do not show it. `nodes` has the number here of each of that one's, if any."""
         what, theirs = np.nonzero(np.isfinite(old.limits) & (nodes >= 0))
-        for table in ("limits", "policed_at", "met_at", "_growth", "_most"):
+        for table in ("limits", "policed_at", "met_at", "dropping_at", "_growth", "_most"):
             getattr(self, table)[what, nodes[theirs]] = getattr(old, table)[what, theirs]
 
     def add(self, rows: np.ndarray) -> None:
@@ -143,6 +144,7 @@ class Policers:
         self.dropping_at[is_cutting | (is_policing & ~may_be_outage)] = now
         self._takes_whole &= ~is_policing
         self.are_any_known = bool((np.isfinite(self.limits) & np.isfinite(self.dropping_at))[:REPLIES].any())
+        self.limit_any_mirror |= bool(np.isfinite(self.limits[COPIES]).any())
         self._bound_loopbacks(np.flatnonzero(is_cutting[LOOPBACKS]), max(seconds, RECENT_S / WIDE_MARGIN))
         # It is first met long before the analyzers next report their copies, and is overrun until new orders are sent.
         copied, is_new = (due - missed) / max(seconds, RECENT_S / WIDE_MARGIN), now - self.met_at[COPIES] < RECENT_S

@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import take
+from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, side_at
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.fit import probed_by
@@ -66,12 +66,13 @@ def one_link_of(
     return (found, False) if found and found.fault["port"] == port else (wide, bool(fault["events"] < ENOUGH))
 
 
-def loses_beside(known: Known, weighing: Weighing, port: int) -> bool:
-    """Whether several of its losses crossed other ports of that port's side, and not that one."""
-    graph, ports = known.places.graph, weighing.rows["path"]["ports"][np.arange(len(weighing.rows)), weighing.hops]
-    is_beside = np.isin(ports, ports_of(graph, int(graph.owner[port]), side_of(graph, port))).any(axis=1)
-    events = weighing.rows["loss"]["events"] * weighing.shares
-    return bool(events @ (is_beside & (ports != port).all(axis=1)) > LEAST_EVENTS - 0.5)
+def loses_beside(known: Known, rows: np.ndarray, fault: np.void) -> bool:
+    """For a fault on one port: whether several of those losses would be its own, were it on all of that side."""
+    graph, port, stage = known.places.graph, int(fault["port"]), int(fault["slot"]) & 1
+    hops = rows["path"][np.arange(len(rows)), rows["seen_at"] + (fault["mode"] == EATEN)]
+    is_beside = np.isin(hops["ports"][:, stage], ports_of(graph, int(fault["node"]), side_of(graph, port)))
+    is_beside &= (hops["ports"] != port).all(axis=1) & (rows["explained"] == 0) & (rows["is_deniable"] == 0)
+    return bool(rows["loss"]["events"] @ is_beside > LEAST_EVENTS)
 
 
 def _lost_on_way_back(hops: np.ndarray, events: np.ndarray, stage: int) -> np.ndarray:

@@ -360,8 +360,8 @@ class Trials(dict[int, Trial]):
             port = NONE if trial.fault is None else int(trial.fault["port"])
             if weighing.fault["slot"] == BY_ALL and weighing.fault["events"] > ENOUGH / 2:
                 trial.spread_at = now
-            if port != NONE and now - trial.placed_at < SILENT_S and loses_beside(evidence.known, weighing, port):
-                trial.had_company = True
+            if trial.fault is not None and port != NONE and now - trial.placed_at < SILENT_S:
+                trial.had_company |= loses_beside(evidence.known, rows, trial.fault)
             weighing, may_be_links = one_link_of(
                 evidence.known, weighing, rows, work, port, trial.has_stood(now), trial.links
             )
