@@ -173,3 +173,14 @@ def test_a_busy_prober_makes_way_for_analyzers_while_they_lag(load, shares_a_mac
     assert after_looks_of(0.3, 8) == (False, False)
     assert after_looks_of(0.8, 16) == (True, shares_a_machine)
     assert after_looks_of(0.3, 30) == (False, False)
+
+
+def test_a_busy_prober_that_is_late_sheds_only_while_it_goes_on_losing_time():
+    pacer = BusyPacer(lean_pace=0.7)
+    pacer.is_losing_time = False
+    assert [pacer.review(0.3, load=1.3) or pacer.pace for _ in range(20)] == [0.7] * 20
+
+
+def test_a_busy_prober_that_is_losing_time_sheds_its_short_zigzags_before_it_must_give_any_up():
+    pacer = BusyPacer(lean_pace=0.7)
+    assert [pacer.review(0.15, load=1.3) or pacer.pace for _ in range(20)][3:] == pytest.approx([0.675] * 17, abs=0.006)
