@@ -1,6 +1,7 @@
 """Hand-built traces of probes to one NIC, and what the localizers are told of them."""
 
 from collections import Counter
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from hopsight.analyzer.evidence import MOST_LOSSES, OUT_COUNTED, SPRAYED_S, Summ
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.runs import NEARBY
 from hopsight.cluster.messages import (
+    AMID_COPIES,
     DEAD_FLOW,
     DELIVERED,
     DUE,
@@ -134,6 +136,18 @@ def test_a_run_that_left_after_a_pause_does_not_show_that_other_flows_were_spare
         traced.lose(index, INTO_LEAF)
     traced.look()
     assert traced.evidence.losses["moment"].tolist() == [moment]
+
+
+@pytest.mark.parametrize(("spread", "witnessed"), [(1, []), (0.6, []), (0.4, [2]), (0, [1, 2, 3])])
+def test_runs_that_a_busy_prober_really_sent_within_a_moment_show_that_the_mirror_worked(site, spread, witnessed):
+    """It is catching up, so its steps take that share of their time."""
+    traced = Traced(replace(site, rates=replace(site.rates, is_busy=True)), runs=5, steps=5 * THRIFTY, every=THRIFTY)
+    traced.late_steps[:] = 400 - (1 - spread) * np.arange(5 * THRIFTY)
+    for index in range(4, 16):
+        traced.lose(index, INTO_LEAF)
+    traced.look()
+    losses = traced.evidence.losses
+    assert sorted((losses["probe_id"][losses["moment"] & AMID_COPIES > 0] - FIRST) // 4) == witnessed
 
 
 @pytest.mark.parametrize(("hop", "ticks", "flag"), [(1, 2, HELD), (1, 1, 0), (0, 9, 0), (1, 0, UNHELD), (0, 0, 0)])
