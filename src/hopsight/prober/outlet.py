@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.jit import hot, signed
+from hopsight.cluster.priority import put_sender_first
 from hopsight.plan.rounds import STEP_S
 from hopsight.prober.rows import Round
 from hopsight.prober.tuning import LEAST_SPREAD, SLICE_STEPS
@@ -89,7 +90,7 @@ class Outlet:
         return Sent(sent, failures, True, self._now(), 0)
 
     def send_in_background(self, work: Slice) -> Future[Sent]:
-        self._thread = self._thread or ThreadPoolExecutor(1, "sender")
+        self._thread = self._thread or ThreadPoolExecutor(1, "sender", put_sender_first)
         return self._thread.submit(self.send, work, LEAST_SPREAD)
 
 
