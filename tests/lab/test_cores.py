@@ -43,11 +43,14 @@ def test_the_parts_are_apart_only_while_the_machine_is_full_and_a_starting_node_
     monkeypatch.setattr(cores, "cpu_seconds", lambda processes: processes[0].cpu_s)
     monkeypatch.setattr(cores, "confine", allowed.__setitem__)
     monkeypatch.setattr(CoreSharer, "_parts", lambda _: parts)
+    stolen = SimpleNamespace(seconds=0.0, cores=0)
+    monkeypatch.setattr(cores, "_stolen_s", lambda _: stolen.seconds)
     sharer = CoreSharer(None, None)
 
     def after(seconds: int, *used: float) -> list[list[int]]:
         for _ in range(seconds):
             clock[0] += 1
+            stolen.seconds += stolen.cores
             for part, own in zip(parts, used, strict=True):
                 part[0].cpu_s += own
             sharer._review()
@@ -60,3 +63,5 @@ def test_the_parts_are_apart_only_while_the_machine_is_full_and_a_starting_node_
     assert after(8, 7, 11.5, 9.3) == [*apart, MACHINE]
     assert after(8, 7, 11.5, 9.3) == [*apart, apart[-1]]
     assert after(8, 5, 8, 8) == [MACHINE] * 4
+    stolen.cores = 16
+    assert after(8, 3.5, 5.75, 4.65) == [*apart, apart[-1]], "what its host takes of the machine is not free"

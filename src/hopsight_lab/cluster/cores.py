@@ -18,9 +18,9 @@ from hopsight.cluster.supervisor import Supervisor, cpu_seconds, group_members
 from hopsight_lab.network.control import Lab
 
 PROBERS, LAB, OTHERS = PARTS = range(3)
-WEIGHTS = 1.0, 1.0, 1.05  # chosen: for each part's use. The other nodes cannot shed work, so they get more to spare
+WEIGHTS = 1.0, 1.0, 1.12  # measured: for each part's use. Every alert waits for the other nodes, which cannot shed work
 LEAST_CORES = 16  # chosen: with fewer, one core is too large a step
-FULL, ROOMY = 0.78, 0.68  # measured: of the cores. From the first the parts are kept apart, and down to the second
+FULL, ROOMY = 0.78, 0.68  # measured: of the cores' time. From the first the parts are apart, down to the second
 REVIEW_S = 1.0  # chosen
 STARTING_S = 10.0  # chosen: a process may use every core for so long, since it loads, and sizes itself by their number
 
@@ -56,6 +56,7 @@ class CoreSharer:
         self._nodes, self._lab, self._cores = nodes, lab, sorted(os.sched_getaffinity(0))
         self._cpu_s: dict[psutil.Process, float] = {}
         self._used, self._reviewed_at, self._are_apart = np.zeros(len(PARTS)), time.monotonic(), False
+        self._stolen_s = _stolen_s(self._cores)
         self._stopping, self._thread = threading.Event(), threading.Thread(target=self._run, name="cores", daemon=True)
 
     def __enter__(self) -> Self:
@@ -80,13 +81,21 @@ class CoreSharer:
         parts, before_s, now = self._parts(), self._cpu_s, time.monotonic()
         self._cpu_s = {process: cpu_seconds([process]) for part in parts for process in part}
         used_s = np.array([sum(max(self._cpu_s[each] - before_s.get(each, 0), 0) for each in part) for part in parts])
-        self._used, self._reviewed_at = (self._used + used_s / (now - self._reviewed_at)) / 2, now
+        seconds, stolen_s = now - self._reviewed_at, _stolen_s(self._cores)
+        given = 1 - (stolen_s - self._stolen_s) / (seconds * len(self._cores))
+        self._used = (self._used + used_s / (seconds * max(given, 1 / len(self._cores)))) / 2
+        self._reviewed_at, self._stolen_s = now, stolen_s
         were_apart = self._are_apart
         self._are_apart = self._used.sum() > (ROOMY if were_apart else FULL) * len(self._cores)
         if were_apart or self._are_apart:
             dealt = deal(self._cores, shares_of(self._used.tolist(), len(self._cores)), [*map(len, parts)])
             for process, own in zip(self._cpu_s, dealt, strict=True):
                 confine(process, own if self._are_apart and _has_started(process) else self._cores)
+
+
+def _stolen_s(cores: list[int]) -> float:
+    """By a virtual machine's host. No process is charged for that time, and none can use it."""
+    return float(sum(times.steal for core, times in enumerate(psutil.cpu_times(percpu=True)) if core in cores))
 
 
 def _has_started(process: psutil.Process) -> bool:
