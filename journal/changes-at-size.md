@@ -54,6 +54,24 @@ A mean is known to about 0.05 s. **This machine had ten cores to spare, and did 
 99.68% healthy and a mean of 2.20 s, against 99.79% and 2.01 s with no changes. One fault took 10.9 s there, and failed the drill. It began as its rack went back to the restarted prober,
 in the burst of two versions that the fifth row removed, and 3 s before the analyzer was killed. Which of those made it late is not known.
 
+## Old against new, and against no changes
+
+On another machine of 32 EPYC cores, a slower one, alternately; seeds 9927 to 9929. `204deadb` also has other work on speed, so the table above is the one that tells the steps apart.
+All nine runs paged 146 of 146 faults in 10 s, with no false alert.
+
+| | healthy | fewest probes in 50 ms | million probes a second | p50, in s | p99, in s |
+| --- | --- | --- | --- | --- | --- |
+| `148eb055`, changes | 90.9, 99.4, 92.9% | 2, 13, 0% | 20.7, 24.9, 23.0 | 2.58, 2.30, 2.31 | 8.1, 5.4, 5.5 |
+| **`204deadb`, changes** | 99.89, 99.89, 99.89% | 54, 70, 51% | 26.8, 28.3, 27.9 | 1.96, 1.91, 1.91 | 4.3, 5.5, 4.1 |
+| `204deadb`, no changes | 99.88, 99.92, 99.84% | 77, 86, 86% | 29.8, 29.5, 29.4 | 1.69, 1.76, 1.86 | 3.9, 4.6, 4.2 |
+
+So coverage loses nothing, and probing has no gap. **Alerts are still about 0.15 s later at the median,** and the p99 was higher in two pairs of three. The changes take two cores, and the probers send 4 to 10% fewer probes.
+The 37 changes took 69 to 81 s to apply, since the first is checked whole, so they came a little less often than every 2 s. One run with no changes failed its drill, on a wrong rate: [CHG7](bugs/CHG7.md).
+
+Five simulated `production` scenarios of about 40 switches, with a host changed every 2 s and a switch every 20 s, had no false page. Of 72 faults 16 were late or missed, against 15 with no changes.
+Of the 11 that began a second or two before a successor took over, 4 were, against 1. Reading for a cause, we found that a successor inherited the policers' limits but not that they had been seen to drop.
+It now inherits both; the runs were not repeated. In so small a fabric up to 10% of the sound switches were not healthy, and one scenario failed that check only with the changes.
+
 ## Wrong turns, and what is left
 
 - **Cheaper tables alone gave more versions,** since the rest between two goes by how long the last took. Turns lengthen that too, so one mechanism spreads the work and batches the changes.

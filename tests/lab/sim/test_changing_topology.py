@@ -144,12 +144,14 @@ def test_a_successor_knows_a_policer_that_it_never_met_and_its_forerunner_is_fre
         if at == 0:
             policers, tor = node.cells[0].decider.watch.evidence.policers, run.site.fabric.number["tor-1-1"]
             policers.limits[REPLIES, tor], policers.policed_at[REPLIES, tor] = 5000, ZERO
+            policers.dropping_at[REPLIES, tor] = ZERO
             forerunner.extend(map(weakref.ref, (*node.cells[0].seated[0], node.cells[0].decider.watch.evidence)))
 
     run.run(watch)
     evidence = node.cells[0].decider.watch.evidence
     limited = np.flatnonzero(np.isfinite(evidence.policers.limits[REPLIES]))
     assert node.counters["deciders_replaced"] == 1 and [*map(evidence.site.name_of, limited)] == ["tor-1-1"]
+    assert evidence.policers.dropping_at[REPLIES, limited[0]] == ZERO
     assert [part() for part in forerunner] == [None] * 3
 
 
