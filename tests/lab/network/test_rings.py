@@ -51,12 +51,15 @@ class Prober:
         self.wire, tor = RingWire(config.rings, config.probers["prober-0"], 0), self.site.fabric.first_tor
         rows = [segment(RACKS, 0, 300, span=2, large=large, marked=False) for large in (False, True)]
         rows += [segment(SWITCHES, tor, 75, span=2, run=4, visits=5, large=True, marked=False)]
-        self.flights = Flights(self.site, 0)
+        self.flights, self.taken = Flights(self.site, 0), 0  # probes that the wire did not refuse
         self.round = self.flights.claim(1 << 40, Plan(0, Plan.of(0, rows).segments, SLICE_STEPS))
 
     def send(self) -> bool:
         writer = Writer(self.site, 0, next_room=self.wire.sockets[0].next_room)
-        return all([self.wire.send(lot) for lot, _ in writer.slice([self.round], 0, self.flights.ring.rows, 0.0)])
+        lots = writer.slice([self.round], 0, self.flights.ring.rows, 0.0)
+        taken = sum(probes for lot, probes in lots if self.wire.send(lot))
+        self.taken += taken
+        return taken == 900
 
     def exchange(self) -> list[bytes]:
         deadline = time.monotonic() + 30
@@ -97,17 +100,17 @@ def test_a_prober_that_sends_to_a_new_lab_before_it_listens_there_loses_no_reply
 
 def test_a_paused_lab_holds_up_no_prober_and_then_sleeps_when_it_has_caught_up(rig, config, tmp_path):
     with Lab(rig.scenario, config, tmp_path, workers_per_prober=2) as lab:
-        prober, workers, taken = Prober(rig, config), [psutil.Process(pid) for pid in lab.pids[1:]], 1
+        prober, workers = Prober(rig, config), [psutil.Process(pid) for pid in lab.pids[1:]]
         prober.exchange()
         for worker in workers:
             worker.suspend()
         while prober.send():
-            taken += 1
+            pass
         for worker in workers:
             worker.resume()
         prober.exchange()
         heard(prober.wire.receive, 1)
-        assert lab.counters().probes_sent == 900 * (taken + 1) > 100_000
+        assert lab.counters().probes_sent == prober.taken > 100_000
         before = sum(sum(worker.cpu_times()[:2]) for worker in workers)
         time.sleep(1)
         assert sum(sum(worker.cpu_times()[:2]) for worker in workers) - before < 0.05
