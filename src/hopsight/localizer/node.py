@@ -21,7 +21,7 @@ from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.fence import CellLedgerClient, Tenure
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
-from hopsight.localizer.seat import LEARNING_S, Seat, SeatLedgerClient
+from hopsight.localizer.seat import Seat, SeatLedgerClient
 from hopsight.localizer.tuning import PASS_S, PUBLISH_S, STANDBY_PASS_S
 from hopsight.plan.site import Site
 
@@ -157,7 +157,7 @@ class LocalizerNode:
                 self._start(cell, now)
             case [(seat, _)] if now - seat.began_at >= seat.drift.replaced_at_age_s * self._lifespan(cell):
                 self._start(cell, now)
-            case [(last_seat, forerunner), (seat, successor)] if now - seat.began_at >= LEARNING_S:
+            case [(last_seat, forerunner), (seat, successor)] if now - seat.began_at >= last_seat.stays_s:
                 successor.inherit(forerunner, self._versions.between(last_seat.version, seat.version, cell.number))
                 cell.seated, seat.is_learning, successor.may_lead = cell.seated[1:], False, True
                 self.counters["deciders_replaced"] += 1

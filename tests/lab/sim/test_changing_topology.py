@@ -122,6 +122,19 @@ def test_a_faulty_tor_that_moves_to_the_end_of_the_file_keeps_its_alert_and_the_
     assert [doubted[at] for at in (5, 10, 15, 19)] == 4 * [{"tor-0-1"}]  # at 16 the successor begins to seek the fault
 
 
+@pytest.mark.parametrize(("seed", "probing"), [(9950, {}), (9951, {}), (9951, {"cell_size": 10})], ids=str)
+@pytest.mark.usefixtures("no_tail")
+def test_faults_that_begin_just_after_a_planes_spines_became_new_ones_are_paged_rightly(seed: int, probing: dict):
+    fields = {"seed": seed, "duration": 11, "fabric": FABRIC | {"tors_per_pod": 6, "spines_per_plane": 2}}
+    faults = [loss(6, 5, "tor-1-1", 0.001), loss(6, 5, "leaf-0-1", 0.001) | {"direction": "up"}]
+    fields |= {"cluster": {"analyzers": 1}, "probing": probing, "topology_churn": {}, "events": faults}
+    told = topology_of((run := Simulation(Scenario.model_validate(fields))).scenario)
+    told.switches.sort(key=lambda switch: switch.name.startswith("spine-0"))
+    record = run.run(lambda at, _: run._topologies.apply(build_fabric(told)) if at == 4 else None)
+    assert {(alert.switch, alert.peer) for alert in record.alerts} == {("tor-1-1", None), ("leaf-0-1", None)}
+    assert {alert.switch for alert in record.alerts if alert.severity == "critical"} == {"tor-1-1", "leaf-0-1"}
+
+
 @pytest.mark.usefixtures("no_tail")
 def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is_watched_again():
     fields = {"duration": 26, "fabric": FABRIC | {"pods": 4}, "probing": ONE_CELL | {"cell_size": 14}}

@@ -62,7 +62,8 @@ def one_link_of(
     if split.odds < RIVAL_ODDS and not has_company:
         return wide, bool(split.odds > 0 and fault["events"] < ENOUGH / 2)
     port = port if port in split.ports else split.ports[0]
-    found = best_weighing(known, int(fault["node"]), _without_other_links(wide, rows, port, split.stage), work=work)
+    rows = _without_other_links(wide, rows, port, split.stage)
+    found = best_weighing(known, int(fault["node"]), rows, work=work) if len(rows) else None
     return (found, False) if found and found.fault["port"] == port else (wide, bool(fault["events"] < ENOUGH))
 
 

@@ -1,0 +1,12 @@
+# OUT20: For 12 s after a leaf is added, loss at its ToRs reads too low
+
+- **State:** open
+- **Kind:** late or missed
+- **Test:** none yet
+
+**How it shows.** One of a pod's two leaves became new to the decider, and 2 s later a ToR there lost 0.1%. In eight simulated runs its alert gave 0.037 to 0.057%, five began as warnings,
+and the page took 3.4 to 10.2 s, where it takes 1 s otherwise. None named a wrong switch or link, and the ToR never read healthy.
+
+**Cause.** That of [OUT19](OUT19.md): losses on paths through the new switch are left out, and their probes are not.
+
+**Not tried.** Hurrying the successor here too would make the whole cell `partial` for some seconds at each new leaf. The root fix is to leave those probes out of the counts as well, but the analyzers sum them by place before a decider's version is known.
