@@ -44,15 +44,12 @@ def test_the_interval_allows_for_a_count_that_began_before_the_fault(bench):
     assert loss.low < 0.005 < loss.high < 0.01
 
 
-@pytest.mark.parametrize("is_large", [False, True])
-def test_also_when_the_fault_is_very_young_and_a_stray_loss_came_long_before(bench, monkeypatch, is_large):
-    monkeypatch.setattr(undercount, "LARGE_FLEET", 10 if is_large else 1000)
+def test_also_when_the_fault_is_very_young_and_a_stray_loss_came_long_before(bench):
     for rate, seconds in ((2e-5, 2), (0.001, 0.625)):
         bench.drop(SPINE, rate, behind="border-*")
         bench.probe(bench.loopbacks("spine-0-*"), seconds, rate=96_000)
     loss = told(bench, SPINE)
     assert loss.low < 0.001 < loss.high < 0.003
-    assert loss.estimate > 0.0005 * is_large
 
 
 def test_a_lower_rate_that_may_be_chance_keeps_the_rate_of_both_counts_in_its_interval():
@@ -79,3 +76,20 @@ def test_probes_that_were_counted_while_the_copies_before_the_fault_were_lost_do
     bench.probe(turning + below, seconds=0.5)
     loss = told(bench, LEAF)
     assert loss.estimate > 0.03 / 4 and loss.low < 0.03 < loss.high
+
+
+def test_losses_that_are_told_late_and_by_themselves_are_no_sudden_rise(bench, monkeypatch):
+    """A round's last look brings only the losses that had to wait. When its prober has died, nothing else comes."""
+    monkeypatch.setattr(undercount, "LARGE_FLEET", 10)
+    routes = bench.loopbacks("spine-0-*")
+    bench.drop(SPINE, 0.001, behind="border-*")
+    bench.probe(routes, seconds=2)
+    bench.waits_s = 0.5
+    bench.send(routes, 1000)
+    ((due_at, look),) = bench._waiting
+    bench.watch.read("analyzer-0", look._replace(losses=look.losses[:0]), bench.now)
+    bench._waiting, bench.waits_s = [(due_at, look._replace(crossings=look.crossings[:0]))], 0.0
+    bench.probe(routes, seconds=0.625, rate=1000)
+    proof = bench.verdict(SPINE)
+    assert proof.extent.undercount.likely < 1.5 and told(bench, SPINE).estimate < 0.004
+    assert told(bench, SPINE).high < 0.005

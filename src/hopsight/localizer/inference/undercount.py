@@ -18,7 +18,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import LARGE_FLEET, LEAST_EVENTS, RIVAL_ODDS, WIDE_MARGIN
+from hopsight.localizer.tuning import LARGE_FLEET, LEAST_EVENTS, RECENT_S, WIDE_MARGIN
 
 MOST_AT_ENDS = 2  # derived: in runs of two, as many losses are of a run's last probe as of any other
 # Chosen: losses that no copy placed raise the estimate by this factor, if they are that many. They may be a
@@ -44,8 +44,8 @@ class Undercount(NamedTuple):
 
 
 def undercount_of(evidence: Evidence, weighing: Weighing, worst: np.void) -> Undercount:
-    """Of `worst`, which is the fault as it is to be told. The ends of runs and the onset raise only a large fleet's
-    estimate: there most marked loopbacks go in runs of two, and the proofs that an update needs are slow to come."""
+    """Of `worst`, which is the fault as it is to be told. The ends of runs raise only a large fleet's estimate: there
+    most marked loopbacks go in runs of two. A late onset is too unsure to raise more than the interval."""
     fault, lost = weighing.fault, weighing.rows["loss"]["probes"] * weighing.shares
     if fault["pattern"] != RANDOM:
         return Undercount()
@@ -58,8 +58,7 @@ def undercount_of(evidence: Evidence, weighing: Weighing, worst: np.void) -> Und
     with_ends = min(1 + at_ends / lost.sum(), MOST_AT_ENDS)
     since_onset, odds = _since_onset(evidence, weighing, lost)
     since_onset = max(since_onset * min(fault["rate"] / worst["rate"], 1), 1)  # `worst` may allow for it already
-    likely = with_ends * (since_onset if odds > RIVAL_ODDS else 1)
-    likely = likely if evidence.site.scope.fleet_nodes > LARGE_FLEET else 1.0
+    likely = with_ends if evidence.site.scope.fleet_nodes > LARGE_FLEET else 1.0
     if lost.sum() + logged_unplaced + unplaced > FOR_UNPLACED * max(fault["rate"], worst["rate"]) * probed:
         likely = max(likely, FOR_UNPLACED)
     most = max((logged + unweighed) / probed / fault["rate"], with_ends * (since_onset if odds > ONSET_ODDS else 1))
@@ -98,7 +97,11 @@ def _since_onset(evidence: Evidence, weighing: Weighing, lost: np.ndarray) -> tu
     cells = [is_hit.py_func(fault, cell) for cell in range(evidence.places.total.shape[1])]
     times, probed = evidence.history.probes_so_far(node, cells)
     probed_later = 1 - probed / evidence.places.own(node)[ALL, cells, PROBES].sum().clip(1)
-    lost_later = ((weighing.rows["at"] > times[:, None]) @ lost / lost.sum()).clip(max=1 - 1e-9)
+    told_at, sent_by = weighing.rows["at"], weighing.rows["sent_by"]
+    counted_at = np.where(
+        told_at - sent_by < RECENT_S, told_at, sent_by
+    )  # a late loss comes without its round's probes
+    lost_later = ((counted_at > times[:, None]) @ lost / lost.sum()).clip(max=1 - 1e-9)
     if not (is_higher := (lost_later > probed_later) & (probed_later > 0)).any():
         return 1.0, 0.0
     found, expected = lost_later[is_higher], probed_later[is_higher]
