@@ -33,6 +33,7 @@ from hopsight.plan.site import Site
 from hopsight.prober.baseline import BaselinePlanner
 from hopsight.prober.flight import Flights
 from hopsight.prober.losses import LossDetector
+from hopsight.prober.outlet import Outlet, Slice
 from hopsight.prober.process import InterfaceWire, RealWire, RingWire, UdpWire
 from hopsight.prober.rows import SLICE_S, Round, unanswered
 from hopsight.prober.tuning import BASELINE_SLICES, SLICE_STEPS
@@ -92,6 +93,7 @@ class Run:
         else:
             wire = RingWire(config.rings, own, 0) if config.rings else UdpWire(own, 0)
         writer, losses = Writer(self.site, 0, next_room=wire.sockets[0].next_room), LossDetector(self.site, flights)
+        outlet = Outlet(writer, flights.ring.rows, wire.send, wire.now, wire.sockets[0].ring)
         flights.ring.rows.view(np.uint8)[:] = 0  # a running prober's pages are already mapped
 
         def hear(number: int) -> None:
@@ -113,7 +115,10 @@ class Run:
                 max(due_at + SLICE_S * slower, time.monotonic()),
                 writer.slice(rounds[-1:], number, flights.ring.rows, 0.0),
             )
-            while lot := timed("write", next, lots, None):
+            if config.rings:  # in one call, as a prober does. A slice that is late is spread out as told
+                time.sleep(max(0.0, due_at - time.monotonic()))
+                refused += timed("write and send", outlet.send, Slice(rounds[-1:], number, 0.0), float(slower)).failures
+            while not config.rings and (lot := timed("write", next, lots, None)):
                 lot[0].trains["arrived_at"] = due_at + lot[0].trains["arrived_at"] * slower
                 if isinstance(taken := timed("send", wire.send, lot[0]), Refused):
                     writer.take_back(rounds[-1:], taken.offsets, flights.ring.rows)
