@@ -18,7 +18,7 @@ from hopsight.wire.shared_rings import AHEAD_SLOTS, CONSUMER, MACS, PRODUCER, Ba
 from hopsight.wire.streaming import LINE_BYTES, expect_later, finish_streaming, stream_lines
 from hopsight.wire.trains import Packets, Refused, offsets_of, stride_of
 
-STAGE_BYTES = 128 << 10  # measured
+STAGE_BYTES = 256 << 10  # measured: half of this is no quicker. A ring that is full refuses a whole stageful
 # Descriptors are counted from the first that this sender has `sent`. It has `used` so many bytes of its `lot`.
 # `unrung_at` is the time of the last train, if the bell has not been rung since.
 PLACE = np.dtype([("sent", "i8"), ("lot", "i8"), ("used", "i8"), ("unrung_at", "f8")])
