@@ -268,7 +268,9 @@ def test_a_neighbours_unproved_fault_puts_off_an_all_clear_only_until_its_deadli
     bench.watch.trials.may_try[bench.number[TOR]] = False  # as when its policed mirror keeps it from being proved
     bench.drop(TOR, 0.005, ahead="leaf-*")
     bench.drop(LEAF, still_lost, ahead="spine-*")
+    trial.was_seen = False  # as at a new standby, which takes on its owner's spell only while that stays so
     assert is_ever_over(bench, trial, (routes, round(500 / RUN))) == (not still_lost)
+    assert trial.was_seen == bool(still_lost)
 
 
 def test_a_policer_that_a_new_owner_meets_for_the_first_time_does_not_end_a_quiet_faults_clean_spell(new_bench):

@@ -777,7 +777,7 @@ class Trials(dict[int, Trial]):
             )  # beyond background
             # In a large fleet nearly every spell has gaps, and so no time to spare for a second start.
             is_going_on = is_going_on and not trial.is_explained and not (self.is_crowded and trial.has_one_stray)
-            trial.lost_at, trial.was_seen = now, trial.was_seen or is_going_on
+            trial.lost_at, trial.was_seen = now, trial.was_seen or (is_going_on and not trial.is_elsewhere)
             if is_going_on:
                 trial.break_spell(now)
         may_be_up = trial.fault["mode"] == EATEN or trial.fault["slot"] == BY_ALL
