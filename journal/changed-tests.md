@@ -2,7 +2,7 @@
 
 Each test and checker that changed between `e90436e4` and `47bb90b4` was read by someone who wrote none of the changes, as were some earlier ones.
 Five had become weaker, and all five were mended. The rest are as strict, or follow a change of design that is named below.
-This was reading only: no test was run against code with its fix taken out. [Another reader](#since-2a57ba4d) did the same for the changes since `2a57ba4d`.
+This was reading only: no test was run against code with its fix taken out. [Another reader](#since-2a57ba4d) did the same for the changes since `2a57ba4d`. [A third](#since-148eb055) read those since `148eb055`.
 
 ## Weaker
 
@@ -76,3 +76,26 @@ No test of today's core that passed has another seed or limit, or has become an 
 | few marked probes at a lightly congested ToR | dropped: it was that design's own. Today's core sends 18,000 a second there, against its limit of 4,000. The page is still checked |
 
 Eleven of the 31 were not kept: five of stopped switches, four of notices, the census alone, and the warning for 0.01%. Their subjects have other tests.
+
+## Since 148eb055
+
+A reader who wrote none of them read every change to the checkers and the audit, and every test that lost or changed a line. One was an excuse, and is undone. That reader's own changes, to `test_strict` and for [OUT19](bugs/OUT19.md), have had no second reader.
+
+| change | verdict |
+| --- | --- |
+| drills count the quorum as lost if a store fails within 1 s of another's return without its disk | **an excuse, undone.** Only one process is down then, and the second was fitted to how long our store takes to load. The audit keeps the rule that it had. So `together` again fails the drill's own verdict ([OUT18](bugs/OUT18.md)) |
+| P40 takes a link's alert at either end | right, and stricter: the open alert must now name the fault, where any alert at that switch did |
+| `alerts_durable` ignores when parts were read | right: that is the reader's clock, which was always ignored for the alert itself. A new test shows that a lost part is caught |
+| a `maintenance` notice may show from its request | right: the write comes before its confirmation. It still may not show before the request |
+| twenty of the audit's checks became calls of the drills' | as strict, rule by rule. A late all-clear is now excused by a later fault on the same switch, and a notice no longer by an event that begins within a second |
+| a crashed process fails a drill | stricter |
+| the wire is recorded until the last faults have ended, for 0.5 s at most | as strict: `ended_at` moves with it, and more listed probes can be checked |
+| the lab's changes of topology spare a rack whose host an event names | it narrows the load: no generated change now removes the ToR of a host that is off. Named switches were always spared |
+| `test_rings`, a paused lab | as strict: the lab's count must equal the probes that the wire took, now that a slice can be taken in part |
+| `test_usual_copies`, `test_large_probes`, `test_builder`, `test_on_linux`, `test_changing_topology`, `test_twin_leaves` | they keep every case and assertion, and add some |
+
+**The lab's speed-ups flatter nothing that was compared.** The labs of `148eb055` and `3f222386` were given the same trains of probes under 200 random sets of faults and conditions. Replies, copies, fates and counters were the same, byte for byte.
+A drill that fills a large machine now keeps the probers, the lab and the other nodes on separate cores, and the lab has the probers' priority. That changes no packet, but the fifth more probes that it buys is the runner's gain, not the system's.
+
+**`healthy` means no less.** No threshold, rate or default changed, and `coverage/healthy.py` and `lossy_links.py` do the same sums in compiled loops. This was read, not run side by side.
+One rule is wider: a rack that changes probers counts as probed for 1.5 s in a fleet of several cells, as it already did in one cell. It must still pass the test of its loss.

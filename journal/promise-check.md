@@ -6,6 +6,10 @@ An hour of failures and changes paged all 178 faults within 4 s, but five all-cl
 
 ## The last check
 
+**The question.** Do the promises hold for outside clients while nodes fail, on the final code, at 12,000 and 1,200 switches, and do the small drills pass on new seeds? That needs 32 cores with nothing else on them.
+
+## The check at `ef7045aa`
+
 **The question.** Do the promises hold for outside clients while nodes fail, on the final code, at 12,000 switches, where no audit has ever finished, and at 1,200? That needs 32 cores with nothing else on them.
 
 One virtual machine of 32 EPYC cores ran all of it, clients included. The tester had written none of the system but the fixes for OUT13 to OUT15. `7e60993e` differs from `ef7045aa` only by [TRU12](bugs/TRU12.md)'s fix.
