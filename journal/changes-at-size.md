@@ -68,6 +68,8 @@ All nine runs paged 146 of 146 faults in 10 s, with no false alert.
 So coverage loses nothing, and probing has no gap. **Alerts are still about 0.15 s later at the median,** and the p99 was higher in two pairs of three. The changes take two cores, and the probers send 4 to 10% fewer probes.
 The 37 changes took 69 to 81 s to apply, since the first is checked whole, so they came a little less often than every 2 s. One run with no changes failed its drill, on a wrong rate: [CHG7](bugs/CHG7.md).
 
+At `2237935f`, after the fix of [OUT19](bugs/OUT19.md), only `tenth-changing` was run: 60 of 60 in time, none false, and 99.86% healthy through 46 versions.
+
 Five simulated `production` scenarios of about 40 switches, with a host changed every 2 s and a switch every 20 s, had no false page. Of 72 faults 16 were late or missed, against 15 with no changes.
 Of the 11 that began a second or two before a successor took over, 4 were, against 1. Reading for a cause, we found that a successor inherited the policers' limits but not that they had been seen to drop.
 It now inherits both; the runs were not repeated. In so small a fabric up to 10% of the sound switches were not healthy, and one scenario failed that check only with the changes.

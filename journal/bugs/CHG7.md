@@ -9,4 +9,5 @@
 Its prober was killed at 20, and at 26.1 an update said 0.94%. Five other runs of that commit, with the same faults, did not show it.
 
 **Cause.** Not traced; the record was not kept. The prober's death may be a coincidence.
-One suspect is `inference/undercount.py`, which in a large fleet multiplies a rate by a factor for the likeliest onset, with no upper bound.
+The likeliest cause was in `inference/undercount.py`, which in a large fleet multiplied a rate by a factor for the likeliest onset, with no upper bound.
+`2237935f` took that out. The drill has not been run since.
