@@ -117,3 +117,26 @@ One of six analyzers' machines fails for 6 s in every 19. A virtual machine of 3
 
 The machine was full, and sent only 23 to 25 million probes a second. Of each run's four slowest faults, 12 of 24 were outages of 2 ms. The four alerts that are known to have stayed open were of faults that ended in or just around the pause at second 31.
 On `tenth-production` with cells of 600 switches and eight cores, one run passed: 66 of 66, the six under a failure in 1.0 to 2.7 s.
+
+## Where a failure loses its seconds
+
+Both holders' trials were traced four times a second, in a drill of 30 of Larkfield's pods with four analyzers on eight cores (102 of 103 in time).
+**The takeover itself is not it:** the standby was in charge 0.4 to 0.9 s after a kill or a cut. The machine's analyzer is.
+
+| what happens | cost | what was done |
+| --- | --- | --- |
+| Every look in the fleet waits for a paused or cut-off analyzer, and the rounds that it owned are lost | 1.2 to 2.5 s | Nothing |
+| Its switches' mirrors are dark for a second. Those looks come all at once, so no pass saw the gap, and what a suspect lost in it seemed dropped before its copy. That fault fitted best and could not be proved | 7 s in the one late fault | Such a trial counts afresh. In five made-up cases the proof took 0.6 to 2.0 s after the gap, against 1.1 to 2.5 s |
+| A proof falls in that second. It was held for want of a mirror, and the fault was then only followed, without the controls that another proof needs | the page | It is proved afresh once the mirror is back ([CELL6](bugs/CELL6.md)) |
+| A holder that woke took its cell for 0.1 to 0.4 s with no evidence, since the other seemed dead | orders and word of faults were withdrawn meanwhile | It listens for 0.6 s first |
+| A holder that has come back takes its cell again after 9 s, and then had 9 to 11 suspects that might page, against 3 or 4 | about a second of thinner probes | Nothing |
+
+At full size, as above, alternately with the commit before. These runs had the second and the fourth, and [cheaper localizers](localizer-cost.md). The third was found by them.
+
+| seed | in time of 249, before | after | p50, p99, worst s, after | the six under a failure, s | by the acceptance checks |
+| --- | --- | --- | --- | --- | --- |
+| 9892 | 247 | 249 | 3.3, 8.9, 9.7 | 2.3 to 4.0 | pass |
+| 9893 | 248 | 248 | 3.2, 8.2, 16.5 | 2.0 to 3.3 | fail: also one spine's alert open too long |
+| 9894 | 245 | 245 | 3.2, 12.0, never | 2.6 to 4.1 | fail |
+
+So no gain in time is proved. Of the slowest faults that were traced, most began between seconds 69 and 96, and a border's fault, which doubles the fleet's boosts, begins at 80. They became suspects only after 3 to 8 s.
