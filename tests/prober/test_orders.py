@@ -21,14 +21,6 @@ def test_together_they_keep_within_the_allowance_and_the_modest_lose_nothing(sit
     assert book.joined().streams["runs"] / allowance == pytest.approx([0.1, 0.45, 0.45], abs=1e-4)
 
 
-def test_every_cells_quiet_suspicions_give_way_to_any_cells_suspects(site):
-    book, allowance = OrderBook(site), site.rates.marked
-    for cell, (suspect, quiet) in enumerate([(0.8, 0.5), (0.0, 0.5)]):
-        streams = np.array([segment(RACKS, cell, share * allowance) for share in (suspect, quiet)], SEGMENT)
-        book.take(cell, Orders(streams, total=(suspect + quiet) * allowance, unhurried=quiet * allowance), 0.0, 0.0)
-    assert book.joined().streams["runs"] / allowance == pytest.approx([0.8, 0.1, 0, 0.1], abs=1e-4)
-
-
 def test_a_silent_cell_loses_only_its_own_probes_and_its_links_stay_avoided(site):
     book = OrderBook(site)
     book.take(0, orders_for(0, 100, avoided=Avoided(ports=(3,))), 0.0, 0.0)

@@ -239,7 +239,6 @@ class Orders(NamedTuple):
     probers: tuple[str, ...] = ()  # all that get these, though they may not reach each other
     few_repeats: bool = False  # they are overrunning a mirror that a loud fault's trial needs
     total: float = 0.0  # the probes a second that this cell has ordered from all probers together
-    unhurried: float = 0.0  # of those, the ones that give way to any cell's suspects. They are its last marked streams
 
 
 class Watching(NamedTuple):

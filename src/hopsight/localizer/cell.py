@@ -153,7 +153,6 @@ class CellEdge(Edge):
             limited_racks=tuple((int(self._racks[self._first_rack[rack]]), rate) for rack, rate in limits),
             boosts=self._in_fleet(self._own_boosts(orders.boosts)),
             total=float(orders.streams["runs"] @ each),
-            unhurried=self._watch.dispatcher.unhurried,
         )
         baselines = self._watch.evidence.baselines.fresh(now)
         racks = {name: len(baselines[name].racks) for name in orders.probers if name in baselines}

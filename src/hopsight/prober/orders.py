@@ -11,7 +11,6 @@ from hopsight.plan.site import Site
 from hopsight.prober.reach import Reach
 
 ORDERS_LIFE_S = 1.5
-LEAST_UNHURRIED_SHARE = 0.1  # derived: of the allowance; what the suspects of a fleet of one cell leave for the rest
 NO_SEGMENTS = np.zeros(0, SEGMENT)
 
 
@@ -64,11 +63,11 @@ class OrderBook:
         """With the boosts that have come since the last call. The prober is blind only if every cell is."""
         every = [each.orders for each in self._standing.values()]
         fresh = [each.orders for each in self._standing.values() if not each.has_lapsed]
-        most = _fair_shares(fresh, self._site.rates.marked)
+        most = _fair_share([orders.total for orders in fresh], self._site.rates.marked)
         boosts, self._boosts = join([NO_SEGMENTS, *self._boosts]), []
         lists = zip(*(orders.avoided for orders in every), strict=True)
         return Orders(
-            join([NO_SEGMENTS, *(self._cut_to(*most, orders) for orders in fresh)]),
+            join([NO_SEGMENTS, *(self._cut_to(most, orders) for orders in fresh)]),
             self._reach.avoiding_others(Avoided(*(tuple(sorted(set().union(*numbers))) for numbers in lists))),
             tuple(limit for orders in every for limit in orders.limited_racks),
             deaf=bool(fresh) and all(orders.deaf for orders in fresh),
@@ -76,15 +75,11 @@ class OrderBook:
             few_repeats=any(orders.few_repeats for orders in fresh),
         )
 
-    def _cut_to(self, most_hurried: float, most_unhurried: float, orders: Orders) -> np.ndarray:
-        hurried = orders.total - orders.unhurried
-        if hurried <= most_hurried and orders.unhurried <= most_unhurried:
+    def _cut_to(self, most: float, orders: Orders) -> np.ndarray:
+        if orders.total <= most:
             return orders.streams
         streams = orders.streams.copy()
-        marked_to_end = np.cumsum((1.0 * streams["runs"] * streams["run"] * streams["marked"])[::-1])[::-1]
-        is_unhurried = (streams["marked"] > 0) & (marked_to_end <= orders.unhurried)
-        shares = np.where(is_unhurried, most_unhurried / max(orders.unhurried, 1), most_hurried / max(hurried, 1))
-        shares = np.where(streams["purpose"] == BOOST, 1, shares.clip(max=1))  # top-ups have a budget of their own
+        shares = np.where(streams["purpose"] == BOOST, 1, most / orders.total)  # top-ups have a budget of their own
         streams["runs"] = streams["runs"] * shares + self._random.random(len(streams))
         return streams
 
@@ -93,13 +88,6 @@ def _differ(old: Orders, new: Orders) -> bool:
     """Most cells' orders have no probes for this prober, and only repeat what to avoid."""
     rules = [(orders.avoided, orders.limited_racks, orders.deaf, orders.few_repeats) for orders in (old, new)]
     return bool(len(old.streams) or len(new.streams) or len(new.boosts)) or rules[0] != rules[1]
-
-
-def _fair_shares(fresh: list[Orders], allowance: float) -> tuple[float, float]:
-    """The most that any one cell may have for its needs that are in a hurry, and for its others."""
-    hurried, unhurried = [it.total - it.unhurried for it in fresh], [it.unhurried for it in fresh]
-    for_hurried = min(sum(hurried), allowance - min(sum(unhurried), LEAST_UNHURRIED_SHARE * allowance))
-    return _fair_share(hurried, for_hurried), _fair_share(unhurried, allowance - for_hurried)
 
 
 def _fair_share(totals: list[float], allowance: float) -> float:

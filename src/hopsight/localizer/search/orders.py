@@ -67,7 +67,6 @@ class Dispatcher:
         self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
         self.avoided, self._ordered_at = Avoided(), -math.inf
         self._repeated_to = 0  # in the log
-        self.unhurried = 0.0  # as in `messages.Orders`, of the last that it made
         self.needing_copies: list[int] = []  # its suspects whose mirrors are policed
         self.tried_elsewhere: list[int] = []  # the same, of other cells
         self._levels = np.bincount(self._site.fabric.level)
@@ -105,14 +104,12 @@ class Dispatcher:
             others = [stream for each in urgent.values() for stream in each]
             self._give(first, NEAR_PAGE_SHARE, NEAR_PAGE_SHARE * self._left, others)
         self._give_by_need(urgent, fade)
-        hurried = len(self._rows)
         self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
         rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
         self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
         if not needs_copies:
             self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
-        self.unhurried = float(rows["runs"][hurried:] @ (1.0 * rows["run"] * rows["marked"])[hurried:])
         rows = pick(rows, np.argsort(rows["marked"] == 0, kind="stable"))  # as in any plan
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start).clip(1)
         racks = np.flatnonzero(np.isfinite(caps))
