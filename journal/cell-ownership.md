@@ -128,7 +128,7 @@ Both holders' trials were traced four times a second, in a drill of 30 of Larkfi
 | Every look in the fleet waits for a paused or cut-off analyzer, and the rounds that it owned are lost | 1.2 to 2.5 s | Nothing |
 | Its switches' mirrors are dark for a second. Those looks come all at once, so no pass saw the gap, and what a suspect lost in it seemed dropped before its copy. That fault fitted best and could not be proved | 7 s in the one late fault | Such a trial counts afresh. In five made-up cases the proof took 0.6 to 2.0 s after the gap, against 1.1 to 2.5 s |
 | A proof falls in that second. It was held for want of a mirror, and the fault was then only followed, without the controls that another proof needs | the page | It is proved afresh once the mirror is back ([CELL6](bugs/CELL6.md)) |
-| A holder that woke took its cell for 0.1 to 0.4 s with no evidence, since the other seemed dead | orders and word of faults were withdrawn meanwhile | It listens for 0.6 s first |
+| A holder that woke took its cell for 0.1 to 0.4 s with no evidence, since the other seemed dead | it may withdraw orders and word of faults | It listens for 0.6 s first |
 | A holder that has come back takes its cell again after 9 s, and then had 9 to 11 suspects that might page, against 3 or 4 | about a second of thinner probes | Nothing |
 
 At full size, as above, alternately with the commit before. These runs had the second and the fourth, and [cheaper localizers](localizer-cost.md). The third was found by them.

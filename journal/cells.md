@@ -26,6 +26,10 @@ cell pays for all that is above the pods. So the default is 2,000, and the two `
 In the largest, a cell of pods takes 0.36 of a core, against 0.28. But the nine above the pods take 0.59 to 0.86, so the busiest cell does grow with the fleet.
 At b13a591c the busiest took 0.26, 0.23 and 0.49, in one run each. That is 1.9 times, where the aim was 1.5. [On real processes](million.md) the borders' took 0.9.
 
+After [the localizers were made cheaper](localizer-cost.md) it was 0.18 and 0.39 in 8 s, which is 2.2 times: the small fleet gained as much. The borders' cell is the busiest, and those of the spines took 0.29 to 0.33.
+A cell whose small fabric had under 2,000 switches, as the borders' has, had taken that for a fleet of one cell, and made its passes twice as often as the rest. That is mended in these figures.
+Reading evidence is 54% of the borders' time and 69% of a plane's, since each hears of the probes through every plane: about 25 MB a second. Only sending them less would reach 1.5.
+
 `tests/localizer/test_cell.py` counts a pod cell's work in fleets of 24 and 192 pods. Some work still grows with the fleet: a cell of spines has a link
 to every pod, an analyzer folds every mirror's health, a prober opens a round for every rack, and every node sends heartbeats to every other.
 

@@ -18,3 +18,10 @@ At c68e358b that seed had 7 of 16 in time with cells, and 7 of 16 with one cell,
 
 **Since [policers' drops are no evidence](../scarce-probes.md).** Five waves of faults from those two seeds have 18 due faults. With cells 10 are in time, against 7 before; with one cell 12, against 13.
 The gap is now within chance, but 18 faults do not show that it has closed.
+
+**At 148eb055 the gap was still there.** On seeds 9500000-5 of `production`, one cell paged 88 of 102 faults in time and `cells-1` 81. Five of the nine that only cells missed were in the two runs with every mirror policed.
+
+**A wrong guess: that the probers' cut was the cause.** In a wave of faults, the cells of a small fabric together order about twice the allowance, and a prober cuts all of a cell's streams alike:
+in one run the greediest cell kept 19 to 29% at the median. So every cell's quiet suspicions were made to give way to any cell's suspects. On the first waves of ten seeds that paged 48 of 63 in time,
+against 51 without it, and it was taken back. The commit is "Let every cell's quiet suspicions give way to any cell's suspects".
+On the six of those seeds that were new (9500010-5), cells and one cell both paged 28 of 33.

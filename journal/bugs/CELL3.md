@@ -10,3 +10,5 @@
 **Cause, in part.** One weighing of the leaf's trial doubts it, and a doubt holds for `ACTIVE_S`. Why the spine's known fault did not explain those losses was not traced.
 
 **Since 6530a233** the test passes, so none shows this. That commit mended other bugs, and it is not known whether it took this cause away.
+
+**On 16 new seeds** (9500100-15) that test's run passed every check. In one, 9500106, `leaf-1-0` read `partial` six times, where no switch did over four times in the others. So it is rare now, and not shown to be gone.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (50)
+## Open, or partly fixed (51)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -11,6 +11,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
+| [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
 | [CHG7](CHG7.md) | An update gave a quiet fault nine times its rate, just after its prober had died | wrong answer | none yet |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
@@ -58,7 +59,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (642)
+## Fixed (643)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -136,6 +137,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `api/notify/test_monitoring.py` |
 | [CELL2](CELL2.md) | With several cells, a sound ToR was paged | wrong answer | `localizer/test_shown_details.py` |
 | [CELL4](CELL4.md) | At full size, an alert named the wrong classes | wrong answer | `localizer/test_shown_details.py` |
+| [CELL6](CELL6.md) | In a large fleet, a fault that was proved just as an analyzer failed was never paged | late or missed | `localizer/test_rise_to_critical.py` |
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `cluster/test_following.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |
