@@ -18,6 +18,6 @@ Two counts were wrong as well. A run with one reply counted as a whole run that 
 | --- | --- | --- |
 | 97%, 99%, 99.8% | 0.6, 0.6, 0.8 | 0.8, 0.6, 0.5 |
 | 99.95% | 0.6 | 1.2; not in 10 s by the loopbacks alone |
-| 99.99% | 7.1, as a ToR from which nothing leaves | not in 10 s |
+| 99.99% | 7.1, as a ToR from which nothing leaves | 7.6; on other draws not in 10 s |
 
-One run each.
+One run each. A loopback that gets through by chance begins the 6 s that total loss must last again.

@@ -79,4 +79,4 @@ The 112 runs from 7800000, and what was mended for them, are in [closing the lis
 
 The 112 runs from 8200000 are there too, and the 76 from 9100000.
 
-In `whisper:8200002` a warning gave 0.049% for a loss of 0.01%. It is not traced.
+In `whisper:8200002` a warning gave 0.049% for a loss of 0.01%: [TRU15](TRU15.md).

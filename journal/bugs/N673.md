@@ -28,4 +28,6 @@ At 5% and 2% both leaves are paged after 4.2 s, and after 3.1 s in a pod of five
 
 **The first version paged sound leaves,** in two of seven runs with lossy ToRs: one leaf had been off, or its mirror had, so it had fewer losses in the last 5 s. The count is now only of an unbroken time in which all carried as many probes, and their mirrors worked.
 
+**A sound leaf was paged without it too,** in one run of three: both ToRs lost 4%, and the leaf had just come back. Its margin against all the ToRs swings by more than the 8 that it needs. In a pod of several leaves such losses now prove nothing from 1.6% up, where it was 6%.
+
 **What is left.** At equal rates the ToRs would give the same packets, and the pod has only its notice. At 20% and 8% the first version paged only the worse leaf.

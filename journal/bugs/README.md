@@ -662,6 +662,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [TRU11](TRU11.md) | Below a dead switch, a sound host's port gets a `last_hop_loss` notice | wrong answer | `localizer/test_notices.py` |
 | [TRU12](TRU12.md) | Silent hosts are called off while their ToR's copies come late | wrong answer | `localizer/test_notices.py` |
 | [TRU13](TRU13.md) | Sound switches are paged for a prober's own loss, where mirrors cannot be measured | wrong answer | `lab/sim/test_unmeasured_mirrors.py`, `lab/sim/test_cut_seeds.py` |
+| [TRU14](TRU14.md) | A ToR's loss on all of one side is told as two bad links | wrong answer | `localizer/test_two_uplinks.py` |
+| [TRU15](TRU15.md) | A warning's rate is five times too high, and stays so | wrong answer | `localizer/test_rise_to_critical.py` |
+| [TRU16](TRU16.md) | A sound ToR is paged for a black hole of its whole leaf | wrong answer | `localizer/test_two_uplinks.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |

@@ -12,8 +12,8 @@
 
 **Fix.** In two parts, both in what is known of a mirror:
 
-- The analyzer threw away the one sign that a mirror was overrun just then: later probes of the run got home, and it copied none of them. A loss now carries that count. With two or more, a missing copy there says nothing (`mirrors.chance_missing`).
-- Once a mirror that no loopback passes has cut a routed run short, routed runs measure it (`analyzer/tallies.py`). Only a copy shows that a run took the switch, so they count from their second copy on. Its limit is then learnt like any other.
+- The analyzer threw away the one sign that a mirror was overrun just then: later probes of the run got home, and it copied none of them. A loss now carries that count. Where any mirror is known to be policed, two or more mean that a missing copy there says nothing (`mirrors.chance_missing`).
+- Once a mirror that no loopback passes has missed the last eight copies of a routed run, routed runs measure it (`analyzer/tallies.py`). Only a copy shows that a run took the switch, so they count from their second copy on. Its limit is then learnt like any other.
 
 | `innocent:9100013` | sound switches paged |
 | --- | --- |
@@ -22,5 +22,7 @@
 | both | 0 |
 
 **A wrong guess.** That all the losses are one prober's shows nothing, since a rack's routed probes all come from one. The control was there already: the prober is a rival in every weighing, by its losses of the same moments. It had lost only because the mirrors made it seem 10,000 times less likely.
+
+At first both parts acted on any fabric, the second from four copies. Mirrors that merely lag miss that many by chance.
 
 **Not covered.** Routed runs cannot show those that a mirror misses whole, so its share reads too low. Sprayed runs measure nothing above the racks.
