@@ -98,11 +98,11 @@ def test_the_rest_of_its_run_tells_random_loss_from_a_policer_and_an_outage(site
     ]
 
 
-@pytest.mark.parametrize(("copied", "due", "missed"), [(8, 0, 0), (6, 0, 0), (3, 7 + 7, 5)])
+@pytest.mark.parametrize(("copied", "due", "missed"), [(12, 0, 0), (6, 0, 0), (3, 11 + 11, 9)])
 def test_routed_runs_measure_a_mirror_that_cuts_them_short_and_that_no_loopback_passes(site, copied, due, missed):
     """They pass it both ways, and each time count from their second copy on."""
-    traced = Traced(site, run=8)
-    for index in range(copied, 8):
+    traced = Traced(site, run=12)
+    for index in range(copied, 12):
         traced.lose_copy(index, HOME - 1)
     traced.look()
     assert (traced.tallies[BORDER, DUE], traced.tallies[BORDER, MISSED]) == (due, missed)

@@ -8,13 +8,13 @@ import numpy as np
 
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN, take
+from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, side_at
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, QUEUE
 from hopsight.localizer.inference.weigh import Weighing, weigh
-from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS
+from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS, TINY_SHARE
 from hopsight.topology.graph import NONE, ports_of, side_of
 
 LEAST_EVENTS = 3.0  # derived: fewer, all on one port of 64, do not reach RIVAL_ODDS
@@ -73,6 +73,7 @@ def loses_beside(known: Known, rows: np.ndarray, fault: np.void) -> bool:
     hops = rows["path"][np.arange(len(rows)), rows["seen_at"] + (fault["mode"] == EATEN)]
     is_beside = np.isin(hops["ports"][:, stage], ports_of(graph, int(fault["node"]), side_of(graph, port)))
     is_beside &= (hops["ports"] != port).all(axis=1) & (rows["explained"] == 0) & (rows["is_deniable"] == 0)
+    is_beside &= (hops["weights"][:, fault["mode"]] > 0.5) & (hops["weights"][:, HOST] < TINY_SHARE)
     return bool(rows["loss"]["events"] @ is_beside > LEAST_EVENTS)
 
 
