@@ -8,6 +8,6 @@
 
 **Cause.** Two uplinks that lose are told as two links if one lost alone at first. But "alone" meant only that the alert had named it for 3 s. The other link had lost five probes meanwhile, too few to prove the whole side.
 
-**Fix.** A link has not lost alone if over four losses lay on the other ports of its side in those 3 s (`several_links.loses_beside`).
+**Fix.** A link has not lost alone if four losses that no host explains lay on the other ports of its side in those 3 s (`several_links.loses_beside`).
 
 **Not covered.** The first page can still name one link of a ToR that loses on both. That link does lose.

@@ -12,15 +12,19 @@ from hopsight.topology.graph import DOWN, NONE, UPPER
 TOR = "tor-3-3"
 
 
-@pytest.mark.parametrize(("others_rate", "has_stood"), [(0, True), (0.0006, False)])
+@pytest.mark.parametrize(("others_rate", "has_stood"), [(0, True), (0.0002, False)])
 def test_one_did_not_lose_alone_if_the_other_lost_too_at_first(new_bench, others_rate: float, has_stood: bool):
     bench = new_bench(searching=True)
     bench.drop(TOR, 0.005, behind="leaf-3-0")
-    bench.drop(TOR, others_rate, behind="leaf-3-1")
     trial = Trial(bench.number[TOR], Stage.suspect, Aim(DOWN, 0), bench.now)
     bench.watch.trials.count_afresh(trial, bench.now)
-    for _ in bench.rounds(2.5):
-        bench.send(bench.to_hosts(TOR), 100)
+    while trial.fault is None or trial.fault["port"] == NONE:
+        assert bench.now < 110
+        bench.probe(bench.to_hosts(TOR), 0.125)
+    bench.drop(TOR, others_rate, behind="leaf-3-1")
+    for _ in bench.rounds(0.5):
+        for leaf, runs in (("leaf-3-0", 60), ("leaf-3-1", 300)):  # apart, or the few rows would be thinned out
+            bench.send(bench.to_hosts(TOR, leaf), runs)
     assert trial.fault is not None and trial.fault["port"] != NONE
     trial.lost_at = later = bench.now + 5
     assert trial.has_stood(later) == has_stood
