@@ -71,8 +71,8 @@ No test of today's core that passed has another seed or limit, or has become an 
 | --- | --- |
 | a second class begins to lose | a wrong answer: the alert went on naming one class. Mended ([TRU7](bugs/TRU7.md)) |
 | a ToR dies during a restart; a black hole for replies without IP-in-IP | expected failures ([CORE1](bugs/CORE1.md), [CORE2](bugs/CORE2.md)). The other decider passed the first |
-| a ToR that drops everything | due in the promised 10 s, where that decider was held to 5. It took 6.1 |
-| east-west loss on a chip's only link | may be named as its switch within those 5 s |
+| a ToR that drops everything | due in the promised 10 s, where that decider was held to 5. It took 6.1. It stays so: this core waits 6 s for stalled hosts before it blames their ToR |
+| east-west loss on a chip's only link | may be named as its switch within those 5 s. The strict form passes on some draws only. By reading, no fault can be supposed on one way of one port, so the port and the way fit alike |
 | few marked probes at a lightly congested ToR | dropped: it was that design's own. Today's core sends 18,000 a second there, against its limit of 4,000. The page is still checked |
 
 Eleven of the 31 were not kept: five of stopped switches, four of notices, the census alone, and the warning for 0.01%. Their subjects have other tests.

@@ -71,7 +71,7 @@ No rule of the core became needless, so none was deleted.
 ## Not done
 
 - **Marks by segment.** This core's weights and counts assume a copy at every hop of a path, so it would need new evidence, not only new packets.
-  They are the one known way to do better under policed mirrors: a probe that crosses a switch east-west costs its mirror up to six copies. 2a57ba4d has the prober's side.
+  They are the one known way to do better under policed mirrors: a probe that crosses a switch east-west costs its mirror up to six copies. 2a57ba4d has the prober's side. [scarce-copies.md](scarce-copies.md) has what was tried instead.
 - **A twin at the same moment.** The core already sends controls round a suspect and asks for witnesses. Twins did not keep the other decider from its two false pages.
 - **Loopbacks in the baseline for policed ToRs.** Without them, nothing screens a leaf's east-west way.
 - **Short outages** still lose to a supposed policer or deep queue.

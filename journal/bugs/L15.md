@@ -34,3 +34,5 @@ With egress copies, a probe that crosses a switch east-west costs its mirror six
 **Not tried.** Marking only one leg of a loopback would cost a third of the copies. Keeping learned limits over restarts, and for longer than 60 s, should spare a pod its false suspects.
 
 **A later fix.** [scarce-probes.md](../scarce-probes.md) gains 2.6 points on working days, and little where every mirror is policed. Both tests above still fail.
+
+**Five more attempts** gained nothing on unused seeds: [scarce-copies.md](../scarce-copies.md).
