@@ -77,3 +77,20 @@ Only rows that say so took turns. The others are one or two runs, minutes apart.
 - UDP trains cost the prober 710 and 748 ns, of which the kernel has about 470. Gathering shared tails in `sendmmsg` might save 100. Veths were not timed again.
 - `make bench` took 2.83 cores with a p50 of 0.99 s, in one run. The aim is 1.4 cores.
 - Building Larkfield's fabric takes 5.6 s, spread over the checks' dictionaries, and 4.8 without the garbage collector. A million NICs need those checks on arrays.
+
+## A second pass, which gained 3%
+
+One prober's mix at 70% of the plan went through the lab in virtual time. Old and new ran **at once on one core**, so that both met the same neighbours: like runs then agreed to 1%, where runs in turn differed by a third.
+Bytes, counts and the dice were the same after every change.
+
+| change, by itself | ns for a probe, before | after | kept |
+| --- | --- | --- | --- |
+| the tables are passed as one address, and copies that are written at once are not first set aside | releasing 41.7 | 37.2 | yes. The kernels also compiled in 52 s, where the last figure was 77; the two did not take turns |
+| frames are streamed from where they lie, and not through a stage | sending copies 15.2, replies 32.4 | 13.6, 32.6 | yes. Replies wait for memory |
+| only hops whose switch has a link event are looked at; the next lot is fetched early | carrying 159.6 | 157.2 | yes. This method cannot show the fetching, since the frames are in the same core's cache |
+| no checks for negative indexes | all 249 | 245 | no |
+| tables staggered, so that their first lines fall in different cache sets | 231, 233 | 231, 233 | no |
+| huge pages for the shared tables; and for the rings too | 233; 231 | 233; 227 | no |
+
+So the guess of cache and TLB misses was wrong: carrying is some hundreds of instructions for each probe, and no line has over 2% of the time.
+Fewer workers gained more, about 13%: see [Room to spare on a full machine](full-machine.md).

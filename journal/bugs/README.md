@@ -60,7 +60,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (643)
+## Fixed (644)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -650,6 +650,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [S24](S24.md) | A trial of store failures ends without a verdict | other | `ledger/store/test_failures_in_turn.py` |
 | [S25](S25.md) | A loss of writes can pass unnoticed | lost data | `ledger/test_after_going_back.py` |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one | late or missed | `prober/test_orders.py` |
+| [SCALE2](SCALE2.md) | Beside a late prober, a ToR whose outages eat their copies is paged late or never | late or missed | `analyzer/test_evidence.py`, `cluster/test_priority.py` |
 | [TRU1](TRU1.md) | A policed mirror whose copies all come seconds late reads healthy | wrong answer | `localizer/test_healthy.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU3](TRU3.md) | An all-clear that the ledger refuses begins its clean spell again | late or missed | `localizer/test_rise_to_critical.py` |

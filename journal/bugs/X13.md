@@ -3,9 +3,9 @@
 - **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/prober/test_pacing.py::test_a_busy_prober_makes_way_for_analyzers_while_they_lag`, `tests/localizer/test_crowding.py::test_a_localizer_that_is_behind_lets_a_fault_that_has_paged_wait`, `tests/localizer/test_crowding.py::test_one_policer_does_not_have_every_switchs_probes_looked_up`, `tests/lab/network/test_processes.py::test_on_a_full_machine_each_worker_has_the_claim_of_a_node`, `tests/prober/test_rates.py::test_at_the_pace_that_one_machine_has_room_for_all_of_larkfield_gets_the_probes_that_healthy_takes`. No test shows the late alerts, since in the simulator computing takes no time
-- **Known issue:** At full size on one machine of 21 to 32 cores, beside its lab, about one fault in 500 is alerted up to 2 s late. Faults in one class are the latest, with those that begin while racks change probers.
+- **Known issue:** At full size on one machine that is too small or slow for it and its lab, up to one fault in a hundred is alerted late, by up to 6 s. Short outages are the latest, with faults in one class or in a rack of under ten NICs.
 
-[Sending evenly on a full machine](../even-sending.md) has the present causes and runs. What follows is older.
+[Room to spare on a full machine](../full-machine.md) and [Sending evenly](../even-sending.md) have the present causes and runs. What follows is older.
 
 What follows was measured with one cell. [Cells](../cells.md) and [suspects at full size](../suspects-at-size.md) have the later runs.
 
