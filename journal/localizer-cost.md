@@ -48,6 +48,7 @@ The newer also had the first two mendings of [a failed analyzer's gap](cell-owne
 | 9894 | 5.28 | 4.43 | 0.76 | 0.68 | 23.2 | 25.2 |
 
 Twelve processes hold seven cells twice, so two hold two. In these runs those were owners, one of them of the dearest cell. They are now standbys.
+With that and the other changes up to c8cd767e, `larkfield-production` itself passed on such a machine with 3.8 cores for the localizers, and 0.38 for the busiest. That is one run, and has fewer failures than those above.
 
 ## What is left
 
