@@ -20,7 +20,7 @@ The probers, analyzers and localizers were made cheaper in the same hours, so ru
 
 The way of scheduling was changed every 1.3 s on a running heavy drill, in random order, with the pace fixed above what fits. Millions of probes a second, each the mean of five to nine turns; compare only within a column.
 
-| the lab has the probers' priority, but in the first row | first run | second | third, with 2 workers for each prober and not 3 | fourth |
+| the lab has the probers' priority, but in the first row | first run | second | third, with 2 workers for each prober and not 5 | fourth |
 | --- | --- | --- | --- | --- |
 | as before | 35.4 | 39.5 | 37.7 | 37.3 |
 | that priority alone | 35.8 | 40.9 | 39.7 | |
@@ -38,7 +38,8 @@ Fixed shares would starve a drill of another shape, so `hopsight_lab/cluster/cor
 
 - **The other nodes need slack.** With their use weighted 1.05, the heavy drill sent 43.5 million, but localizers were behind 12% of the time and p50 was 2.9 s. With 1.2: 40.2 million, never behind, 2.5 s. The second run had other changes too. It is 1.12.
 - **Stolen time counts as used.** With 3 to 9 cores taken by the host, the processes' own time was under the bar for a full machine, and 27 million were sent. That case was not met again.
-- **Two lab workers for each prober** cost 222 ns a probe where three cost 255, in the last row above. With the probers' priority, 1 to 5% of probes waited over 20 ms for the lab, where 99% had.
+- **Two lab workers for each prober** cost 222 ns a probe where five cost 255, in the heavy drill. The drill itself went from three to two, which was not measured alone.
+  With the probers' priority, 1 to 5% of probes waited over 20 ms for five workers and 59% for two, where over 90% had.
 
 ## The collapse near second 90
 

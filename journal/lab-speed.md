@@ -93,4 +93,4 @@ Bytes, counts and the dice were the same after every change.
 | huge pages for the shared tables; and for the rings too | 233; 231 | 233; 227 | no |
 
 So the guess of cache and TLB misses was wrong: carrying is some hundreds of instructions for each probe, and no line has over 2% of the time.
-Fewer workers gained more, about 13%: see [Room to spare on a full machine](full-machine.md).
+Two workers for each prober in place of five gained more, about 13%: see [Room to spare on a full machine](full-machine.md).
