@@ -5,7 +5,7 @@ import hashlib
 import numpy as np
 
 from hopsight.base.jit import step
-from hopsight.wire.octets import are_equal, copy_bytes, fold, get8, get16, get32, get64, mix, put64, raw32, word_sum
+from hopsight.wire.octets import copy_bytes, fold, get8, get16, get32, mix, put64, raw32, word_sum
 
 IP_BYTES, TCP_BYTES, ID_BYTES, MTU = 20, 20, 8, 1500
 MAX_PAYLOAD = MTU - IP_BYTES - TCP_BYTES
@@ -109,15 +109,9 @@ def digest(data, at, length):
 
 
 @step
-def _is_bad(data, at, summed, end, rest):
-    """The addresses lie just before the segment, so one sum covers them too. `rest` is the sum from `summed` on."""
-    return fold(word_sum(data, at + 12, summed - at - 12) + rest + TCP + end - at - IP_BYTES) != 0xFFFF
-
-
-@step
 def has_bad_checksum(data, at, end):
-    """Of the TCP segment in the IPv4 packet at `at`."""
-    return _is_bad(data, at, end, end, 0)
+    """Of the TCP segment in the IPv4 packet at `at`. The addresses lie just before it, so one sum covers them too."""
+    return fold(word_sum(data, at + 12, end - at - 12) + TCP + end - at - IP_BYTES) != 0xFFFF
 
 
 @step
@@ -129,18 +123,3 @@ def _swap(word):
 def digest_as_sent(probe_id, payload):
     total = _swap(probe_id >> 32) * np.int64(DIGEST_WEIGHTS[0]) + _swap(probe_id) * np.int64(DIGEST_WEIGHTS[1])
     return mix(total + PATTERN_DIGESTS[probe_id % PATTERN_COUNT, payload >> 2]) & 0xFFFFFFFF
-
-
-@step
-def inspect_syn(data, at, payload):
-    """Its payload's `digest`, and whether it `has_bad_checksum`. Nearly every pattern is as it was sent, which one
-    quick pass shows, and then its share of both sums is known."""
-    start = at + IP_BYTES + TCP_BYTES
-    probe_id, pattern_at = get64(data, start), start + ID_BYTES
-    pattern = probe_id & PATTERN_COUNT - 1
-    if payload == ID_BYTES or (
-        payload % 4 == 0 and are_equal(data, pattern_at, PATTERNS, pattern * MAX_PAYLOAD + ID_BYTES, payload - ID_BYTES)
-    ):
-        rest = PATTERN_SUMS[pattern, payload >> 2]
-        return digest_as_sent(probe_id, payload), _is_bad(data, at, pattern_at, start + payload, rest)
-    return digest(data, start, payload), has_bad_checksum(data, at, start + payload)
