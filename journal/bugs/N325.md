@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated runs has a few wrong answers with new causes, so expect more. In the last 76, one paged sound switches, which is not mended, and two had a false notice, which are. A warning in another run gave five times the true rate.
+- **Known issue:** Each new set of simulated runs has a few wrong answers with new causes, so expect more. In the last sweep of 112, one paged sound switches, two had a false notice and one told a ToR's fault as two bad links. Those are mended.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -77,6 +77,6 @@ The wrong answers of 72 runs from 9300000 are listed in [the scoreboard](../scor
 
 The 112 runs from 7800000, and what was mended for them, are in [closing the list](../closing-the-list.md).
 
-The 112 runs from 8200000 are there too, and the 76 from 9100000.
+The 112 runs from 8200000 are there too, and the 112 from 9100000.
 
 In `whisper:8200002` a warning gave 0.049% for a loss of 0.01%: [TRU15](TRU15.md).
