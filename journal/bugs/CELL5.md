@@ -19,7 +19,7 @@ Nine faults that lasted 66 s, with an analyzer failing every 9 s, never had more
 **`alert_evidence`: one of three probes bore out the alert for `tor-112-1`.** Of 1,649 listed probes in simulations and a run at full size, none was wrong; nor of 150 where an analyzer was cut off just before the proofs.
 Of 6,253 rows that could have been listed, 6 were another switch's. So chance does not explain two of three, but one mishap could: at full size, 202 of 282 lists had two probes from the same 40 ms. Two things were changed.
 
-- A large fleet's alert now lists probes of different moments.
+- A large fleet's alert now lists probes of different moments. In `crowded`, 23 of 55 lists had two from the same 40 ms before, and 10 of 57 after.
 - The lab stopped recording up to 0.1 s before it had ended the faults that last until a drill's end, as this one did. Probes that they dropped meanwhile would seem false. It now waits for them.
 
 **What is left.** Neither explanation is proved.

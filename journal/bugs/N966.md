@@ -4,7 +4,7 @@
 - **Kind:** late or missed
 - **Test:** `tests/localizer/test_all_clear.py::test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room` and those after it, `tests/localizer/test_spells.py`. Still failing: `test_nor_does_unproved_loss_on_one_link_hold_open_the_alert_for_a_fault_that_hit_them_all`
 - **Found by:** a sweep of new seeds
-- **Known issue:** A mended fault's alert can stay open for over 60 s while a neighbour has loss that is not yet proved and that leaves the same copies.
+- **Known issue:** A mended fault's alert can stay open for over 60 s: about one in 50 while nodes fail every 8 s under policers, and any whose neighbour has unproved loss that leaves the same copies.
 
 **How it showed.** In `production:7800023` and `:7800037`, as at `5743450`. The draws have changed since, so those seeds are now other runs.
 
@@ -18,8 +18,11 @@ And strays from every way through the switch were set against the probes of one 
 On that day both late alerts now resolve in time, 33 and 42 s after their faults. Only the second shows this fix: the first had other draws.
 
 **In large fleets,** two to five alerts of 300 still stayed open too long, and three in a hundred while a node failed every 30 s.
-Their clean spells had been ended by a neighbour's losses, by a policer or by one stray, or lost at a takeover. [rates-and-all-clears.md](../rates-and-all-clears.md#late-all-clears) has those four causes and their fixes; [TRU3](TRU3.md) and [TRU6](TRU6.md) are two more.
+Their clean spells had been ended by a neighbour's losses, by a policer or by one stray, or lost at a takeover. [rates-and-all-clears.md](../rates-and-all-clears.md#late-all-clears) has those five causes and their fixes; [TRU3](TRU3.md) and [TRU6](TRU6.md) are two more.
 An earlier guess, that losses which only crossed a link ended its spell, was dropped because three hand-built cases kept theirs. The bench shows it only while the neighbour is kept from being proved.
 
-**What is left.** A neighbour's unproved loss that the mended fault could have had too, as when a spine eats what a leaf used to drop on its way up. That it is on one link, where the fault hit them all, would tell the two apart.
+**What is left.** The audit's `crowded` scenario, seed 9873, still had one all-clear of 48 after 79 s. A leaf's spell of 34 s was ended 3 s after a prober and two analyzers came back, beside a faulty border, though its holder never saw the fault.
+So it was one of the rules that end a spell without weighing: `may_go_on_unnamed`, `may_eat_runs` or `has_lone_losses`. Which one was not traced.
+
+The failing test has another cause. A neighbour has unproved loss that the mended fault could have had too, as when a spine eats what a leaf used to drop on its way up. That it is on one link, where the fault hit them all, would tell the two apart.
 But four losses end a spell, and so few do not show that they keep to one link. Each new holder also has to gather its own odds, which behind a policer takes about 20 s.
