@@ -13,4 +13,4 @@
 | `production:9600039`, all mirrors policed | a ToR's loss of 88% was called `blackhole` |
 | `production:9600046`, likewise | a leaf's flapping 0.8% was called `blackhole`, and a spine's loss was put on one link |
 
-**Cause.** Not traced. The last seed showed neither when it was run again to second 40, at 487dc2d1; the other was not run again.
+**Cause.** Not traced. The last seed showed neither when it was run again to second 40, at 487dc2d1. `production:9600039` does show it there: the first page, 0.4 s after the fault began, said `blackhole` with a rate of 73%, and was never updated.
