@@ -79,7 +79,7 @@ Eleven of the 31 were not kept: five of stopped switches, four of notices, the c
 
 ## Since 148eb055
 
-A reader who wrote none of them read every change to the checkers and the audit, and every test that lost or changed a line. One was an excuse, and is undone. That reader's own changes, to `test_strict` and for [OUT19](bugs/OUT19.md), have had no second reader.
+A reader who wrote none of them read every change to the checkers and the audit, and every test that lost or changed a line, up to `91ab07e6`. One was an excuse, and is undone. That reader's own changes, to `test_strict` and for [OUT19](bugs/OUT19.md), have had no second reader.
 
 | change | verdict |
 | --- | --- |
@@ -92,6 +92,9 @@ A reader who wrote none of them read every change to the checkers and the audit,
 | the wire is recorded until the last faults have ended, for 0.5 s at most | as strict: `ended_at` moves with it, and more listed probes can be checked |
 | the lab's changes of topology spare a rack whose host an event names | it narrows the load: no generated change now removes the ToR of a host that is off. Named switches were always spared |
 | `test_rings`, a paused lab | as strict: the lab's count must equal the probes that the wire took, now that a slice can be taken in part |
+| `test_undercount`, a very young fault | weaker by design: it no longer wants a large fleet's estimate above half the truth, since the rule that gave that could multiply a rate without bound ([CHG7](bugs/CHG7.md)). The interval must still hold the truth |
+| `analyzer/test_evidence`, a mirror that cuts routed runs short | its runs went from 8 probes to 12 after the rule was narrowed, so nothing shows that runs of 8 measure a mirror. Both this test and the one above are newer than `148eb055` |
+| `known_failures.txt` | five lines went, whose tests now pass. One came, for a new test |
 | `test_usual_copies`, `test_large_probes`, `test_builder`, `test_on_linux`, `test_changing_topology`, `test_twin_leaves` | they keep every case and assertion, and add some |
 
 **The lab's speed-ups flatter nothing that was compared.** The labs of `148eb055` and `3f222386` were given the same trains of probes under 200 random sets of faults and conditions. Replies, copies, fates and counters were the same, byte for byte.

@@ -17,3 +17,5 @@ SHA-256 is unchanged; a file's size and time would not show a flipped bit. Each 
 
 **What is not shown.** A second reading of a made-up log of 90,000 records takes 0.09 s, where the first takes 0.42 s. The gain for a whole restart was not measured: in the one run with both changes
 (slowest outcome 6.0 s) the damaged store was not chosen to start, and with the tests' short logs old and new were alike.
+
+**Later.** At `91ab07e6`, `changes --seed 9975` again had 3,541 late outcomes, the slowest after 10.6 s. They were not traced, so the slow restart may not be mended. The wrong advice did not come.

@@ -1,0 +1,14 @@
+# OUT21: While nodes fail in a large fabric, a few notices are still false
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** none yet
+
+**How it shows.** In the audits at `91ab07e6`, after [OUT16](OUT16.md) was mended. None was traced.
+
+| run | what was said |
+| --- | --- |
+| `larkfield --seed 9970` | `hosts_silent` at three racks, for 1 or 2 s each, with no event behind it |
+| the same | `last_hop_loss` from 21 to 29 s after that rack's hosts had stopped dropping 0.3% |
+| the same | a right alert listed three probes, and the wire bears out two |
+| `crowded --seed 9971` | 49 notices with no cause. The six that were printed were `ambiguous_loss` at sound ToRs of one pod, for about a second, 3 s after another ToR there began to lose 0.1% with its copies |

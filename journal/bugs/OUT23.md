@@ -1,0 +1,9 @@
+# OUT23: The audit's checks need over 37 GB at 12,000 switches
+
+- **State:** open
+- **Kind:** other
+- **Test:** none yet
+
+**How it shows.** In `larkfield --seed 9970` the audit's process had grown to 37 GB in the check `outcomes_are_true`, and was stopped to save the runs beside it.
+
+**Likely cause.** It holds the wire's 45 million rows twice, as its own record and as a drill's, and gives each row its outcome as text. This was read, not measured.
