@@ -79,7 +79,7 @@ All this was with a stage of 128 kB. One of 256 kB costs the same, 61 ns for 62.
 
 ## Failed attempts and wrong guesses
 
-- **An optimized Python.** Debian's build ran the cold message above in 84 µs, against 114 for pyenv's, which promised two cores. In two drills side by side it saved 6% of the interpreter's time, and nothing that showed in a node's.
+- **An optimized Python.** Debian's build ran the cold message above in 84 µs, against 114 for a plain build, which promised two cores. In two drills side by side it saved 6% of the interpreter's time, and nothing that showed in a node's.
 - **Smaller shuffles.** Sending a copy's three long words only when they are new took its 20 bytes to 13.7, for 12 ns of packing and unpacking. By estimate that leaves 2% of an analyzer, and it needs a second kind of message. zstd gave 15.6 bytes for 38 ns, or 11.6 for 78.
 - **Listing the evidence's counts, to fetch them ahead:** 34 ns against 33.
 - **Zigzags walked on lanes, streaming between descriptors, and more prefetches** in the search for losses, the sort and the join: none showed.
