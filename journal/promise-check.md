@@ -1,12 +1,94 @@
 # The promises, checked from outside
 
-The audit now finishes at 12,000 switches, and **fails** there and at 1,200: 49 of 56 and 42 of 51 faults were alerted in time, at 1,200 three never were, and a few notices and one rate were wrong ([OUT16](bugs/OUT16.md)).
-No page was false, every listed probe was true, no node crashed, and nothing that a disk had kept was lost or changed.
-An hour of failures and changes paged all 178 faults within 4 s, but five all-clears were late. It also found a leak, and cases by hand four more bugs; those five are mended.
+The audit **fails** at 12,000 switches and at 1,200: 48 of 54 and 46 of 51 faults were alerted in time, one never was, and a few notices were false or late ([OUT21](bugs/OUT21.md)).
+In the audits no page was false, no node crashed, and nothing that a disk had kept was lost or changed. 20 of 22 acceptance drills pass on new seeds; the other two have one late page each.
+Drills written to break it **paged sound switches**, in two ways. One is mended ([OUT19](bugs/OUT19.md)) and one is not ([OUT24](bugs/OUT24.md)).
 
 ## The last check
 
 **The question.** Do the promises hold for outside clients while nodes fail, on the final code, at 12,000 and 1,200 switches, and do the small drills pass on new seeds? That needs 32 cores with nothing else on them.
+
+One virtual machine of 32 EPYC cores ran `91ab07e6`, clients included, and each run once. The tester had written none of the system but the fix for OUT19. All but the first run had others beside them, on other cores.
+
+| promises | `larkfield`: 12,000 switches, seed 9970, 32 cores | `crowded`: 1,200, seed 9971, 20 cores |
+| --- | --- | --- |
+| failures of nodes; probes that waited for the lab | 46; 3.5% | 37; 0.2% |
+| P14, P17, P20 no false page | held: 0 of 55 | held: 0 of 53 |
+| P1, P15, P16 true evidence | **broken:** one right alert listed one wrong probe, twice; 244 were listed | held: 238 of 238 |
+| P5, P19 alerted in 10 s | **broken:** 48 of 54; p50 4.0 s. Five ToRs took 13 to 22 s, and a host's port never was | **broken:** 46 of 51; p50 4.1 s, worst 22.3 s |
+| P5 one failed node blinds nothing | **broken:** 1 of 257 readings, a second after an api node's pause | **broken:** 1 of 377, as an api node was cut off |
+| P1, P18 true details | held: 55 | held: 53 |
+| P48 intervals, on firing and once settled | held: 42 of 43, 41 of 42 | held: 40 of 41, 37 of 38 |
+| P1, P21 resolved in 60 s | held: 41 | **broken:** 1 of 51, after 92 s |
+| P28 median healthy; half of them after a gap | held: 83%; 6.6 s | **broken:** 72%; 8.2 s |
+| P29 notices | **broken:** 4 false of 1,951; 1 missing; 1 after 12 s | **broken:** 49 false of 362; 2 missing |
+| P2, P3, P8, P10 read again after everything was killed | held: 2.4 million outcomes, 184 events | held: 4.8 million, 178 |
+| P4 no crash; ready again | held: 5.6 s | held: 5.4 s |
+| P6, P7 one outcome; the slowest | held: 5,485 million; 6.4 s | held: 1,097 million; 6.1 s |
+| P9 dropped probes called answered | held: 0 of 43 million | held: 0 of 18 million |
+| P11 lookups | held: 381 | held: 503 |
+| P22 to P24 order, racing acknowledgements, lists | held: 146 requests | held: 132 |
+| P25 to P27, P30, P47 coverage and status | held: 324 readings | held: 470 |
+| P31, P34, P35 deliveries | held: 361 events, 38 pages | held: 347, 44 |
+| P32, P42, P45, P49 | held | held |
+
+The seeds differ from the last check's, so the counts do not show a gain by themselves. Nothing that broke was traced. At full size the drill's own verdict also has a maintenance that began 2.9 s late, as the stores' leader was cut off.
+That run's checks were stopped at 37 GB ([OUT23](bugs/OUT23.md)), and the rest of them were run on the same record in two parts.
+
+| run | seed, cores | faults in time | slowest outcome | median healthy | broken |
+| --- | --- | --- | --- | --- | --- |
+| `singles` | 9972, 8 | 48 of 48 | 7.6 s | 92% | P1, P21: an all-clear after 69 s. P29: `link_shut` after 11 s |
+| `stutters` | 9973, 8 | 48 of 48 | 8.1 s | 92% | none |
+| `together` | 9974, 8 | 21 of 21 | 7.6 s | 96% | only by the drill's own check: 8,719 sampled outcomes took up to 12.7 s, as in [OUT18](bugs/OUT18.md) |
+| `changes` | 9975, 6 | 8 of 8 | 10.6 s | 90% | P5, P7: 3,541 sampled outcomes, as in [AUD1](bugs/AUD1.md). The drill's own checks fail too: they know nothing of the meant gaps |
+| `rollbacks` | 9976, 4 | 9 of 9 | | | none |
+| `restores` | 9977, 4 | 9 of 9 | | | P41: 175 for a budget of 150 ([N318](bugs/N318.md)) |
+
+None of these had a false page or a wrong probe. Through the meant losses, all 2.6 million recorded outcomes and 40 alert events that a disk had kept stood. With them P12, P13, P33, P36 to P40, P44 and P50 held too.
+So of P1 to P50, **11 are broken** (P1, P5, P7, P15, P16, P19, P21, P28, P29, P41, P46), 38 held, and P43 was not checked. P16 is broken only because it shares P15's check.
+**Not checked** either: from P51 on, all but the cases below; and the hour's run was not repeated.
+
+### The acceptance drills
+
+Most had 4 cores; `three-a-second` had 2, `bench` 6, `tenth` 8 and `tenth-production` 12. `whisper` and `queues-and-bits` allow some faults over 10 s. The two failures are [OUT22](bugs/OUT22.md) and, by its look, [L15](bugs/L15.md).
+The six of 6,000 switches or more were not run in this check; [the scoreboard](scoreboard.md) has such runs.
+
+    PASS  bench, seed 9994: faults_found 11, faults_expected 11, alert_p50_s 1.056, alert_p99_s 1.432, alert_worst_s 1.432, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 11, probes_per_s 592648, copies_per_s 1845668, system_cores 2.502
+    PASS  blind-spots, seed 9989: faults_found 1, faults_expected 1, alert_p50_s 0.846, alert_p99_s 0.846, alert_worst_s 0.846, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 57, probes_per_s 249168, copies_per_s 1310470, system_cores 2.061
+    PASS  cables, seed 9979: faults_found 11, faults_expected 11, alert_p50_s 0.7363, alert_p99_s 1.914, alert_worst_s 1.914, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 104, probes_per_s 232748, copies_per_s 1098131, system_cores 1.891
+    PASS  chassis, seed 9990: faults_found 7, faults_expected 7, alert_p50_s 0.882, alert_p99_s 3.696, alert_worst_s 3.696, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 22, probes_per_s 216711, copies_per_s 1070094, system_cores 1.926
+    PASS  congestion, seed 9983: faults_found 5, faults_expected 5, alert_p50_s 0.9326, alert_p99_s 3.869, alert_worst_s 3.869, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 8, probes_per_s 319008, copies_per_s 2470510, system_cores 2.312
+    PASS  crashes, seed 9981: faults_found 5, faults_expected 5, alert_p50_s 0.9116, alert_p99_s 1.984, alert_worst_s 1.984, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 20, probes_per_s 207012, copies_per_s 811763, system_cores 1.546
+    PASS  eaten-copies, seed 9991: faults_found 6, faults_expected 6, alert_p50_s 0.7181, alert_p99_s 1.263, alert_worst_s 1.263, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 2198, probes_per_s 273334, copies_per_s 1630513, system_cores 2.289
+    PASS  false-all-clear, seed 9995: faults_found 2, faults_expected 2, alert_p50_s 0.5954, alert_p99_s 0.5954, alert_worst_s 0.5954, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 0, probes_per_s 209321, copies_per_s 855465, system_cores 1.761
+    PASS  false-leads, seed 9992: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 1266, probes_per_s 215290, copies_per_s 990130, system_cores 1.919
+    PASS  first, seed 9997: faults_found 2, faults_expected 2, alert_p50_s 0.9255, alert_p99_s 1.007, alert_worst_s 1.007, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 1, probes_per_s 81529, copies_per_s 388485, system_cores 1.639
+    PASS  long-absence, seed 9985: faults_found 6, faults_expected 6, alert_p50_s 1.789, alert_p99_s 3.737, alert_worst_s 3.737, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 3, probes_per_s 214664, copies_per_s 810060, system_cores 1.811
+    PASS  plain-switches, seed 9996: faults_found 4, faults_expected 4, alert_p50_s 0.6108, alert_p99_s 0.7553, alert_worst_s 0.7553, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 27, probes_per_s 200662, copies_per_s 513327, system_cores 1.802
+    PASS  queues-and-bits, seed 9984: faults_found 11, faults_expected 11, alert_p50_s 1.45, alert_p99_s 13.45, alert_worst_s 13.45, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 17, probes_per_s 391151, copies_per_s 2312813, system_cores 2.407
+    PASS  quiet-loss, seed 9993: faults_found 9, faults_expected 9, alert_p50_s 0.809, alert_p99_s 1.208, alert_worst_s 1.208, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 21, probes_per_s 225618, copies_per_s 909259, system_cores 1.883
+    PASS  routine-and-faults, seed 9986: faults_found 8, faults_expected 8, alert_p50_s 0.7323, alert_p99_s 2.92, alert_worst_s 2.92, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 8, probes_per_s 311041, copies_per_s 2132138, system_cores 2.423
+    PASS  routine, seed 9982: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 6, probes_per_s 279324, copies_per_s 1649069, system_cores 2.025
+    PASS  store-failures, seed 9978: faults_found 4, faults_expected 4, alert_p50_s 0.7895, alert_p99_s 0.902, alert_worst_s 0.902, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 20, probes_per_s 170587, copies_per_s 573978, system_cores 1.62
+    PASS  tenth-production, seed 9998: faults_found 60, faults_expected 60, alert_p50_s 1.283, alert_p99_s 3.752, alert_worst_s 3.752, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 5, probes_per_s 7953573, copies_per_s 3083045, system_cores 3.899
+    PASS  tenth, seed 9999: faults_found 60, faults_expected 60, alert_p50_s 1.285, alert_p99_s 3.142, alert_worst_s 3.142, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 3, probes_per_s 3969945, copies_per_s 2501665, system_cores 2.988
+    FAIL  three-a-second, seed 9987: faults_found 3, faults_expected 4, alert_p50_s 5.046, alert_p99_s 10.59, alert_worst_s 10.59, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 0, probes_per_s 2090, copies_per_s 25044, system_cores 0.916
+    FAIL  tight-limits, seed 9988: faults_found 5, faults_expected 6, alert_p50_s 4.752, alert_p99_s 11.54, alert_worst_s 11.54, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 4, probes_per_s 207779, copies_per_s 496794, system_cores 1.928
+    PASS  whisper, seed 9980: faults_found 3, faults_expected 3, alert_p50_s 11.74, alert_p99_s 37.76, alert_worst_s 37.76, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 52, probes_per_s 206874, copies_per_s 825373, system_cores 1.938
+
+### Drills written to break it
+
+These ran from `3f222386` to `7ede5a3d`, on a busy machine, with seeds from 9950.
+
+| what | result |
+| --- | --- |
+| 3 real and 7 simulated variants of those drills: twice the racks, ERSPAN II, several cells, a lossy prober, failing nodes | all pass |
+| `false-all-clear` in several cells, as one of three drills on 8 cores | fails with 11% `partial`; no false all-clear |
+| the sound prober dies while a lossy one has stood down, real and simulated; both lose in turn, simulated | pass |
+| a fault gives way to another on the same switch, simulated | no false all-clear. `listed_links_true` objects to a link that had stood for its chip |
+| harsh policers at ToRs, beside stalls, congestion, spraying and loud loss; two real runs | no false page; both fail for too few `healthy` |
+| leaves that black-hole replies with their copies, where IP-in-IP is not ended; three real runs | **two paged sound ToRs.** Run again at `91ab07e6`, one no longer does, though too few read `healthy`; the other paged five ([OUT24](bugs/OUT24.md)) |
+| an operator's commands as documented, through eight applied reorderings of the topology | alerts, an acknowledgement, maintenance, a label and an exclusion all stood (P69). One page took 12 s, which led to [OUT19](bugs/OUT19.md) and [OUT20](bugs/OUT20.md) |
 
 ## The check at `ef7045aa`
 
