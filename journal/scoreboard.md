@@ -28,6 +28,29 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 91ab07e6, against 148eb055, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails.** None had a false alert.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | also failed | CPU-seconds withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 148eb055 | 9802 | 300 | 3.1, 7.9, 9.1 | 52% | 23.5 | 17.9 | 16 lab events late | 50 |
+| 148eb055 | 9803 | 295 | 3.1, 10.8, 18.0 | 52% | 23.0 | 18.0 | | 61 |
+| 148eb055 | 9804 | 298 | 3.0, 8.2, 20.7 | 30% | 25.5 | 18.3 | | 2 |
+| 91ab07e6 | 9802 | 299 | 2.9, 6.7, 11.2 | 9.1% | 29.2 | 18.2 | an alert open too long | 62 |
+| 91ab07e6 | 9803 | 300 | 2.9, 6.5, 9.6 | 19% | 27.5 | 18.9 | | 69 |
+| 91ab07e6 | 9804 | 299 | 2.8, 8.3, 10.03 | 6.8% | 29.0 | 18.9 | | 6 |
+
+About a fifth more probes fit, and `partial` falls well below the old range, where 5% is allowed. The ranges of p99 overlap.
+Much of the gain is the drill's own: it now [keeps the roles on separate cores](full-machine.md).
+
+On a faster machine `c8cd767e` [passed twice](full-machine.md#the-runs), on 32 cores and on 25, at the end of a series of tuning runs there.
+We took 25 of its cores to stand for this machine. That was too kind: they had 1.1% `partial`.
+
+On an idle Xeon of 32 cores, 148eb055 paged 300 in time with seed 9801 (p99 6.2 s), and had 11% `partial`. Seven profilers ran beside it during its border's fault, so that share is too high.
+
+The README's `tenth-production` row is of d7eea17f; the next entry says where its other older rows are from.
+
 ### 7514a2cd, against 2a57ba4d, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails.** None had a false alert.
