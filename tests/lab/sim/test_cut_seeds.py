@@ -15,8 +15,10 @@ CHECK_OF = {
     "dead-chip-reads-healthy": "overdue_never_healthy",
     "eaten-replies": "never_falsely_healthy",
     "last-hop-loss-after-a-stall": "never_falsely_healthy",
+    "leaf-known-on-one-link": "no_false_alerts",
     "lossy-prober-unmeasured-mirrors": "no_false_alerts",
     "shut-link": "no_false_alerts",
+    "two-leaves-eat-replies": "no_false_alerts",
 }
 
 

@@ -9,6 +9,7 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.controls import is_far_end_clear, is_link_clear, is_side_clear, lost_at_hosts
+from hopsight.localizer.inference.counted_links import is_count_misled
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.even_uplinks import is_on_every_uplink
 from hopsight.localizer.inference.last_uplink import (
@@ -62,6 +63,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
         # that copy by chance are the surest, so the others count too.
         if all(each @ ~is_shared > WIDE_MARGIN * (each @ is_shared) for each in (events, own_events)):
             return is_located & ~is_shared
+        if is_count_misled(known, fault):
+            return np.zeros(len(rows), bool)
         # Links to other switches with a proved fault accuse the far end, so it may also be cleared by the rest alone.
         for hidden_from in (max(LOUD, WIDE_MARGIN * fault["rate"]), fault["rate"] / WIDE_MARGIN):
             share, in_view = _other_links_in_view(evidence, fault, rows["at"][0], now, hidden_from)
