@@ -102,3 +102,5 @@ A drill that fills a large machine now keeps the probers, the lab and the other 
 
 **`healthy` means no less.** No threshold, rate or default changed, and `coverage/healthy.py` and `lossy_links.py` do the same sums in compiled loops. This was read, not run side by side.
 One rule is wider: a rack that changes probers counts as probed for 1.5 s in a fleet of several cells, as it already did in one cell. It must still pass the test of its loss.
+
+`test_routed_runs_measure_a_mirror` was itself new when `LEAST_CUT` went from 4 to 8, and its run then went from 8 probes to 12. A second reader found that it still asserts exact counts on both sides of that bar.

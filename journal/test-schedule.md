@@ -68,3 +68,8 @@ and nothing else over 5%. So the suite gets quicker only as the system does.
 | lint while the kernels compile | kept |
 | Debian's Python, built with profile-guided optimization, in place of a plain build | 17% less for pure Python and 10% for small NumPy calls, but 1% for a simulation, in two pairs of runs. Not kept |
 | keeping freed memory, as the nodes do; huge pages for `malloc` | 30.8 and 30.1 s for a simulation, against 30.0. Not kept |
+
+With those, `bash .ci/run` passed three times running in fresh clones of `91ab07e6`'s code, on 32 cores. The tests took 11:25, 11:25 and 11:00, and set-up with lint about three minutes more.
+On 4 cores `148eb055` passed in 80 minutes.
+
+A run before those had 25 failures. Nearly all were simulations that pin a seed, after `3f222386` had moved every fabric's draws by mistake. So those tests pass partly by their seeds.

@@ -1,16 +1,26 @@
 # OUT24: Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none yet
+- **Test:** `tests/lab/sim/test_cut_seeds.py::test_the_answer_is_right`
 
 **How it shows.** The drill below, on real processes at `91ab07e6`, paged five sound ToRs, each for a `blackhole` on its link with a leaf that is faulty on all its links. At `7ede5a3d` it paged two.
 Three of the five end no IP-in-IP and lie below two such leaves; their rates read 38 to 49% for 20%, and one listed only one true probe of three. The other two lie below one such leaf, which itself ends no IP-in-IP.
 The queue at `tor-1-2` that drops everything is paged too; at `7ede5a3d` that page listed both causes.
 
-**Cause.** Not traced. No copy shows which leaf such a reply was bound for.
+**Cause.** No copy shows which leaf such a reply was bound for, so a count of replies guesses the link. [TRU16](TRU16.md) lets the other ToRs' losses on unknown links speak against the leaf.
+By the code, those stop counting once any leaf of the pod is known to eat runs. In the three simulated runs that were read, each false page came after a leaf's alert.
 
-**What was tried.** [TRU16](TRU16.md) mended a quieter case, with one leaf at 5%, and was meant to mend this one too. Since then the two leaves' faults alone paged nobody in four simulated runs of 14 s, so a test will need more of this drill.
+**Fix.** While such a leaf is known, a count names no ToR's link (`inference/counted_links.py`). Both new cases fail without that. The drill's last three black holes, simulated for 21 s:
+
+| runs with a false page | `148eb055` | with TRU16's fix | with this one |
+| --- | --- | --- | --- |
+| seeds 1 to 14 | 14 | 3 | none of those 3 |
+| seeds 15 to 27, unused | not run | 5 | 0 |
+
+As many leaves were paged with it as without, 14 of 39.
+
+**Cost.** A real hole of 60% on one link, beside a known leaf, was paged after 1.5 to 1.8 s in three runs. It now takes 5.5 s in two, and is not paged in 11 s in the third ([N532](N532.md)).
 
     name: leaf-eats4
     seed: 9956

@@ -56,7 +56,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [OUT21](OUT21.md) | While nodes fail in a large fabric, a few notices are still false | wrong answer | none yet |
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | none yet |
 | [OUT23](OUT23.md) | The audit's checks need over 37 GB at 12,000 switches | other | none yet |
-| [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it | wrong answer | none yet |
+| [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py` |
 | [TRU17](TRU17.md) | Outages and heavy loss are called a black hole, and a whole switch is put on one link | wrong answer | none yet |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
