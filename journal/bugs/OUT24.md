@@ -22,6 +22,9 @@ As many leaves were paged with it as without, 14 of 39.
 
 **Cost.** A real hole of 60% on one link, beside a known leaf, was paged after 1.5 to 1.8 s in three runs. It now takes 5.5 s in two, and is not paged in 11 s in the third ([N532](N532.md)).
 
+**What is left.** In four more runs of the drill on real processes (seeds 9956 and 9805 to 9807), no ToR was paged for a leaf. In one, a leaf's whole fault was told as two of its links.
+The other three paged `tor-1-2`, whose queue drops everything. The drill's own checks allow that page, but the acceptance checks count it as false. So none of the four passes both.
+
     name: leaf-eats4
     seed: 9956
     duration: 48
