@@ -1,7 +1,6 @@
 import time
 from collections.abc import Callable
 from dataclasses import replace
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -20,19 +19,6 @@ from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import unpack
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario, Shape
-
-
-def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
-    """Those in known_failures.txt still run, and fail the suite once they pass, so the list stays true."""
-    reasons, reason = {}, ""
-    for line in Path(__file__).with_name("known_failures.txt").read_text().splitlines():
-        if line.startswith("#"):
-            reason = line.lstrip("# ")
-        elif line:
-            reasons[line] = reason
-    for item in items:
-        if item.nodeid in reasons:
-            item.add_marker(pytest.mark.xfail(reason=f"known bug: {reasons[item.nodeid]}", strict=True))
 
 
 @pytest.fixture(scope="session")
