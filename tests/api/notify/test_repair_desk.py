@@ -17,9 +17,9 @@ from prometheus_client import CollectorRegistry, start_http_server
 from typer.testing import CliRunner, Result
 
 from hopsight.api.client import ApiUnavailable, Client, Conflict
-from hopsight.api.repair.absences import is_held_back
 from hopsight.api.repair.client import RepairClient
 from hopsight.api.repair.drain_schema import WorksRequest
+from hopsight.api.repair.held_back import is_held_back
 from hopsight.api.repair.verify_schema import VerifyRequest
 from hopsight.api.repair.wiring import Wiring
 from hopsight.base.inputs import BadInput

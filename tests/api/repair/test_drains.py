@@ -6,9 +6,10 @@ from pathlib import Path
 import pytest
 import yaml
 
-from hopsight.api.repair.absences import absences, is_held_back, mitigations
+from hopsight.api.repair.absences import absences, mitigations
 from hopsight.api.repair.drain_schema import DrainReport
 from hopsight.api.repair.drains import DrainCheck, Remains
+from hopsight.api.repair.held_back import is_held_back
 from hopsight.api.repair.wiring import NotFound, Place
 from hopsight.base.records import Reason
 from hopsight.base.repairs import Work

@@ -10,7 +10,7 @@ from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.web.host import PORT_TROUBLE, SILENCES
 from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import Work
-from hopsight.ledger.alerts.state import Alert, AlertState
+from hopsight.ledger.alerts.state import AlertState
 
 SHUT = "link_shut", "out_of_service"  # kinds of notice
 
@@ -76,10 +76,3 @@ def _why_unused(place: Place, shut: set[Place], wiring: Wiring) -> str:
             if Place(end) in shut or sum(wiring.place_of_link(link) not in shut for link in downlinks) < 2:
                 return f"{end} is out of service"
     return ""
-
-
-def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
-    """Whether it names only links that were in maintenance as it fired, and still are."""
-    earlier = (work for work in works if (work.since or work.at) <= alert.fired.at)
-    worked_on = {Place(work.switch, work.peer) for work in earlier if work.peer}
-    return bool(worked_on) and worked_on.issuperset(faulty_places(alert.claim, wiring))

@@ -11,6 +11,7 @@ import structlog
 from hopsight.api.coverage import Picture
 from hopsight.api.repair import absences, happenings, verify_doubts, verify_verdict
 from hopsight.api.repair.delays import Delays, of_queues
+from hopsight.api.repair.held_back import is_held_back
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
@@ -106,7 +107,7 @@ class RepairKeeper:
         """The switches whose open alerts are only for links in maintenance."""
         works = [work for work in self.works if work.peer]
         ends = alerts.open.intersection(end for work in works for end in (work.switch, work.peer))
-        return {switch for switch in ends if absences.is_held_back(alerts.last[switch], self._wiring, works)}
+        return {switch for switch in ends if is_held_back(alerts.last[switch], self._wiring, works)}
 
     def note(self) -> float:
         """Brings the timeline up to now, and returns that time."""
