@@ -9,18 +9,18 @@ import numpy as np
 import structlog
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair import absences, happenings, verify_doubts, verify_verdict
+from hopsight.api.repair import absences, happenings
 from hopsight.api.repair.delays import Delays, of_queues
 from hopsight.api.repair.held_back import is_held_back
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.verify_plan import id_at
+from hopsight.api.repair.verify_results import VerifyResults
 from hopsight.api.repair.wiring import Wiring
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.repairs import Work
-from hopsight.ledger import codec
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -33,7 +33,6 @@ from hopsight.ledger.repairs.works import read_works
 from hopsight.topology.fabric import Fabric
 
 NOTE_S, FOLLOW_S, DELAYS_S, EXPIRE_S = 1.0, 1.0, 2.0, 600.0
-LAST_COUNTS_S = 3.5  # derived: a prober hears of a verification, waits for its last replies, and tells of them
 READ_AHEAD_S = 60.0  # derived: the timeline gains a stretch each minute
 SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
 
@@ -59,7 +58,7 @@ class RepairKeeper:
         for chore, first_s, every_s in (
             (self._follow, 0, FOLLOW_S),
             (self.note, 0, NOTE_S),
-            (self._conclude, 0, FOLLOW_S),
+            (VerifyResults(self._etcd, self._tracker, self).conclude, 0, FOLLOW_S),
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
             (self._read_delays, DELAYS_S, DELAYS_S),
             (self.recorder.save, SAVE_S, SAVE_S),
@@ -150,18 +149,6 @@ class RepairKeeper:
         """What a question about the last day needs. Questions are rare, so most would otherwise find nothing ready."""
         now, _ = time.time(), self.wiring(self._tracker.fabric).hosts
         list(self._timeline.stretches(now - SECONDS_PER_DAY, now, now))
-
-    def _conclude(self) -> None:
-        """Gives each verification whose time is over its result."""
-        for due in verifications.under_way(self._etcd)[0]:
-            if time.time() > due.at + due.seconds + LAST_COUNTS_S:
-                tables, picture = verifications.read(self._etcd, due.id)[1], self._tracker.picture()
-                wiring, now = self.wiring(picture.fabric), self.note()
-                ends = {end for leg in due.legs for end in (leg.switch, leg.peer)}
-                seen = self.seen_in(wiring, ends, (due.at, now), verify_doubts.matters)
-                doubts = verify_doubts.doubts_about(due, wiring, seen, picture, self._tracker.alerts, now)
-                report = verify_verdict.judge(due, tables, self.delays.classes, doubts)
-                verifications.conclude(self._etcd, due.id, codec.encode_model(report))
 
     def _expire(self) -> None:
         now, retention_s = time.time(), self._config.archive.retention_days * SECONDS_PER_DAY
