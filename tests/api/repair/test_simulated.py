@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from hopsight.api.repair import absences, happenings
-from hopsight.api.repair.keeper import LAST_COUNTS_S
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.verify_doubts import Doubts, doubts_about, matters
 from hopsight.api.repair.verify_plan import plan
+from hopsight.api.repair.verify_results import LAST_COUNTS_S
 from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
 from hopsight.api.repair.verify_verdict import judge
 from hopsight.api.repair.wiring import Wiring
