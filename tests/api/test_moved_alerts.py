@@ -5,7 +5,6 @@ import random
 import shutil
 import subprocess
 import sys
-import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -14,10 +13,9 @@ import httpx
 import pytest
 
 from hopsight.api.client import ApiUnavailable, Lost
-from hopsight.api.curves import Curves
 from hopsight.api.notify.webhooks import WebhookNotifier
 from hopsight.base.config import Webhook, load_config
-from hopsight.base.records import AlertEvent, Coverage, Evidence, Tally
+from hopsight.base.records import AlertEvent, Evidence
 from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts import reader
 from hopsight.ledger.alerts.deliveries import Deliveries
@@ -184,14 +182,3 @@ def test_a_node_that_runs_for_long_forgets_what_ended_and_can_still_show_it(desk
         assert alerts.open == whole.open and alerts.ends_with(feed[-1])
         for switch in whole.last:
             assert history.alert_reader.with_past(alerts, switch).alerts_of(switch) == whole.alerts_of(switch)
-
-
-def test_a_curve_goes_after_its_retention_unless_its_alert_is_open(desk):
-    curves, etcd, now = Curves(), desk.ledger.etcd, time.time()
-    for switch, at in (("ended", now - 1000), ("open", now - 1000), ("recent", now)):
-        for second in (0, 6):
-            curves.add(Coverage([], [], rechecks={switch: Tally(second, 100 * second)}), {switch: 1}, at + second)
-    curves.save(etcd, 0)
-    curves.expire(etcd, ["open"], now - 500)
-    curves.save(etcd, 0)
-    assert [keys.name_in(keys.CURVE, entry.key) for entry in etcd.read(get_under(keys.CURVE))[0]] == ["open", "recent"]

@@ -10,9 +10,9 @@ from dataclasses import dataclass, field, replace
 from functools import reduce
 
 from hopsight.base.records import Coverage, Tally
-from hopsight.ledger import codec, keys
+from hopsight.ledger import ages, codec, keys
 from hopsight.ledger.archive.index import as_read
-from hopsight.ledger.etcd.calls import Etcd, delete, get, get_under, put
+from hopsight.ledger.etcd.calls import Etcd, get, get_under, put
 from hopsight.ledger.rollback import in_generation
 
 FIRST_WIDTH_S = 5.0  # rechecks aim at one lost probe a second, and a point of fewer than five says little
@@ -129,18 +129,16 @@ class Curves:
         if generation is not None and puts:
             etcd.txn([*unchanged, in_generation(generation)], puts)
 
-    def expire(self, etcd: Etcd, alerting: Collection[str], before: float) -> None:
-        """Drops the curves that ended before then, but for those of open alerts. Raises LedgerUnavailable."""
+    def expire(self, etcd: Etcd, alerting: Collection[str], retention_s: float) -> None:
+        """Drops the curves that have not grown for so long, but for those of open alerts. Raises LedgerUnavailable."""
+        old = ages.records_aged(etcd, keys.CURVE, retention_s)
+        ages.drop_unchanged(etcd, (entry for entry in old if keys.name_in(keys.CURVE, entry.key) not in alerting))
+        (stored,) = etcd.read(get_under(keys.CURVE, keys_only=True))
+        kept = {*alerting, *(keys.name_in(keys.CURVE, entry.key) for entry in stored)}
         with self._lock:
             for switch, curve in self._curves.items():
-                if curve.end < before and switch not in alerting:
+                if curve.saved_to and switch not in kept:
                     curve.points = []
-        start = None
-        while stored := etcd.read(get_under(keys.CURVE, start, limit=SAVED_AT_ONCE))[0]:
-            start = stored[-1].key + b"\0"
-            ended = (entry for entry in stored if keys.name_in(keys.CURVE, entry.key) not in alerting)
-            if old := [entry for entry in ended if _decode(entry.value).end < before]:
-                etcd.txn([as_read(entry.key, [entry]) for entry in old], [delete(entry.key) for entry in old])
 
     def points(self, switch: str, seq: int) -> list[Point]:
         curve = self._curves.get(switch)

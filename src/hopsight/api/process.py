@@ -18,6 +18,7 @@ from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.protocol import BoundedProtocol
 from hopsight.api.repair.app import with_repair
 from hopsight.api.repair.keeper import RepairKeeper
+from hopsight.api.retention import Retention
 from hopsight.api.routes import ApiNode, create_app, served
 from hopsight.api.topology import with_topology
 from hopsight.api.tracker import Tracker
@@ -94,6 +95,9 @@ def run(config: Config, name: str) -> None:
         for notifier in (*notifiers, *warners):
             stack.callback(notifier.stop)
             notifier.start()
+        retention = Retention(config, ledger.etcd, tracker, repairs.label_store)
+        stack.callback(retention.stop)
+        retention.start()
         app = served(with_console(with_topology(with_probing(with_repair(create_app(node))))), node)
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(

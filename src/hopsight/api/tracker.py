@@ -22,8 +22,6 @@ from hopsight.base.controls import Controls
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import LostWrites, Publication
 from hopsight.ledger.alerts.state import Alert, AlertState
-from hopsight.ledger.archive.archiver import SWEEP_S
-from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.history import History
 from hopsight.ledger.store.advice import ask_for_advice
@@ -184,15 +182,11 @@ class Tracker:
 
     def _save(self) -> None:
         """Leaves in the ledger what the next api node to start will need."""
-        sweep_at = time.monotonic() + SWEEP_S
         while not self._stopped.wait(SAVE_S):
             with suppress(LedgerUnavailable):
                 alerts = self.alerts  # first, since its generation must be no newer than the curves
                 self._history.alert_reader.summarize(alerts)
                 self.curves.save(self._ledger.etcd, alerts.lineage.current.id)
-                if time.monotonic() > sweep_at:
-                    sweep_at, kept_s = time.monotonic() + SWEEP_S, self._config.archive.retention_days * SECONDS_PER_DAY
-                    self.curves.expire(self._ledger.etcd, self.confirmed_alerts().open, time.time() - kept_s)
 
     def _next_fabric(self, reading: Reading, now: float) -> Fabric | None:
         """That of a fresh view; or this node's own file, once the ledger has shown for a while that there is none."""

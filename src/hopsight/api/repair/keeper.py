@@ -15,7 +15,6 @@ from hopsight.api.repair.held_back import is_held_back
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
-from hopsight.api.repair.verify_plan import id_at
 from hopsight.api.repair.verify_results import VerifyResults
 from hopsight.api.repair.wiring import Wiring
 from hopsight.api.tracker import Tracker
@@ -24,7 +23,7 @@ from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.ledger.repairs import delays, verifications
+from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.happening import Happening, hashes_of
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH
@@ -32,7 +31,7 @@ from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import read_works
 from hopsight.topology.fabric import Fabric
 
-NOTE_S, FOLLOW_S, DELAYS_S, EXPIRE_S = 1.0, 1.0, 2.0, 600.0
+NOTE_S, FOLLOW_S, DELAYS_S = 1.0, 1.0, 2.0
 READ_AHEAD_S = 60.0  # derived: the timeline gains a stretch each minute
 SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
 
@@ -43,7 +42,7 @@ class RepairKeeper:
     """Thread-safe."""
 
     def __init__(self, config: Config, ledger: Ledger, tracker: Tracker) -> None:
-        self._config, self._etcd, self._tracker = config, ledger.etcd, tracker
+        self._etcd, self._tracker = ledger.etcd, tracker
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
@@ -62,7 +61,6 @@ class RepairKeeper:
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
             (self._read_delays, DELAYS_S, DELAYS_S),
             (self.recorder.save, SAVE_S, SAVE_S),
-            (self._expire, EXPIRE_S, EXPIRE_S),
         ):
             how = chore, first_s, every_s
             threading.Thread(target=self._repeat, args=how, name=chore.__name__, daemon=True).start()
@@ -149,12 +147,6 @@ class RepairKeeper:
         """What a question about the last day needs. Questions are rare, so most would otherwise find nothing ready."""
         now, _ = time.time(), self.wiring(self._tracker.fabric).hosts
         list(self._timeline.stretches(now - SECONDS_PER_DAY, now, now))
-
-    def _expire(self) -> None:
-        now, retention_s = time.time(), self._config.archive.retention_days * SECONDS_PER_DAY
-        self._timeline.expire(now, retention_s)
-        self.label_store.expire(now)
-        verifications.expire(self._etcd, id_at(now - retention_s))
 
     def _repeat(self, chore: Callable[[], object], wait_s: float, every_s: float) -> None:
         while not self._stopped.wait(wait_s):

@@ -112,10 +112,10 @@ class Archiver:
     def _work(self) -> None:
         if self._compactor:
             self._compactor.step()
+        now = self._clock.advance()  # first, since the ledger's records age by it even with no archive
         self._founded, is_due = self._index.found(self._api), self._is_due()
         if not (self._founded or is_due):
             return  # the other api nodes may still be starting
-        now = self._clock.advance()
         noted = self._index.noted_clock()  # also with nothing to write, or a node with a wrong folder would not say so
         if noted > now:
             self._clock.advance(noted)

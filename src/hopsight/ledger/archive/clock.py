@@ -1,4 +1,4 @@
-"""The clock by which files pass their retention.
+"""The clock by which files and records pass their retention.
 
 A wall clock may jump, and a deleted file is gone. So this one is set once, and then only counts the time for which
 archivers run. It is kept in the ledger, and stands still while none does.
@@ -8,13 +8,18 @@ import time
 
 from hopsight.ledger import codec, keys
 from hopsight.ledger.archive.files import Segment
-from hopsight.ledger.etcd.calls import Etcd, get, holds_less_than, put, written
+from hopsight.ledger.etcd.calls import Etcd, Message, get, holds_less_than, put, written
 
 
 def read(etcd: Etcd) -> float | None:
     """In seconds, like a Unix time. None until an archiver has run."""
     (stored,) = etcd.read(get(keys.ARCHIVE_CLOCK))
     return keys.number_held(stored) / 1000 if stored else None
+
+
+def is_before(moment: float) -> Message:
+    """A condition of a transaction: the clock has been set, and has not reached that time."""
+    return holds_less_than(keys.ARCHIVE_CLOCK, _value(moment))
 
 
 class ArchiveClock:

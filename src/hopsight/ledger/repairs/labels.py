@@ -4,8 +4,8 @@ import secrets
 import threading
 
 from hopsight.base.repairs import Label
-from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd.calls import Etcd, delete, get, get_under, put, unchanged_since
+from hopsight.ledger import ages, codec, keys
+from hopsight.ledger.etcd.calls import Etcd, get, get_under, put, unchanged_since
 
 MOST_BYTES = 1 << 20  # derived: etcd refuses a request of over 1.5 MB
 READ_AT_ONCE = 16
@@ -58,7 +58,8 @@ class LabelStore:
         standing = self.read().get(label.name)
         return label.hosts == (standing.hosts if standing else ())
 
-    def expire(self, now: float) -> None:
-        for (key, revision), label in list(self._records.items()):
-            if not label.hosts and label.at < now - REMOVED_KEPT_S:
-                self._etcd.txn([unchanged_since(key, revision)], [delete(key)])
+    def expire(self) -> None:
+        """Drops the records of labels that were removed long ago."""
+        removed = {version for version, label in self._records.items() if not label.hosts}
+        old = ages.records_aged(self._etcd, keys.LABEL, REMOVED_KEPT_S)
+        ages.drop_unchanged(self._etcd, (entry for entry in old if (entry.key, entry.mod_revision) in removed))

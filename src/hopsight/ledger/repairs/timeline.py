@@ -9,9 +9,9 @@ from itertools import chain
 
 import numpy as np
 
-from hopsight.ledger import codec, keys
+from hopsight.ledger import ages, codec, keys
 from hopsight.ledger.archive.index import as_read
-from hopsight.ledger.etcd.calls import Etcd, Message, delete, delete_range, get, get_under, put
+from hopsight.ledger.etcd.calls import Etcd, Message, delete, end_of, found, get, get_under, put, unchanged_since
 from hopsight.ledger.repairs.stretch import Stretch
 
 WIDTHS = 3600, 600, 60
@@ -35,15 +35,16 @@ class TimelineStore:
         for own in (minute.widened(width) for width in WIDTHS):
             key, same_time = key_of(own), get_under(_key(own.width, own.start) + b"/", limit=READ_AT_ONCE)
             while True:
-                stored, found, has_switches = self._etcd.read(get(key), same_time, get(switches_key, keys_only=True))
-                others = [entry for entry in found if entry.key != key]
+                stored, listed, has_switches = self._etcd.read(get(key), same_time, get(switches_key, keys_only=True))
+                others = [entry for entry in listed if entry.key != key]
                 for stretch in (Stretch.decode(entry.value) for entry in (*stored, *others)):
                     if stretch.topology != own.topology:
                         stretch.renumber(self.identities(stretch.topology), identities)
                     own.take_in(stretch)
                 writes = [put(key, own.encode()), *(delete(entry.key) for entry in others)]
                 writes += [] if has_switches else [put(switches_key, codec.pack(identities=identities.tobytes()))]
-                if self._etcd.txn([as_read(key, stored), *(as_read(it.key, [it]) for it in others)], writes).succeeded:
+                unchanged = [as_read(key, stored), as_read(switches_key, has_switches)]
+                if self._etcd.txn([*unchanged, *(as_read(it.key, [it]) for it in others)], writes).succeeded:
                     break
 
     def stretches(self, since: float, until: float, now: float, widest: int = WIDTHS[0]) -> Iterator[Stretch]:
@@ -71,17 +72,14 @@ class TimelineStore:
         (stored,) = self._etcd.read(get(keys.numbered(keys.TIMELINE_SWITCHES, topology)))
         return np.frombuffer(codec.unpack(stored[0].value)["identities"], "<u8") if stored else None
 
-    def expire(self, now: float, retention_s: float) -> None:
+    def expire(self, retention_s: float) -> None:
         for width in WIDTHS:
-            oldest = now - min(KEPT_S.get(width, retention_s), retention_s) - width - EXPIRY_SLACK_S
-            self._etcd.write(delete_range(_key(width, 0), _key(width, int(max(oldest, 0)))))
-        kept, listed = self._etcd.read(
-            get_under(keys.TIMELINE, keys_only=True), get_under(keys.TIMELINE_SWITCHES, keys_only=True)
-        )
-        in_use = {keys.number_in(entry.key) for entry in kept}
-        for entry in listed:
-            if keys.number_in(entry.key) not in in_use:
-                self._etcd.write(delete(entry.key))
+            age_s = min(KEPT_S.get(width, retention_s), retention_s) + width + EXPIRY_SLACK_S
+            ages.drop_unchanged(self._etcd, ages.records_aged(self._etcd, _prefix(width), age_s))
+        reply = self._etcd.txn((), [get_under(at, keys_only=True) for at in (keys.TIMELINE, keys.TIMELINE_SWITCHES)])
+        (kept, listed), none_added = found(reply), unchanged_since(keys.TIMELINE, reply.header.revision)
+        none_added.range_end, in_use = end_of(keys.TIMELINE), {keys.number_in(entry.key) for entry in kept}
+        ages.drop_unchanged(self._etcd, (it for it in listed if keys.number_in(it.key) not in in_use), none_added)
 
 
 def finest_kept(moment: float, now: float) -> int:
@@ -110,4 +108,8 @@ def key_of(stretch: Stretch) -> bytes:
 
 
 def _key(width: int, start: int) -> bytes:
-    return keys.numbered(keys.numbered(keys.TIMELINE, width) + b"/", start)
+    return keys.numbered(_prefix(width), start)
+
+
+def _prefix(width: int) -> bytes:
+    return keys.numbered(keys.TIMELINE, width) + b"/"

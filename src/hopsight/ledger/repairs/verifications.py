@@ -5,11 +5,10 @@ from collections.abc import Mapping
 import numpy as np
 
 from hopsight.base.repairs import Verification
-from hopsight.ledger import codec, keys
+from hopsight.ledger import ages, codec, keys
 from hopsight.ledger.etcd.calls import (
     Etcd,
     delete,
-    delete_range,
     delete_under,
     end_of,
     found,
@@ -64,6 +63,5 @@ def conclude(etcd: Etcd, name: str, result: bytes) -> None:
     etcd.txn([written(request, 1)], [*done, put(keys.named(keys.VERIFIED, name), result)])
 
 
-def expire(etcd: Etcd, first_kept: str) -> None:
-    """IDs sort by their time."""
-    etcd.write(delete_range(keys.VERIFIED, keys.named(keys.VERIFIED, first_kept)))
+def expire(etcd: Etcd, retention_s: float) -> None:
+    ages.drop_unchanged(etcd, ages.records_aged(etcd, keys.VERIFIED, retention_s))
