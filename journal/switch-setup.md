@@ -12,7 +12,8 @@ No hardware has run any of it: the checks are SONiC's YANG models and its source
 | --- | --- |
 | our own `MIRROR` table, as before | refused wherever there is one |
 | always write to `EVERFLOW` | without its definition the rules wait for ever on a switch that lacks it; with one, `config load` replaces its ports |
-| **the table that is there, if we are shown it; else a table with a type of our own** | takes a table's worth of TCAM, and needs `ACL_TABLE_TYPE` |
+| the table that is there, with our ports added | its own rules then copy more: [LEAK1](bugs/LEAK1.md) |
+| **the table that is there, if it has our ports; else a table with a type of our own** | takes a table's worth of TCAM, and needs `ACL_TABLE_TYPE` |
 
 `AclRule::makeShared` picks a mirror rule by its action, not by its table's type, and the limit goes by the type's name. The YANG models of December 2026 accept
 both forms, for three chips, with yanglint 2.1.30; a table bound to `eth1` fails them, which shows that the check bites. They do not know of the limit, or of bundles' members: our tests check those.

@@ -27,6 +27,10 @@ CONFIG_DB = {
     "ACL_TABLE": {"EVERFLOW": {"type": "MIRROR", "stage": "ingress", "ports": ["Ethernet16", "PortChannel1"]}},
     "ACL_RULE": {"EVERFLOW|RULE_1": {"PRIORITY": "9999", "DSCP": "1", "MIRROR_INGRESS_ACTION": "theirs"}},
 }
+ON_EVERY_PORT = CONFIG_DB | {
+    "ACL_TABLE": {"EVERFLOW": {"type": "MIRROR", "ports": ["Ethernet0", "Ethernet4", "Ethernet16", "PortChannel1"]}}
+}
+GUARD_LINES = "   1 permit 4 host 10.0.0.1 host 10.1.0.1\n   2 deny 4 any host 10.1.0.1\n"
 RUNNING_CONFIG = """\
 interface Ethernet1
    no switchport
@@ -69,6 +73,12 @@ class Site:
         lines = self.run("spine", "--os", "eos", *options, **fields).stdout.splitlines()
         return [line.strip() for line in lines if line != "!"]
 
+    def add_second_prober(self, interface: str) -> None:
+        if "second" not in self.probers:
+            self.probers["second"] = "10.0.0.2"
+            self.spine["ports"].append("second")
+            self.spine["interfaces"].append(interface)
+
     def running(self, config: dict | str) -> tuple[str, Path]:
         file = self.folder / ("running.cfg" if isinstance(config, str) else "running.json")
         file.write_text(config if isinstance(config, str) else json.dumps(config))
@@ -90,11 +100,18 @@ def loaded(database: dict, fragment: dict) -> dict:
 
 
 def undone(database: dict, script: str) -> dict:
+    """Runs the script in a shell whose `sonic-db-cli` answers `keys`, and prints its other calls."""
     database = copy.deepcopy(database)
-    for _, _, verb, place, *rest in (shlex.split(line) for line in script.splitlines() if "sonic-db-cli" in line):
+    keys = shlex.join(f"{table}|{key}" for table, entries in database.items() for key in entries)
+    matching = f'for key in {keys}; do case $key in $3) echo "$key";; esac; done'
+    stand_in = f'db() {{ if [ "$2" = keys ]; then {matching}; else echo "$@"; fi; }}; docker() {{ cat >/dev/null; }}\n'
+    calls = subprocess.check_output(["sh", "-ec", stand_in + script.replace("sonic-db-cli", "db")], text=True)
+    for _, verb, place, *rest in map(str.split, calls.splitlines()):
         table, _, key = place.partition("|")
         if verb == "del":
             database.get(table, {}).pop(key, None)
+        elif verb == "hdel":
+            del database[table][key][rest[0]]
         else:
             assert verb == "hset"
             database[table][key][rest[0].rstrip("@")] = rest[1].split(",") if rest[0].endswith("@") else rest[1]
@@ -125,9 +142,20 @@ def test_no_second_mirror_table_is_made(site: Site) -> None:
         assert [name for name, table in tables.items() if table["type"] == "MIRROR"] == ["EVERFLOW"]
 
 
-def test_the_table_that_is_there_gets_our_rules_before_its_own_and_keeps_its_ports(site: Site) -> None:
-    fragment = site.sonic(*site.running(CONFIG_DB), interfaces=["etp1", "etp3", "etp4"])
-    assert fragment["ACL_TABLE"] == {"EVERFLOW": {"ports": ["Ethernet16", "PortChannel1", "Ethernet0"]}}
+def test_the_operators_table_gets_no_port_where_its_rules_would_copy_customers_packets(site: Site) -> None:
+    changed = loaded(CONFIG_DB, site.sonic(*site.running(CONFIG_DB), interfaces=["etp1", "etp3", "etp4"]))
+    assert changed["ACL_TABLE"].pop("EVERFLOW") == CONFIG_DB["ACL_TABLE"]["EVERFLOW"]
+    assert bound(changed) == {"ingress": ["Ethernet0", "PortChannel1"]}
+
+
+def test_nor_a_rule_above_the_highest_priority(site: Site) -> None:
+    database = loaded(ON_EVERY_PORT, {"ACL_RULE": {"EVERFLOW|RULE_1": {"PRIORITY": "999999"}}})
+    assert {key.split("|")[0] for key in site.sonic(*site.running(database))["ACL_RULE"]} == {"HOPSIGHT_INGRESS"}
+
+
+def test_a_table_that_has_our_ports_already_gets_our_rules_before_its_own(site: Site) -> None:
+    fragment = site.sonic(*site.running(ON_EVERY_PORT), interfaces=["etp1", "etp3", "etp4"])
+    assert "ACL_TABLE" not in fragment
     assert {(key.split("|")[0], rule["PRIORITY"]) for key, rule in fragment["ACL_RULE"].items()} == {
         ("EVERFLOW", "10000")
     }
@@ -199,6 +227,56 @@ def test_the_undo_leaves_sonic_as_it_was(site: Site, knows_the_switch: bool) -> 
     assert [list(entry) for entry in removed] == [list(entry) for entry in reversed(site.sonic("--decap"))]
 
 
+@pytest.mark.parametrize("before", [CONFIG_DB, ON_EVERY_PORT], ids=["our table", "theirs"])
+def test_after_several_loads_any_one_undo_leaves_sonic_as_it_was(site: Site, before: dict) -> None:
+    database, scripts = before, []
+    for _ in range(3):
+        options = *site.running(database), "--traffic-class", "default=1"
+        scripts.append(site.run("spine", *options, "--undo").stdout)
+        database = loaded(database, site.sonic(*options))
+        site.add_second_prober("Ethernet4")
+    scripts.append(site.run("spine", *site.running(database), "--undo").stdout)
+    assert [undone(database, script) for script in scripts] == 4 * [before]
+
+
+def test_a_table_that_the_last_release_widened_is_narrowed_by_the_undo_before_anything_else(site: Site) -> None:
+    before = loaded(CONFIG_DB, {"ACL_TABLE": {"EVERFLOW": {"ports": ["Ethernet16"]}}})
+    widened = loaded(before, site.sonic(*site.running(ON_EVERY_PORT)))
+    widened["ACL_TABLE"]["EVERFLOW"]["ports"] += ["Ethernet0", "PortChannel1"]
+    with pytest.raises(BadInput, match=r"EVERFLOW .* --undo"):
+        site.sonic(*site.running(widened))
+    assert undone(widened, site.run("spine", *site.running(widened), "--undo").stdout) == before
+
+
+def test_no_rule_stays_for_an_address_that_is_no_longer_a_probers(site: Site) -> None:
+    database = loaded(CONFIG_DB, site.sonic(*site.running(CONFIG_DB)))
+    site.probers["station"] = "10.0.0.9"
+    with pytest.raises(BadInput, match="10_0_0_1 is for no present prober"):
+        site.sonic(*site.running(database))
+    earlier = "ip access-list hopsight\n   30 permit ip host 10.0.0.2 any dscp 1\n!\n"
+    lines = site.eos(*site.running(earlier + RUNNING_CONFIG))
+    assert "no 30" in lines[: lines.index("ip access-list hopsight-decap")]
+
+
+def test_an_alias_that_is_another_ports_name_is_not_guessed(site: Site) -> None:
+    aliases = {"Ethernet0": "Ethernet1", "Ethernet4": "Ethernet0", "Ethernet8": "Ethernet4", "Ethernet12": "Ethernet8"}
+    database = {"PORT": {port: {"alias": alias} for port, alias in aliases.items()}}
+    tables = site.sonic(*site.running(database), interfaces=["Ethernet1", "Ethernet4", "Ethernet8"])
+    assert bound(tables) == {"ingress": ["Ethernet0", "Ethernet8", "Ethernet12"]}
+    either = ["Ethernet0", "Ethernet4", "Ethernet8"]
+    with pytest.raises(BadInput, match="also the alias"):
+        site.sonic(*site.running(database), interfaces=either)
+    database["DEVICE_NEIGHBOR"] = {"Ethernet4": {"name": "station"}}
+    assert bound(site.sonic(*site.running(database), interfaces=either))["ingress"][0] == "Ethernet4"
+
+
+def test_every_map_that_a_port_uses_is_checked(site: Site) -> None:
+    maps = {"AZURE": {"0": "1", "1": "1"}, "UPLINK": {"0": "1", "1": "2"}, "UNUSED": {"0": "1", "1": "2"}}
+    uses = {"Ethernet8,Ethernet12": {"dscp_to_tc_map": "UPLINK"}, "Ethernet16": {"dscp_to_tc_map": "UNUSED"}}
+    said = site.run("spine", *site.running(CONFIG_DB | {"DSCP_TO_TC_MAP": maps, "PORT_QOS_MAP": uses})).stderr
+    assert "give --qos-map UPLINK --traffic-class default=1." in said and "UNUSED" not in said
+
+
 def test_all_switches_get_their_files_or_none_does(site: Site) -> None:
     with pytest.raises(BadInput, match="'swp1'"):
         site.run("--all", "--out", out := site.folder / "out", interfaces=["swp1", "swp2", "swp3"])
@@ -211,7 +289,7 @@ def test_all_switches_get_their_files_or_none_does(site: Site) -> None:
         site.run("--all", "--out", out, "--running", out)
 
 
-def test_eos_gets_a_filter_on_every_source_decapsulation_and_the_marks_queue(site: Site) -> None:
+def test_eos_gets_a_filter_on_every_source_and_the_marks_queue_but_no_unguarded_decapsulation(site: Site) -> None:
     bundles = {"Port-Channel2.10": ["Ethernet2", "Ethernet3"]}
     assert site.eos("--traffic-class", "default=1", mirror=EDGE, bundles=bundles) == [
         "! hopsight probes (untested on hardware)",
@@ -223,9 +301,6 @@ def test_eos_gets_a_filter_on_every_source_decapsulation_and_the_marks_queue(sit
         "monitor session hopsight source Ethernet1 both ip access-group hopsight",
         "monitor session hopsight source Port-Channel2.10 rx ip access-group hopsight",
         "monitor session hopsight destination tunnel mode gre source 10.1.0.1 destination 192.0.2.1 ttl 64 dscp 0",
-        "ip decap-group hopsight",
-        "tunnel type ipip",
-        "tunnel decap-ip 10.1.0.1",
         "qos map dscp 1 to traffic-class 1",
     ]
 
@@ -245,6 +320,54 @@ def test_eos_keeps_out_others_ip_in_ip_without_replacing_an_acl_and_undoes_it_al
         "no ip access-list hopsight-decap",
         "qos map dscp 1 to traffic-class 5",
     ]
+
+
+@pytest.mark.parametrize(
+    "block",
+    [
+        "interface profile P\n   command ip access-group theirs in\n!\ninterface Ethernet1\n   profile P\n!\n",
+        "interface Ethernet1\n   ip access-group theirs in\n!\n",
+        "interface Ethernet1\n   traffic-policy input theirs\n!\n",
+        "interface Vlan10\n   ip access-group theirs in\n!\n",
+    ],
+    ids=["by a profile", "in an earlier block", "a traffic policy", "on its VLAN"],
+)
+def test_eos_puts_no_acl_of_ours_in_the_way_of_the_operators(site: Site, block: str) -> None:
+    running = site.running(block + RUNNING_CONFIG.replace("no switchport", "mtu 9000"))
+    result = site.run("spine", "--os", "eos", *running, interfaces=["Ethernet1", "Ethernet2", "Ethernet3"])
+    assert "interface Ethernet1" not in result.stdout and "theirs" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "block", ["interface Ethernet1\n   profile LOST\n!\n", "interface Ethernet1-4\n   mtu 9000\n!\n"]
+)
+def test_a_configuration_that_may_hide_an_acl_is_refused(site: Site, block: str) -> None:
+    with pytest.raises(BadInput, match=r"LOST|Ethernet1-4"):
+        site.eos(*site.running(block + RUNNING_CONFIG))
+
+
+@pytest.mark.parametrize(
+    ("rules", "unwraps"),
+    [("", False), (GUARD_LINES, True), (GUARD_LINES.replace("2 deny", "20 deny"), False)],
+    ids=["no guard", "guard first", "guard too late"],
+)
+def test_eos_unwraps_only_once_every_way_in_keeps_out_others_ip_in_ip(site: Site, rules: str, unwraps: bool) -> None:
+    unlisted = f"interface Ethernet9\n!\nip access-list tenants\n{rules}   10 permit ip any any\n!\n"
+    lines = site.eos(*site.running(unlisted + RUNNING_CONFIG))
+    assert ({"ip decap-group hopsight", "tunnel type ipip", "tunnel decap-ip 10.1.0.1"} < {*lines}) == unwraps
+    assert lines[lines.index("interface Ethernet9") + 1] == "ip access-group hopsight-decap in"
+
+
+def test_after_a_second_load_eos_gets_back_the_traffic_class_from_before_the_first(site: Site) -> None:
+    first = site.eos(*site.running(RUNNING_CONFIG), "--traffic-class", "default=1")
+    kept = "".join(f"{line}\n" for line in first if not line.startswith("no "))
+    undo = site.eos(*site.running(RUNNING_CONFIG + kept), "--traffic-class", "default=1", "--undo")
+    assert undo[-1] == "qos map dscp 1 to traffic-class 5"
+
+
+def test_eos_sends_no_copies_to_the_management_network_either(site: Site) -> None:
+    with pytest.raises(BadInput, match="management network"):
+        site.eos(*site.running("interface Management1\n   ip address 192.0.2.77/24\n!\n" + RUNNING_CONFIG))
 
 
 @pytest.mark.parametrize(("old", "new"), [("\n", "\r\n"), ("\n", "\r\r\n"), ("   ", ""), ("   ", "\t")])

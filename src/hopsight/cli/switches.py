@@ -44,6 +44,7 @@ class _Printer:
     classes: dict[int, int]
     qos_map: str
     running: Path | None
+    only_undo: bool
 
     def printout(self, switch: "Switch") -> "Printout":
         from hopsight.topology import eos, sonic
@@ -55,12 +56,22 @@ class _Printer:
         config = eos.RunningConfig.read(file) if file and is_eos else None
         database = sonic.ConfigDb.read(file) if file and not is_eos else None
         running = config.running if config else database.running(self.qos_map) if database else None
+        if running and running.is_for_management(self.analyzers) and not self.only_undo:
+            raise BadInput(f"--to: {self.analyzers} is on the management network, where the chip sends no copy")
         ports = bound_ports(switch, eos.DIALECT if is_eos else sonic.DIALECT, running, warnings)
         setup = setup_of(switch, ports, self.described, self.analyzers, self.probing.marks, self.classes)
         chips = {System.sonic_spectrum: sonic.SPECTRUM_CHIP, System.sonic_tofino: sonic.TOFINO_CHIP}
         chip = chips.get(self.system, sonic.ANY_CHIP)
         found = (eos.Eos(setup, config) if is_eos else sonic.Sonic(setup, chip, self.qos_map, database)).printout()
-        return replace(found, warnings=warnings + found.warnings + queue_warnings(self.probing, self.classes, running))
+        if found.needs_undo and not self.only_undo:
+            raise BadInput(f"{found.needs_undo}. Run what --undo prints, and save its configuration again")
+        warnings += found.warnings + queue_warnings(
+            self.probing, self.classes, running.traffic_classes if running else {}
+        )
+        for name, classes in database.maps_of(ports).items() if database else ():
+            if name != self.qos_map:
+                warnings += queue_warnings(self.probing, {}, classes, f"--qos-map {name} ")
+        return replace(found, warnings=warnings)
 
 
 @app.command("mirror-config", rich_help_panel=PANEL)
@@ -104,7 +115,7 @@ def mirror_config(
     if out and running and out.resolve() in (running.resolve(), running.resolve().parent):
         raise BadInput("--out: holds the running configurations, which would be overwritten")
     described, classes = check_files(path, None)[1], _traffic_classes(probing, traffic_class or [])
-    printer = _Printer(described, probing, str(to), system, classes, qos_map, running)
+    printer = _Printer(described, probing, str(to), system, classes, qos_map, running, undo)
     printouts = _print_each(printer, _chosen(described, path, names or []))
     _warn(printouts)
     if out:

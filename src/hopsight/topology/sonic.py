@@ -5,26 +5,22 @@ import re
 import shlex
 from dataclasses import dataclass
 from functools import cached_property
-from ipaddress import ip_address, ip_interface
-from pathlib import Path
 from typing import Any
 
-from pydantic import BaseModel, Field, field_validator
-
-from hopsight.base.inputs import BadInput, read_model
+from hopsight.base.inputs import BadInput
 from hopsight.topology.port_names import sonic_name
-from hopsight.topology.switch_setup import COPY_DSCP, COPY_TTL, NAME, UNTESTED, Dialect, Printout, Running, SwitchSetup
+from hopsight.topology.sonic_config import ConfigDb, Entries
+from hopsight.topology.switch_setup import COPY_DSCP, COPY_TTL, NAME, UNTESTED, Dialect, Printout, SwitchSetup
 from hopsight.wire.erspan import ERSPAN_1_OR_2, ERSPAN_3, SPECTRUM
 
 PREFIX = NAME.upper()
 LEAST_PRIORITY = 9999  # that of the first rule that `acl-loader` writes
+MOST_PRIORITY = 999_999  # by SONiC's YANG model
 DIALECT = Dialect(
     "SONiC", re.compile(r"Ethernet\d+(/\d+)*|PortChannel\d{1,4}"), "Ethernet0 or PortChannel1", sonic_name
 )
 # The stock tunnel's modes, as on most chips. With `pipe` each layer keeps its own DSCP and TTL.
 TUNNEL = {"tunnel_type": "IPINIP", "dscp_mode": "pipe", "ecn_mode": "copy_from_outer", "ttl_mode": "pipe"}
-
-Entries = dict[str, dict[str, Any]]  # a table of config_db
 
 
 @dataclass(frozen=True)
@@ -41,66 +37,6 @@ SPECTRUM_CHIP = Chip(SPECTRUM, (1,), has_egress_stage=True)
 TOFINO_CHIP = Chip(ERSPAN_3, (3,), has_egress_stage=False)
 
 
-class AclTable(BaseModel):
-    type: str = ""
-    stage: str = "ingress"
-    ports: list[str] = []
-
-    @field_validator("ports", mode="before")
-    @classmethod
-    def _as_list(cls, ports: object) -> object:
-        return [port for port in ports.split(",") if port] if isinstance(ports, str) else ports
-
-
-class AclRule(BaseModel):
-    PRIORITY: int = 0
-    MIRROR_INGRESS_ACTION: str = ""
-    MIRROR_EGRESS_ACTION: str = ""
-
-    @property
-    def is_ours(self) -> bool:
-        return NAME in (self.MIRROR_INGRESS_ACTION, self.MIRROR_EGRESS_ACTION)
-
-
-class ConfigDb(BaseModel):
-    """The parts of config_db.json that bear on ours."""
-
-    PORT: Entries = Field(min_length=1)
-    PORTCHANNEL: Entries = {}
-    PORTCHANNEL_MEMBER: Entries = {}
-    DEVICE_NEIGHBOR: Entries = {}
-    MGMT_INTERFACE: Entries = {}
-    DSCP_TO_TC_MAP: dict[str, dict[int, int]] = {}
-    ACL_TABLE: dict[str, AclTable] = {}
-    ACL_RULE: dict[str, AclRule] = {}
-
-    @classmethod
-    def read(cls, path: Path) -> "ConfigDb":
-        return read_model(path, cls)
-
-    def running(self, qos_map: str) -> Running:
-        return Running(
-            ports={*self.PORT, *self.PORTCHANNEL},
-            bundle_of={key.partition("|")[2]: key.partition("|")[0] for key in self.PORTCHANNEL_MEMBER},
-            traffic_classes={dscp: str(number) for dscp, number in self.DSCP_TO_TC_MAP.get(qos_map, {}).items()},
-            aliases={str(port["alias"]): name for name, port in self.PORT.items() if "alias" in port}
-            | {name: name for name in self.PORT},
-            neighbours={port: str(far.get("name")) for port, far in self.DEVICE_NEIGHBOR.items()},
-        )
-
-    def mirror_table(self, stage: str) -> str | None:
-        """SONiC allows one in each stage."""
-        tables = self.ACL_TABLE.items()
-        return next((n for n, table in tables if (table.type.upper(), table.stage.lower()) == ("MIRROR", stage)), None)
-
-    def is_for_management(self, address: str) -> bool:
-        prefixes = [key.partition("|")[2] for key in self.MGMT_INTERFACE if "|" in key]
-        try:
-            return any(ip_address(address) in ip_interface(prefix).network for prefix in prefixes)
-        except ValueError as error:
-            raise BadInput(f"MGMT_INTERFACE: {error}") from error
-
-
 @dataclass(frozen=True)
 class Sonic:
     setup: SwitchSetup
@@ -109,8 +45,6 @@ class Sonic:
     present: ConfigDb | None
 
     def printout(self) -> Printout:
-        if self.present and self.present.is_for_management(self.setup.analyzers):
-            raise BadInput(f"--to: {self.setup.analyzers} is on the management network, where the chip sends no copy")
         if self.present and self.setup.traffic_classes and self.qos_map not in self.present.DSCP_TO_TC_MAP:
             known = ", ".join(self.present.DSCP_TO_TC_MAP) or "none"
             raise BadInput(f"--qos-map: the switch has no DSCP_TO_TC_MAP {self.qos_map}; it has {known}")
@@ -119,7 +53,54 @@ class Sonic:
             undo="\n".join(self._undo()),
             decapsulation=json.dumps(self._decapsulation(), indent=2),
             warnings=self._warnings(),
+            needs_undo=self._needs_undo(),
         )
+
+    def _needs_undo(self) -> str | None:
+        """What an earlier load left that may copy others' packets. `config load` can take nothing away."""
+        for table in self._widened:
+            return f"its table {table} seems to have been given our ports, where its own rules then copy too"
+        wanted = {_rule_name(*match) for match in self.setup.matches}
+        for key in self.present.our_rules if self.present else ():
+            if key.partition("|")[2].partition("_WAS_")[0] not in wanted:
+                return f"its rule {key} is for no present prober and mark"
+            if not any(rule.startswith(f"{key.partition('|')[0]}|") for rule in self._config_db["ACL_RULE"]):
+                return f"its rule {key} is in a table that is no longer used"
+        return None
+
+    @cached_property
+    def _widened(self) -> dict[str, list[str]]:
+        """The operator's tables to which release 0.2.0 added all our ports, each with the ports that it had."""
+        shared = {key.partition("|")[0] for key in self.present.our_rules} if self.present else set()
+        return {table: own for table in sorted(shared) if (own := self._ports_before_ours(table))}
+
+    def _ports_before_ours(self, name: str) -> list[str]:
+        """Empty unless the table's ports end with all of ours, in our order, and out of its own."""
+        if not (self.present and (table := self.present.ACL_TABLE.get(name))) or name.startswith(PREFIX):
+            return []
+        ours = self._stages.get(table.stage.lower(), [])
+        is_in_order = table.ports in (sorted(table.ports), sorted(table.ports, key=lambda port: (len(port), port)))
+        return table.ports[: -len(ours)] if table.ports[-len(ours) :] == ours and not is_in_order else []
+
+    def _shared_table(self, stage: str) -> str | None:
+        """The operator's mirror table, if our rules can go first in it and it has our ports already. It never gets
+        more: its own rules would copy what those carry."""
+        if not (self.present and (table := self.present.mirror_table(stage))):
+            return None
+        has_ports = {*self._stages[stage]} <= {*self.present.ACL_TABLE[table].ports}
+        has_own = f"{PREFIX}_{stage.upper()}" in self.present.ACL_TABLE
+        fits = has_ports and self._priority(table) <= MOST_PRIORITY and not self._ports_before_ours(table)
+        return table if fits and not has_own else None
+
+    @cached_property
+    def _former_classes(self) -> dict[tuple[str, int], str]:
+        """By map and mark, the traffic class or `NONE` before any load moved it. Our rules' names keep it."""
+        if self.present is None:
+            return {}
+        classes = self.present.DSCP_TO_TC_MAP.get(self.qos_map, {})
+        now = {(self.qos_map, mark): str(classes.get(mark, "NONE")) for mark in self.setup.traffic_classes}
+        kept = re.findall(rf"\|{PREFIX}_(\d+)_.*?_WAS_(\d+|NONE)_IN_(.+)", "\n".join(self.present.our_rules))
+        return now | {(qos_map, int(mark)): before for mark, before, qos_map in kept}
 
     def _warnings(self) -> list[str]:
         warnings = []
@@ -130,6 +111,8 @@ class Sonic:
             )
         if self.setup.leaving and "egress" not in self._stages:
             warnings.append("Egress copies are left out, since most chips refuse that stage: say `egress: none`.")
+        for table, ports in self._widened.items():
+            warnings.append(f"The undo leaves {table} only {', '.join(ports)}: check that it had no others.")
         return warnings
 
     @cached_property
@@ -155,11 +138,8 @@ class Sonic:
         found |= {"ACL_TABLE_TYPE": {}, "ACL_TABLE": {}, "ACL_RULE": {}}
         for stage, ports in self._stages.items():
             action = f"MIRROR_{stage.upper()}_ACTION"
-            if self.present and (table := self.present.mirror_table(stage)):
-                bound = [port for port in self.present.ACL_TABLE[table].ports if port]
-                if added := [port for port in ports if port not in bound]:
-                    found["ACL_TABLE"][table] = {"ports": bound + added}
-            else:  # A type of our own: one of type MIRROR would be refused if the switch has, or gets, another.
+            if not (table := self._shared_table(stage)):
+                # A type of our own: one of type MIRROR would be refused if the switch has, or gets, another.
                 table = f"{PREFIX}_{stage.upper()}"
                 found["ACL_TABLE_TYPE"][table] = {
                     "MATCHES": ["DSCP", "SRC_IP", "DST_IP"],
@@ -172,15 +152,18 @@ class Sonic:
             found["DSCP_TO_TC_MAP"] = {self.qos_map: {str(mark): str(number) for mark, number in classes.items()}}
         return {name: entries for name, entries in found.items() if entries}
 
-    def _rules(self, table: str, action: str) -> Entries:
-        """Only a table's first match acts, so ours go first. Each is named for what it matches, since loading a rule
-        merges its fields with those of any that has its name."""
+    def _priority(self, table: str) -> int:
+        """Only a table's first match acts, so ours go first."""
         rules = self.present.ACL_RULE.items() if self.present else ()
         taken = [rule.PRIORITY for key, rule in rules if key.partition("|")[0] == table and not rule.is_ours]
-        priority = max([LEAST_PRIORITY, *(number + 1 for number in taken)])
+        return max([LEAST_PRIORITY, *(number + 1 for number in taken)])
+
+    def _rules(self, table: str, action: str) -> Entries:
+        former = self._former_classes.items()
+        notes = {mark: f"_WAS_{before}_IN_{qos_map}" for (qos_map, mark), before in former if qos_map == self.qos_map}
         return {
-            f"{table}|{PREFIX}_{mark}_{end.upper()}_{prober.replace('.', '_')}": {
-                "PRIORITY": str(priority),
+            f"{table}|{_rule_name(mark, end, prober)}{notes.get(mark, '')}": {
+                "PRIORITY": str(self._priority(table)),
                 "DSCP": str(mark),
                 f"{end.upper()}_IP": f"{prober}/32",
                 action: NAME,
@@ -205,26 +188,34 @@ class Sonic:
 
     def _undo(self) -> list[str]:
         """A shell script, since `config load` only adds. What refers to an entry goes before it."""
-        ours, present = self._config_db, self.present
-        earlier = [key for key, rule in present.ACL_RULE.items() if rule.is_ours] if present else []
-        steps = [["del", f"ACL_RULE|{key}"] for key in dict.fromkeys([*ours["ACL_RULE"], *earlier])]
-        tables = [*ours.get("ACL_TABLE", ()), *(key.partition("|")[0] for key in earlier)]
-        for table in dict.fromkeys(tables):
-            if table.startswith(f"{PREFIX}_"):
-                steps += [["del", f"ACL_TABLE|{table}"], ["del", f"ACL_TABLE_TYPE|{table}"]]
-            elif present and table in present.ACL_TABLE:
-                steps.append(["hset", f"ACL_TABLE|{table}", "ports@", ",".join(present.ACL_TABLE[table].ports)])
-        steps.append(["del", f"MIRROR_SESSION|{NAME}"])
+        rules = [*self._config_db["ACL_RULE"], *(self.present.our_rules if self.present else ())]
         lines = ["#!/bin/sh", f"# Undoes: {UNTESTED}"]
-        for mark in self.setup.traffic_classes:
-            key = f"DSCP_TO_TC_MAP|{self.qos_map}"
-            if present is None:
-                lines.append(f"echo 'Put DSCP {mark} back in its traffic class: only --running shows which it had' >&2")
-            elif (before := present.DSCP_TO_TC_MAP[self.qos_map].get(mark)) is None:
-                steps.append(["hdel", key, str(mark)])
-            else:
-                steps.append(["hset", key, str(mark), str(before)])
-        lines += [shlex.join(["sonic-db-cli", "CONFIG_DB", *step]) for step in steps]
+        lines += [_in_database("del", f"ACL_RULE|{key}") for key in dict.fromkeys(rules)]
+        later = _in_database("keys", f"ACL_RULE|*|{PREFIX}_*")
+        lines += ["# Those of later loads.", f'{later} | while read -r key; do {_in_database("del")} "$key"; done']
+        own = [f"{PREFIX}_INGRESS", f"{PREFIX}_EGRESS"]
+        lines += [_in_database("del", f"{kind}|{table}") for table in own for kind in ("ACL_TABLE", "ACL_TABLE_TYPE")]
+        for table, ports in self._widened.items():
+            notice = f"{table} ends with our ports, as release 0.2.0 added them. It keeps only {', '.join(ports)}"
+            lines += [
+                f"echo {shlex.quote(notice)} >&2",
+                _in_database("hset", f"ACL_TABLE|{table}", "ports@", ",".join(ports)),
+            ]
+        lines.append(_in_database("del", f"MIRROR_SESSION|{NAME}"))
+        for mark in () if self.present else self.setup.traffic_classes:
+            lines.append(f"echo 'Put DSCP {mark} back in its traffic class: only --running shows which it had' >&2")
+        for (qos_map, mark), before in self._former_classes.items():
+            place = f"DSCP_TO_TC_MAP|{qos_map}", str(mark)
+            lines.append(_in_database("hdel", *place) if before == "NONE" else _in_database("hset", *place, before))
         tunnels, ends = self._tunnels
         removals = json.dumps([{key: {}, "OP": "DEL"} for key in (*ends, *tunnels)])
         return [*lines, f"echo {shlex.quote(removals)} | docker exec -i swss swssconfig /dev/stdin"]
+
+
+def _rule_name(mark: int, end: str, prober: str) -> str:
+    """For what it matches, since loading a rule merges its fields with those of any that has its name."""
+    return f"{PREFIX}_{mark}_{end.upper()}_{prober.replace('.', '_')}"
+
+
+def _in_database(*words: str) -> str:
+    return shlex.join(["sonic-db-cli", "CONFIG_DB", *words])

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
+from ipaddress import ip_address, ip_interface
 from itertools import product
 
 from hopsight.base.config import Probing
@@ -34,6 +35,13 @@ class Running:
     traffic_classes: dict[int, str]  # by DSCP
     aliases: dict[str, str] = field(default_factory=dict)
     neighbours: dict[str, str] = field(default_factory=dict)  # by port
+    management: list[str] = field(default_factory=list)  # the management ports' addresses, as 192.0.2.7/24
+
+    def is_for_management(self, address: str) -> bool:
+        try:
+            return any(ip_address(address) in ip_interface(prefix).network for prefix in self.management)
+        except ValueError as error:
+            raise BadInput(f"its management address: {error}") from error
 
 
 @dataclass(frozen=True)
@@ -56,6 +64,7 @@ class Printout:
     undo: str
     decapsulation: str | None
     warnings: list[str]
+    needs_undo: str | None = None  # why `config` may not be loaded before `undo` is
 
 
 def mirror_matches(marks: Iterable[int], probers: Iterable[str]) -> list[tuple[int, str, str]]:
@@ -91,10 +100,10 @@ def bound_ports(switch: Switch, dialect: Dialect, running: Running | None, warni
     """For each of `ports`, the interface that a mirror is bound to: its bundle if it is in one, or else itself."""
     names = switch.interfaces or _unlisted_names(switch, dialect, running, warnings)
     listed = {member: bundle for bundle, members in switch.bundles.items() for member in members}
-    bound = []
+    bound, aliases = [], _aliases_meant(switch, running) if running else {}
     for peer, name in zip(switch.ports, names, strict=True):
         if running:
-            port = running.aliases.get(name) or dialect.own_name(name)
+            port = aliases.get(name) or dialect.own_name(name)
             port = running.bundle_of.get(port, port)
         else:
             port = dialect.own_name(listed.get(name, name))
@@ -112,6 +121,31 @@ def bound_ports(switch: Switch, dialect: Dialect, running: Running | None, warni
     return bound
 
 
+def _aliases_meant(switch: Switch, running: Running) -> dict[str, str]:
+    """One port's alias may be another's name. The topology's other names, or the switch's neighbours, must then show
+    which it means."""
+    plain = {alias: port for alias, port in running.aliases.items() if alias not in running.ports}
+    unclear = [name for name in switch.interfaces if name in running.ports and running.aliases.get(name, name) != name]
+    if not unclear:
+        return plain
+    readings = [
+        each
+        for each in (running.aliases, {port: port for port in running.ports})
+        if each.keys() >= {*switch.interfaces}
+    ]
+    if len(readings) > 1:
+        ends = list(zip(switch.interfaces, switch.ports, strict=True))
+        readings = [
+            each for each in readings if all(running.neighbours.get(each[name], peer) == peer for name, peer in ends)
+        ]
+    if len(readings) != 1:
+        raise BadInput(
+            f"switches.{switch.name}.interfaces: {unclear[0]} is a port, and also the alias of"
+            f" {running.aliases[unclear[0]]}. Use only names or only aliases, or give the switch its DEVICE_NEIGHBOR"
+        )
+    return readings[0]
+
+
 def _unlisted_names(switch: Switch, dialect: Dialect, running: Running | None, warnings: list[str]) -> list[str]:
     if running is None:
         warnings.append(
@@ -125,12 +159,14 @@ def _unlisted_names(switch: Switch, dialect: Dialect, running: Running | None, w
     return [free[peer].pop(0) for peer in switch.ports]
 
 
-def queue_warnings(probing: Probing, given: Mapping[int, int], running: Running | None) -> list[str]:
-    """For each mark that is not known to share a queue with its class's own DSCP."""
-    present, warnings = running.traffic_classes if running else {}, []
+def queue_warnings(
+    probing: Probing, given: Mapping[int, int], present: Mapping[int, str], option: str = ""
+) -> list[str]:
+    """For each mark that is not known to share a queue with its class's own DSCP. `option` chooses that map."""
+    warnings = []
     for label, traffic in probing.classes.items():
         wanted, marked = present.get(traffic.dscp), str(given.get(traffic.mark, present.get(traffic.mark)))
         if marked != wanted if wanted else traffic.mark not in given:
-            cure = f"give --traffic-class {label}={wanted or 'N'}"
+            cure = f"give {option}--traffic-class {label}={wanted or 'N'}"
             warnings.append(f"DSCP {traffic.mark} must share a queue with DSCP {traffic.dscp}: {cure}.")
     return warnings
