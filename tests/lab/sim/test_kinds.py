@@ -23,6 +23,11 @@ def test_heavy_bit_errors_are_never_called_a_black_hole() -> None:
     assert set(kinds_told("leaf-1-1", fault)) == {"loss"}
 
 
+def test_a_spine_that_corrupts_all_that_goes_up_is_paged() -> None:
+    fault = {"kind": "corruption", "switch": "spine-0-0", "direction": "up", "rate": 1}
+    assert kinds_told("spine-0-0", fault)[-1] == "corruption"
+
+
 def test_bit_errors_that_take_every_large_packet_keep_one_kind() -> None:
     """Both are true of them. Their rate reads high or low by the sizes that the trial last sent."""
     fault = {"kind": "loss", "switch": "border-0", "stage": "egress", "rate": 1, "per_bytes": 1500}

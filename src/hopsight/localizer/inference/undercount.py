@@ -39,7 +39,8 @@ class Undercount(NamedTuple):
         rate, samples = min(self.likely * fault["rate"], 1), min(self.samples, fault["events"])
         loss = Loss.measured(fault["events"], fault["events"] / rate)
         loss.high = max(loss.high, Loss.measured(samples, samples / (self.most * fault["rate"])).high)
-        loss.lost, loss.of = round(rate * fault["probed"]), round(fault["probed"])
+        probed = max(fault["probed"], fault["events"])
+        loss.lost, loss.of = round(rate * probed), round(probed)
         return loss
 
 
@@ -54,7 +55,7 @@ def undercount_of(evidence: Evidence, weighing: Weighing, worst: np.void) -> Und
     )
     every = np.array([fault])[0]
     every["mode"] = EATEN  # which counts the probes that its mirror did not copy too
-    probed = probed_by(evidence.places, every)
+    probed = max(probed_by(evidence.places, every), lost.sum())  # losses may be told before their probes are counted
     with_ends = min(1 + at_ends / lost.sum(), MOST_AT_ENDS)
     since_onset, odds = _since_onset(evidence, weighing, lost)
     since_onset = max(since_onset * min(fault["rate"] / worst["rate"], 1), 1)  # `worst` may allow for it already
