@@ -47,7 +47,7 @@ from hopsight_lab.network.director import COPY_GAP_S
 from hopsight_lab.network.model import Network
 from hopsight_lab.network.ports import RingPorts, UdpPorts
 from hopsight_lab.network.veths import VethPorts, lay_cables
-from hopsight_lab.scenario.schema import ProcessFailure, load_scenario, parse_event
+from hopsight_lab.scenario.schema import LabEvent, load_scenario, parse_event
 
 WARM_UP_ROUNDS, MOMENT_S, SLICES_OUT = 2, 70, 3  # the lab has the drill's events of that moment
 WARMING, MEASURING, DRAINING, DONE = range(4)
@@ -150,7 +150,7 @@ class Run:
         network, timed, truth = Network(self.scenario, self.site.fabric, origin=time.monotonic()), self.timed, []
         gateway, senders, network.copy_gap_s = ports.gateways["prober-0"], ports.senders(0), COPY_GAP_S
         for index, event in enumerate(self.scenario.events):
-            if event.at <= MOMENT_S < event.ends_at(self.scenario.duration) and not isinstance(event, ProcessFailure):
+            if event.at <= MOMENT_S < event.ends_at(self.scenario.duration) and isinstance(event, LabEvent):
                 network.events.begin(index, event, time.monotonic())
         network.recorder.start(0)
         ports.open()

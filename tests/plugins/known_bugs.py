@@ -17,11 +17,17 @@ import pytest
 FAILS_WITH = "fails with: "
 
 
+def assert_none(problems: list[tuple[str, str]]) -> None:
+    """The message begins with every check that failed, so that a pattern can allow just those."""
+    checks = ", ".join(sorted({check for check, _ in problems}))
+    assert not problems, "\n".join([f"failed {checks}.", *map(str, problems)])
+
+
 def expected_failures(folder: Path) -> dict[str, pytest.MarkDecorator]:
     marks = {}
     for file in folder.glob("*.txt"):
         title, *lines = file.read_text(encoding="utf-8").splitlines()
-        pattern = None
+        assert lines[0].startswith(FAILS_WITH), f"{file} does not say how its tests fail"
         for line in filter(None, lines):
             if line.startswith(FAILS_WITH):
                 pattern = re.compile(line.removeprefix(FAILS_WITH))

@@ -68,12 +68,14 @@ def inject(
     congestion switch=tor-1-0 direction=down rate=0.01
     """
     from hopsight.base.records import MAINTENANCE_S
-    from hopsight_lab.scenario.conditions import PlannedWork
+    from hopsight_lab.scenario.conditions import PlannedWork, ProbingRule
     from hopsight_lab.scenario.schema import ProcessFailure, parse_event
 
     event = parse_event({"at": 0, "for": seconds, "kind": kind} | dict(map(_field, fields)), "event")
     if isinstance(event, ProcessFailure):
         raise BadInput(f"event: kind: only a drill carries out `{kind}`")
+    if isinstance(event, ProbingRule):
+        raise BadInput("event: kind: use `hopsight probing` for that")
     if isinstance(event, PlannedWork):
         with connect(None, folder / LOCAL_CONFIG.name) as client:
             client.start_maintenance(event.switch, by="lab", for_s=seconds or MAINTENANCE_S)

@@ -38,7 +38,9 @@ def run(
 def report(
     files: Annotated[list[Path], typer.Argument(metavar="FILE...", help="As `sweep run` wrote them.")],
     shapes: Shapes = False,
-    check: Annotated[list[str] | None, typer.Option(help="List the problems of this check; or of all `wrong`.")] = None,
+    check: Annotated[
+        list[str] | None, typer.Option(help="List the problems of a check, a sort, or all `wrong`.")
+    ] = None,
 ) -> None:
     """Add up sweeps, finished or not."""
     from hopsight_lab.sweep import results, tables
@@ -97,5 +99,5 @@ def score(
 def _show(groups: "Groups", shapes: bool) -> None:
     from hopsight_lab.sweep import tables
 
-    parts = [tables.overview, tables.goals, *[tables.by_shape] * shapes, tables.failed_checks]
+    parts = [tables.overview, tables.by_sort, tables.goals, *[tables.by_shape] * shapes, tables.failed_checks]
     print("\n\n".join("\n".join(part(groups)) for part in parts).rstrip())

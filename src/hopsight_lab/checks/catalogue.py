@@ -6,6 +6,7 @@ from typing import NamedTuple
 from hopsight_lab.checks import (
     coverage,
     detection,
+    errors,
     evidence,
     hosts,
     injection,
@@ -14,6 +15,7 @@ from hopsight_lab.checks import (
     outcomes,
     paging,
     precision,
+    staleness,
 )
 from hopsight_lab.record.record import Record
 
@@ -31,6 +33,7 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         load.copy_load,
         load.copies_taken_in,
     ),
+    "no node met an error": (errors.no_tracebacks,),
     "the operator's limits were kept": (load.budget_kept, load.nic_cap_kept),
     "1. every probe gets one true, durable outcome in time": (
         outcomes.outcomes_once,
@@ -58,6 +61,7 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         detection.no_all_clear_between_spells,
         detection.alerts_resolve,
         detection.no_unprobed_all_clear,
+        staleness.no_blind_all_clear,
         coverage.coverage_read,
         coverage.never_falsely_healthy,
         coverage.overdue_never_healthy,
@@ -70,6 +74,7 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         ordering.alerts_fire_once,
         paging.link_alerted_once,
         paging.no_update_storms,
+        paging.growth_is_said,
         ordering.alerts_durable,
         ordering.alerts_acknowledged,
     ),

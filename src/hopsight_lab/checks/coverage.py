@@ -123,7 +123,7 @@ def _is_never_healthy(episode: Episode) -> bool:
     spec = episode.spec
     if spec.kind in ("host_off", "host_firewall"):
         return spec.rack is not None and spec.share == 1
-    return spec.kind in ("switch_off", "maintenance") or getattr(spec, "expect", None) == "not_healthy"
+    return spec.kind in ("switch_off", "maintenance", "rack_excluded") or getattr(spec, "expect", None) == "not_healthy"
 
 
 def _when(times: list[float]) -> str:
@@ -176,6 +176,8 @@ def _disturbed(record: Record, episode: Episode) -> frozenset[str]:
     if isinstance(episode.spec, MirrorTrouble) or episode.spec.kind == "switch_down":
         return record.layout.around(episode.switches)
     spec = episode.spec
+    if spec.kind == "probing_paused":
+        return frozenset(record.layout.switches)
     if spec.kind == "congestion":
         is_out = spec.rate > QUIET_RATE
     elif spec.kind in ("host_off", "host_firewall"):

@@ -141,6 +141,7 @@ def _unprobed(record: Record, cause: Episode[Any]) -> list[Episode[Any]]:
         return []
     gaps = [shut for shut in record.of_kind("link_down") if shut.ends == cause.ends]
     gaps += [off for off in record.of_kind("switch_off") if cause.peer in off.switches]
+    gaps += [rule for rule in record.of_kind("rack_excluded") if rule.switches & cause.ends]
     for limit in (limit for limit in record.of_kind("decap_limit") if limit.spec.per_second == 0):
         if needs_missing_loopback(record.layout, cause.spec, visited_by_loopbacks(record.layout, limit.switches)):
             gaps.append(limit)

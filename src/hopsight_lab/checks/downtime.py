@@ -1,6 +1,6 @@
 """When the system's own processes were failed, and what that excuses."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from hopsight_lab.checks.limits import AFTERMATH_S, NOTICE_S, RECOVERY_S
-from hopsight_lab.record.record import Episode, Record
+from hopsight_lab.record.record import PROBING_RULES, Episode, Record
 from hopsight_lab.scenario.schema import Machines, ProcessFailure
 
 
@@ -58,16 +58,24 @@ class Spans:
 class Outages:
     """One failed machine of a role excuses no deadline. Only these do: no quorum, no analyzer, no prober."""
 
-    def __init__(self, failures: list[Episode[ProcessFailure]], size: Machines, recovery_s: float = RECOVERY_S) -> None:
+    def __init__(
+        self,
+        failures: list[Episode[ProcessFailure]],
+        size: Machines,
+        recovery_s: float = RECOVERY_S,
+        rules: Sequence[Episode] = (),
+    ) -> None:
+        """An operator's pause, among the probing `rules`, counts as having no prober."""
         self._failures, self._recovery_s = failures, recovery_s
         self.any_process = Spans.of(self._failures)
         self.an_analyzer = self._at_least(1, "analyzer")
         self.all_analyzers = self._at_least(size.analyzers, "analyzer")
         self.all_probers = self._at_least(size.probers, "prober")
+        self.all_probers |= Spans.of(rule for rule in rules if rule.spec.kind == "probing_paused")
         self.no_quorum = self._at_least(size.stores - size.stores // 2, "store")
         self.no_outcomes = self.no_quorum | self.all_analyzers
         self.no_alerts = self.no_outcomes | self.all_probers
-        self.fewer_probes = self.no_outcomes | self._at_least(1, "prober")
+        self.fewer_probes = self.no_outcomes | self._at_least(1, "prober") | Spans.of(rules)
         self.patchy_api = self.no_outcomes | self._at_least(1, "store") | self._at_least(1, "api")
 
     def deadline(self, start: float, allowed_s: float) -> float:
@@ -92,7 +100,9 @@ class Downtime(Outages):
     """Those of a run that has been recorded."""
 
     def __init__(self, record: Record) -> None:
-        super().__init__(record.failures, record.scenario.cluster, record.slack(RECOVERY_S))
+        super().__init__(
+            record.failures, record.scenario.cluster, record.slack(RECOVERY_S), record.of_kind(*PROBING_RULES)
+        )
         self._outage_counts_s = NOTICE_S if record.is_strict else AFTERMATH_S
 
     def news_until(self, end: float) -> float:

@@ -21,8 +21,16 @@ def false_alerts(record: Record) -> list[Alert]:
 
 
 def _is_true(record: Record, alert: Alert) -> bool:
-    is_of_fault = causes_of(record, alert) and (not alert.is_of_group or is_group_cut_off(record, alert))
-    return bool(is_of_fault or sound_gear_behind(record, alert))
+    return _is_of_fault(record, alert) or bool(sound_gear_behind(record, alert))
+
+
+def _is_of_fault(record: Record, alert: Alert) -> bool:
+    return bool(causes_of(record, alert)) and (not alert.is_of_group or is_group_cut_off(record, alert))
+
+
+def pages_for_sound_gear(record: Record) -> list[Alert]:
+    """Those that list two causes, of which the true one is no fault. Each is an exception to promise 2 or 3."""
+    return [alert for alert in record.firing if sound_gear_behind(record, alert) and not _is_of_fault(record, alert)]
 
 
 def no_false_alerts(record: Record) -> Iterator[str]:

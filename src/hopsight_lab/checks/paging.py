@@ -3,7 +3,6 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
 from typing import Any
 
 from hopsight_lab.checks.limits import EDGE_S
@@ -15,12 +14,7 @@ MOST_UPDATES = 5  # one each for its severity, kind, part and rate, and one for 
 
 def pages_in_maintenance(record: Record) -> Iterator[str]:
     """Neither a new alert nor a rise to critical, for the switch or for a link to it."""
-    rises = [
-        after
-        for history in record.history.values()
-        for before, after in pairwise(history)
-        if after.state == "updated" and (before.severity, after.severity) == ("warning", "critical")
-    ]
+    rises = [update for said, update in _updates(record) if _rose(said[-1], update)]
     for work in record.of_kind("maintenance"):
         start, end = work.start + record.slack(EDGE_S), work.end - record.slack(EDGE_S)
         for alert in record.firing + rises:
@@ -46,6 +40,40 @@ def link_alerted_once(record: Record) -> Iterator[str]:
 def _far_ends(cause: Episode[Any], switch: str) -> frozenset[str]:
     """An event on several switches is a fault on each, and they are not each other's far ends."""
     return (cause.switches if switch == cause.peer else cause.ends - cause.switches) - {switch}
+
+
+def growth_is_said(record: Record) -> Iterator[str]:
+    """An update pages only if it says that it `grew`. It must when it becomes critical, or names a further link."""
+    for said, update in _updates(record):
+        links, now = ({part.peer for alert in each for part in alert.parts or [alert]} for each in (said, [update]))
+        if not update.grew and (_rose(said[-1], update) or (None not in links and now - links)):
+            yield f"{update} grew, and does not say so"
+
+
+def growth_true(record: Record) -> Iterator[str]:
+    """Growth pages again and voids the acknowledgement, so it takes a rise to critical or a further fault."""
+    for said, update in _updates(record):
+        if update.grew and not _rose(said[-1], update):
+            events = (*said, update)
+            pages = [it for it in events if (it.grew or it is said[0]) and it.severity == update.severity]
+            causes = {cause.index for it in events for part in it.parts or [it] for cause in causes_of(record, part)}
+            if len(pages) > len(causes):
+                yield f"{update} pages again for its {update.grew}, though no fault has grown"
+
+
+def _updates(record: Record) -> Iterator[tuple[list[Alert], Alert]]:
+    """Each update, after all that its alert has said since it fired."""
+    for history in record.history.values():
+        fired = 0
+        for at, alert in enumerate(history):
+            if alert.state != "updated":
+                fired = at
+            elif at > fired:
+                yield history[fired:at], alert
+
+
+def _rose(before: Alert, after: Alert) -> bool:
+    return (before.severity, after.severity) == ("warning", "critical")
 
 
 def no_update_storms(record: Record) -> Iterator[str]:

@@ -1,7 +1,7 @@
 """Promise 2, in detail: an alert soon narrows to the faulty part, and gives about the right rate."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 from hopsight_lab.checks.downtime import Downtime
@@ -13,6 +13,7 @@ from hopsight_lab.record.record import Alert, Fault, Record
 from hopsight_lab.scenario.schema import SwitchFault
 
 RATE_FACTOR = 4
+VAGUE = "is too vague:"  # begins a complaint about an alert that is true, but says less than is due
 NEARLY_ALL = 0.9  # "every packet of some flows" is about true of such loss
 
 
@@ -21,8 +22,7 @@ def alerts_precise(record: Record) -> Iterator[str]:
         if not alerts:
             yield f"{fault} has no open alert, {NARROW_S:g} s after it was first named"
         for alert in alerts:
-            if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(record, alert, fault.spec):
-                yield f"{alert} {mistake}, for {fault}"
+            yield from _mistakes(record, alert, fault, wrong_part, _wrong_rate)
 
 
 def every_alert_precise(record: Record) -> Iterator[str]:
@@ -31,17 +31,21 @@ def every_alert_precise(record: Record) -> Iterator[str]:
     taken = {fault.index for fault, _ in settled(record)}
     for fault, alerts in judged_for_precision(record):
         for alert in alerts if fault.index not in taken else ():
-            wrong_kind = _wrong_kind(record, alert, fault.spec)
-            if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(record, alert, fault.spec) or wrong_kind:
-                yield f"{alert} {mistake}, for {fault}"
+            yield from _mistakes(record, alert, fault, wrong_part, _wrong_rate, _wrong_kind)
 
 
 def alert_details_true(record: Record) -> Iterator[str]:
     """An alert need not give a direction, a class or a size. One that it gives must be the fault's."""
     for fault, alerts in judged_for_precision(record):
         for alert in alerts:
-            mistakes = (wrong(record, alert, fault.spec) for wrong in (_wrong_direction, _wrong_class, _wrong_size))
-            yield from (f"{alert} {mistake}, for {fault}" for mistake in mistakes if mistake)
+            yield from _mistakes(record, alert, fault, _wrong_direction, _wrong_class, _wrong_size)
+
+
+def _mistakes(
+    record: Record, alert: Alert, fault: Fault, *tests: Callable[[Record, Alert, SwitchFault], str | None]
+) -> Iterator[str]:
+    mistakes = (wrong(record, alert, fault.spec) for wrong in tests)
+    return (f"{alert} {mistake}, for {fault}" for mistake in mistakes if mistake)
 
 
 def no_fault_hidden(record: Record) -> Iterator[str]:
@@ -88,7 +92,7 @@ def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
 def alert_kinds_true(record: Record) -> Iterator[str]:
     for fault, alerts in settled(record):
         yield from (
-            f"{alert} has the wrong kind for {fault}"
+            f"{alert} " + f"{VAGUE} it " * (alert.kind == "loss") + f"has the wrong kind for {fault}"
             for alert in alerts
             if alert.kind not in _kinds(record, fault.spec) and not alert.is_of_group
         )
@@ -118,7 +122,10 @@ def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
         if is_listed and (alert.peer, alert.chip) == (None, None) and _is_only_uplink(record, alert.switch, fault):
             return None  # it says that link or its switch, which then give the same packets
         if {alert.switch, alert.peer} != {fault.switch, fault.peer}:
-            return "does not name the link"
+            is_true = alert.peer is None and (
+                alert.chip is None or alert.chip == _chip_of_link(record, replace(alert, peer=fault.peer))
+            )
+            return f"{VAGUE} it " * is_true + "does not name the link"
         if record.is_strict and not alert.interface:
             return "does not name the interface"
         return None if alert.chip is None or alert.chip == _chip_of_link(record, alert) else "names a sound chip"

@@ -24,10 +24,12 @@ def no_stale_alerts(record: Record) -> Iterator[str]:
 
 
 def no_blind_all_clear(record: Record) -> Iterator[str]:
-    """Even a fault whose alert was not due, since the system was down, may not be called over."""
+    """Even a fault whose alert was not due may not be called over, at either end of its link. The sound end may
+    hand its alert to the faulty one."""
     for fault in record.faults:
-        for before, after in pairwise(record.history_of(fault.spec.switch)):
-            if after.state == "resolved" and names(before, fault):
+        for before, after in (step for end in sorted(fault.ends) for step in pairwise(record.history_of(end))):
+            heir = record.open_alert(fault.spec.switch, after.seen_at)
+            if after.state == "resolved" and names(before, fault) and not (heir and names(heir, fault)):
                 moments = _may_have_been_taken_at(record, after)
                 if all(fault.start + fault.spec.within < at < fault.end for at in moments):
                     yield f"{after} resolves {after.seen_at - fault.start:.0f} s into {fault}"

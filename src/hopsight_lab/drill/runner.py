@@ -25,7 +25,7 @@ from hopsight_lab.drill.watchers import Watchers, read_again
 from hopsight_lab.record import files
 from hopsight_lab.record.reading import read_rows
 from hopsight_lab.record.record import Run
-from hopsight_lab.scenario.conditions import PlannedWork
+from hopsight_lab.scenario.conditions import PlannedWork, ProbingRule
 from hopsight_lab.scenario.fabric_file import FabricFile
 from hopsight_lab.scenario.schema import ProcessFailure, Scenario, SwitchFault
 
@@ -56,6 +56,8 @@ def run_drill(
     for index, event in enumerate(scenario.events):
         if isinstance(event, ProcessFailure) and event.needs_simulator:
             raise BadInput(f"events.{index}: only `hopsight simulate` has flaky, one-way and partial cuts")
+        if isinstance(event, ProbingRule):
+            raise BadInput(f"events.{index}: only `hopsight simulate` has {event.kind}")
     given = scenario_file.read_text()
     out.mkdir(parents=True, exist_ok=True)
     is_record = (out / files.SCENARIO).exists() and (out / files.LOGS).is_dir()
@@ -122,6 +124,7 @@ class _Drill:
                 peak_rss_mb=peaks_mb,
                 ready_after_s=ready_after_s,
                 crashes=self._crashes + [log.name for log in cluster.nodes.crashed()],
+                tracebacks=files.tracebacks_in(self._out / files.LOGS),
                 lab=asdict(lab_counters),
                 localizer_cores=self._localizer_cores,
             )

@@ -91,6 +91,7 @@ def _run(parts: list[Part], out: Path) -> Run:
         cpu_seconds=_totals(part.cpu_seconds for part in parts),
         peak_rss_mb=_totals(part.peak_rss_mb for part in parts),
         crashes=[log for part in parts for log in part.crashes],
+        tracebacks=files.tracebacks_in(out / files.LOGS),
         lab=_totals(part.lab for part in parts) | {"worst_wait_ms": worst_wait_ms},
         localizer_cores=_totals(part.localizer_cores for part in parts),
     )

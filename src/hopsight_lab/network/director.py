@@ -26,6 +26,7 @@ from hopsight_lab.network.model import Network
 from hopsight_lab.network.ports import Ports, RingPorts, UdpPorts
 from hopsight_lab.network.veths import VethPorts
 from hopsight_lab.network.worker import Turns, fork_worker
+from hopsight_lab.scenario.conditions import ProbingRule
 from hopsight_lab.scenario.schema import Event, ProcessFailure, Scenario, parse_event
 
 NICS_PER_WORKER = 40_000  # each counts once, and again for each class; these keep one core about two thirds busy
@@ -157,7 +158,7 @@ class Director:
         return dataclasses.asdict(Recording(self._window[0], self._window[1], self._nics, *sent))
 
     def _begin(self, index: int, event: Event) -> float:
-        if isinstance(event, ProcessFailure):
+        if isinstance(event, ProcessFailure | ProbingRule):
             raise BadInput(f"event: kind: the lab does not carry out `{event.kind}`")
         with self._lock:
             now = time.monotonic()

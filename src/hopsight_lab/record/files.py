@@ -1,5 +1,7 @@
 """The files of a record's folder. docs/drills.md describes them."""
 
+from pathlib import Path
+
 SCENARIO = "scenario.yaml"
 TOPOLOGY = "topology.json"  # only if the scenario has a fabric from a file
 RUN = "run.json"
@@ -18,3 +20,9 @@ LOGS = "logs"
 
 ALL = (SCENARIO, RUN, EVENTS, WIRE, OUTCOMES, FINAL_OUTCOMES, ALERTS, FINAL_ALERTS, ACKS, COVERAGE, COUNTERS)
 OPINIONS = (VERDICT, SECOND_OPINION)
+
+
+def tracebacks_in(logs: Path) -> dict[str, int]:
+    """How many each log in the folder has, for those with any."""
+    counts = {log.name: log.read_bytes().count(b"Traceback (most recent call last)") for log in logs.glob("*.log")}
+    return {name: count for name, count in sorted(counts.items()) if count}

@@ -22,6 +22,7 @@ SWITCHED_OFF = ("host_off", "link_down", "switch_off")
 POLICERS = ("host_policer", "decap_limit", "mirror_limit")
 CHIP_DESIGNS = ("early_egress_copy", "interleaved_copies", "cut_through", "uniform_dscp", "in_band_copies")
 REAL_GEAR = ("host_jitter", "host_firewall", "mirror_mtu", *CHIP_DESIGNS)
+PROBING_RULES = ("rack_excluded", "probing_paused")
 # What sound gear does.
 CONDITIONS = (*SWITCHED_OFF, *POLICERS, *REAL_GEAR, "maintenance", "congestion", "rebalance", "prober_loss")
 
@@ -56,6 +57,7 @@ class Run(BaseModel):
     peak_rss_mb: dict[str, float]
     ready_after_s: float = 0
     crashes: list[str] = []  # the log of each process that ended by itself, and was started again
+    tracebacks: dict[str, int] = {}  # by log. A localizer writes one for each of its `inference_errors`
     lab: dict[str, float] = {}  # the lab's own counters, from its start to `ended_at`
     localizer_cores: dict[str, float] = {}  # each localizer process's share of a core, from `started_at` to `ended_at`
 
@@ -117,6 +119,7 @@ class Alert:
     is_of_group: bool = False
     suspects: Sequence[str] = ()
     interface: str | None = None
+    grew: str | None = None
     written_at: float = math.inf  # where a reader noted it
 
     @classmethod

@@ -67,6 +67,20 @@ class PlannedWork(Timed):
     switch: str
 
 
+class RackExcluded(Timed):
+    """An operator's `probing exclude` of a rack, by the name of its ToR, and the `lift` that ends it."""
+
+    kind: Literal["rack_excluded"]
+    switch: str
+
+
+class ProbingPaused(Timed):
+    kind: Literal["probing_paused"]
+
+
+ProbingRule = RackExcluded | ProbingPaused  # only the simulator carries these out
+
+
 class Congestion(Timed):
     kind: Literal["congestion"]
     switch: str

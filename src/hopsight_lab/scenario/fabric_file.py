@@ -4,14 +4,15 @@ import fnmatch
 from collections import Counter, defaultdict
 from functools import cached_property
 from pathlib import Path
+from typing import Self
 
-from pydantic import Field
+from pydantic import Field, model_validator
 
 from hopsight.base.inputs import Strict
 from hopsight.topology.check import check_files
 from hopsight.topology.load import fabric_of
 from hopsight.topology.order import in_order, tors_in
-from hopsight.topology.rules import levels_of, partners_in
+from hopsight.topology.rules import levels_of, mistakes_in, partners_in
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import Watchable, watchable
 
@@ -21,12 +22,21 @@ TIERS[5] = ("border", "spine", "spine", "leaf", "tor")
 
 
 class FabricFile(Strict):
-    file: Path = Field(description="anything that `hopsight check` accepts; from the scenario's folder")
+    file: Path | None = Field(None, description="anything that `hopsight check` accepts; from the scenario's folder")
+    wiring: TopologyFile | None = Field(None, description="or the contents of such a file")
+
+    @model_validator(mode="after")
+    def _one_sound_topology(self) -> Self:
+        if (self.file is None) == (self.wiring is None):
+            raise ValueError("file: give either `file` or `wiring`")
+        for mistake in mistakes_in(self.wiring) if self.wiring else ():
+            raise ValueError(f"wiring: {'.'.join(map(str, mistake.place))}: {mistake.problem}")
+        return self
 
     @cached_property
     def topology(self) -> TopologyFile:
         """Its probers take the names of the lab's machines, prober-0 onwards."""
-        described = check_files(self.file, None)[1]
+        described = self.wiring.model_copy(deep=True) if self.wiring else check_files(self.file, None)[1]
         machines = {name: f"prober-{number}" for number, name in enumerate(described.probers)}
         described.probers = {machines[name]: address for name, address in described.probers.items()}
         for switch in described.switches:

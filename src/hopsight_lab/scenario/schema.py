@@ -24,7 +24,9 @@ from hopsight_lab.scenario.conditions import (
     OnHosts,
     PlannedWork,
     ProberLoss,
+    ProbingRule,
     Queue,
+    RackExcluded,
     RealGear,
     Rebalance,
     SwitchLimit,
@@ -314,7 +316,7 @@ class ProcessFailure(Timed):
 
 
 LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | UniformDscp | InBandCopies | Garbage
-Event = Annotated[LabEvent | ProcessFailure, Field(discriminator="kind")]
+Event = Annotated[LabEvent | ProcessFailure | ProbingRule, Field(discriminator="kind")]
 
 
 class Scenario(Strict):
@@ -363,8 +365,9 @@ class Scenario(Strict):
     @classmethod
     def _shape_or_file(cls, fabric: object, info: ValidationInfo) -> object:
         """So that a mistake is told in terms of the one that was meant."""
-        if isinstance(fabric, dict) and "file" in fabric:
-            return FabricFile(file=((info.context or Path()) / FabricFile.model_validate(fabric).file).absolute())
+        if isinstance(fabric, dict) and fabric.keys() & FabricFile.model_fields:
+            given = FabricFile.model_validate(fabric)
+            return FabricFile(file=((info.context or Path()) / given.file).absolute()) if given.file else given
         return fabric if isinstance(fabric, FabricFile) else Shape.model_validate(fabric)
 
     @model_validator(mode="after")
@@ -424,6 +427,8 @@ class Scenario(Strict):
                 return f"member: {event.switch} has {shape.members(event.switch, peer)} links to {peer}, counted from 0"
             case LinkDown() if event.peer not in shape.linked(event.switch):
                 return f"peer: {event.switch} has no link to a switch {event.peer}"
+            case RackExcluded() if not (shape.has(event.switch) and shape.tier_of(event.switch) == "tor"):
+                return f"switch: no ToR {event.switch}"
             case ProberLoss() if event.prober not in processes[: self.cluster.probers]:
                 return f"prober: no prober {event.prober}"
             case OnHosts(rack=str(rack)) if not any(shape.tier_of(name) == "tor" for name in shape.matching(rack)):

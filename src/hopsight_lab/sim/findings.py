@@ -3,9 +3,21 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from enum import StrEnum
 
-from hopsight_lab.checks import coverage, detection, evidence, failover, load, notices, ordering, precision, staleness
-from hopsight_lab.checks.catalogue import EVERY_CHECK, Check, Problem, problems_in
+from hopsight_lab.checks import (
+    coverage,
+    detection,
+    evidence,
+    failover,
+    load,
+    notices,
+    ordering,
+    paging,
+    precision,
+    staleness,
+)
+from hopsight_lab.checks.catalogue import EVERY_CHECK, PROMISES, Check, Problem, problems_in
 from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.matching import names
 from hopsight_lab.record.record import Alert, Episode, Fault, Record
@@ -14,12 +26,35 @@ from hopsight_lab.scenario.schema import Scenario, Shape, SwitchFault
 NEED_REAL_PROCESSES = (load.copies_taken_in, ordering.alerts_acknowledged)
 CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
 CHECKS += [precision.alert_kinds_true, notices.notices_true, notices.notices_in_time]
-CHECKS += [staleness.no_stale_alerts, staleness.no_blind_all_clear]
-CAMPAIGN_CHECKS = [*CHECKS, failover.watched_after_return]
+CHECKS += [staleness.no_stale_alerts]
+CAMPAIGN_CHECKS = [*CHECKS, failover.watched_after_return, paging.growth_true]
 # These say that an answer was slow to come. Any other check that fails has found a wrong one.
 LATENESS = {"alerts_in_time", "notices_in_time", "outcomes_in_time", "healthy_when_quiet", "watched_after_return"}
+OF_THE_LAB = {check.__name__ for check in PROMISES["the drill was real"]}
 
 HOST_PORT, LINK = "host port", "link"
+
+
+class Sort(StrEnum):
+    """Of a problem, the worst first. Every sort fails a run."""
+
+    false = "false"
+    unended = "unended"
+    missed = "missed"
+    vague = "vague"
+    unreal = "unreal"  # the load or the faults were not as the scenario says
+    late = "late"
+
+
+def sort_of(problem: Problem) -> Sort:
+    applies = {
+        Sort.unended: problem.check in ("run_ends", "no_crash"),
+        Sort.missed: problem.check == "every_fault_alerted",
+        Sort.vague: precision.VAGUE in problem.text,
+        Sort.unreal: problem.check in OF_THE_LAB,
+        Sort.late: problem.check in LATENESS,
+    }
+    return next(filter(applies.__getitem__, applies), Sort.false)
 
 
 @dataclass(frozen=True)
@@ -55,6 +90,7 @@ class Findings:
     sound_switches_named: int
     problems: list[Problem]
     node_failures: int = 0
+    pages_for_sound_gear: int = 0
 
 
 def findings_of(record: Record, checks: list[Check] = CHECKS) -> Findings:
@@ -64,7 +100,13 @@ def findings_of(record: Record, checks: list[Check] = CHECKS) -> Findings:
     false = evidence.false_alerts(record)
     sound = {a.switch for a in false if not any(a.switch in f.switches and f.start <= a.seen_at for f in record.faults)}
     return Findings(
-        record.scenario.name, timings, len(false), len(sound), problems_in(record, checks), len(record.failures)
+        record.scenario.name,
+        timings,
+        len(false),
+        len(sound),
+        problems_in(record, checks),
+        len(record.failures),
+        len(evidence.pages_for_sound_gear(record)),
     )
 
 

@@ -1,5 +1,7 @@
-"""An engineer who acknowledges every alert, as a drill's runner does, and so races the localizers for its `seq`."""
+"""What an engineer does during a simulation."""
 
+from hopsight.base.controls import Change, Place
+from hopsight_lab.scenario.conditions import ProbingRule, RackExcluded
 from hopsight_lab.sim.agenda import Agenda
 from hopsight_lab.sim.ledger import MemoryLedger
 from hopsight_lab.sim.quorum import Quorum
@@ -7,7 +9,16 @@ from hopsight_lab.sim.quorum import Quorum
 LOOKS_EVERY_S = 0.7
 
 
+def changes_for(rule: ProbingRule, start: float, end: float) -> list[Change]:
+    """What puts the rule in force, and what ends it."""
+    places = (Place(scope="rack", name=rule.switch),) if isinstance(rule, RackExcluded) else ()
+    actions = {"exclude": start, "lift": end} if places else {"pause": start, "resume": end}
+    return [Change(action=action, places=places, by="on-call", at=at) for action, at in actions.items()]
+
+
 class OnCall:
+    """Acknowledges every alert, as a drill's runner does, and so races the localizers for its `seq`."""
+
     def __init__(self, agenda: Agenda, ledger: MemoryLedger, quorum: Quorum) -> None:
         self._agenda, self._ledger, self._quorum = agenda, ledger, quorum
         self._seen = 0

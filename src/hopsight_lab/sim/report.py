@@ -44,6 +44,7 @@ def summary(results: list[Findings]) -> Iterator[str]:
         yield f"failures of the system's own machines: {failures}"
     sound, false = sum(r.sound_switches_named for r in results), sum(r.false_alerts for r in results)
     yield f"sound switches named: {sound}; false alert events of any sort: {false}"
+    yield f"pages that list two causes, for sound gear: {sum(result.pages_for_sound_gear for result in results)}"
     problems = Counter(problem.check for result in results for problem in result.problems)
     scenarios = Counter(check for result in results for check in {problem.check for problem in result.problems})
     for check, count in problems.most_common():

@@ -27,13 +27,13 @@ from hopsight_lab.network.clos import topology_as_told, topology_of
 from hopsight_lab.network.model import Network
 from hopsight_lab.record.layout import Layout
 from hopsight_lab.record.record import NULL, Alert, Episode, Reading, Record, Run, Wire
-from hopsight_lab.scenario.conditions import PlannedWork
+from hopsight_lab.scenario.conditions import PlannedWork, ProbingRule
 from hopsight_lab.scenario.schema import ProcessFailure, Scenario
 from hopsight_lab.sim.agenda import Agenda
 from hopsight_lab.sim.failures import Failures
 from hopsight_lab.sim.ledger import MemoryLedger
 from hopsight_lab.sim.nodes import Letters, SimulatedLedgerClient, SimulatedNode
-from hopsight_lab.sim.on_call import OnCall
+from hopsight_lab.sim.on_call import OnCall, changes_for
 from hopsight_lab.sim.outcomes import outcomes_of
 from hopsight_lab.sim.ports import Ports, SimulatedWire
 from hopsight_lab.sim.topologies import Tick, Topologies
@@ -118,6 +118,10 @@ class Simulation:
                 for start, end in event.spells(duration):
                     self._agenda.at(ZERO + start, partial(self._failures.begin, index, event))
                     self._agenda.at(ZERO + end, partial(self._failures.end, index, event))
+                continue
+            if isinstance(event, ProbingRule):
+                for change in changes_for(event, ZERO + event.at, ZERO + event.ends_at(duration)):
+                    self._agenda.at(change.at, partial(self.ledger.change_controls, change))
                 continue
             if isinstance(event, PlannedWork):
                 work = Maintenance(switch=event.switch, by="drill", at=ZERO + event.at)

@@ -11,6 +11,7 @@ A variant takes part of a campaign's scenario away, which shows what a miss or a
 These take nothing away:
 
     cells-SIZE   the fabric is divided into cells of that size
+    large-fleet  the localizers use the rules for a fleet of over 1,000 switches
     uniform      as they end IP-in-IP, switches copy the outer DSCP inward: all, all but the leaves, or one tier
 """
 
@@ -20,12 +21,14 @@ from typing import NamedTuple
 
 from hopsight.base.inputs import BadInput
 from hopsight_lab.network.event_rows import KINDS
+from hopsight_lab.record.record import PROBING_RULES
 from hopsight_lab.scenario.conditions import UniformDscp
 from hopsight_lab.scenario.schema import Event, Scenario, SwitchFault, load_scenario
 from hopsight_lab.sim.campaigns import CAMPAIGNS, draw_scenario
 
 EVENT_KINDS = {*KINDS, "host_off", "link_down", "switch_off", "maintenance", "garbage", "kill", "pause", "cut", "flaky"}
-VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE and uniform"
+EVENT_KINDS |= {*PROBING_RULES}
+VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE, large-fleet and uniform"
 # SONiC on Broadcom chips is the first of these.
 UNIFORM = [("border-*", "spine-*", "tor-*"), ("border-*", "spine-*", "tor-*"), ("*",), ("spine-*",), ("leaf-*",)]
 APART_S = 1  # between two faults that are `alone`
@@ -37,6 +40,10 @@ class Job(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.name}:{self.seed}"
+
+    @property
+    def is_as_large_fleet(self) -> bool:
+        return "large-fleet" in self.name.split("/")
 
 
 def parse_jobs(specs: list[str]) -> list[Job]:
@@ -80,6 +87,8 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     kept: list[Event]
     if how == "cells" and kind.isdigit() and int(kind):
         kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"cell_size": int(kind)})
+    elif variant == "large-fleet":
+        kept = scenario.events
     elif variant == "uniform":
         designs = [UniformDscp(at=0, kind="uniform_dscp", switch=switches) for switches in random.choice(UNIFORM)]
         kept = scenario.events = [*scenario.events, *designs]

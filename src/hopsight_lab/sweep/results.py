@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from hopsight_lab.sim import pool
 from hopsight_lab.sim.findings import CAMPAIGN_CHECKS, Findings, findings_of, nothing_found
 from hopsight_lab.sim.simulation import Simulation
 from hopsight_lab.sweep.jobs import Job, scenario_of
+from hopsight_lab.sweep.large_fleet import every_fleet_is_large
 
 
 @dataclass(frozen=True)
@@ -36,7 +38,8 @@ def simulate(job: Job) -> Result:
     """A crash is one more finding, so that it does not cost the other runs."""
     began, scenario = time.process_time(), scenario_of(job)
     try:
-        record = Simulation(scenario).run()
+        with every_fleet_is_large() if job.is_as_large_fleet else nullcontext():
+            record = Simulation(scenario).run()
         findings = findings_of(record, CAMPAIGN_CHECKS)
     except Exception:
         return unfinished(job, pool.crash())

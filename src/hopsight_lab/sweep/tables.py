@@ -7,13 +7,12 @@ from statistics import fmean
 
 from hopsight_lab.checks.coverage import LOUD_RATE
 from hopsight_lab.sim.campaigns.production import WHISPER_RATE, WHISPER_S
-from hopsight_lab.sim.findings import HOST_PORT, LATENESS, LINK, Timing
+from hopsight_lab.sim.findings import HOST_PORT, LATENESS, LINK, Sort, Timing, sort_of
 from hopsight_lab.sweep.results import Result
 
 Groups = dict[str, list[Result]]  # by the title of their row
 TIMES = ("due", "in time", "late", "never", "p50 s", "p99 s", "healthy")
 COLUMNS = ("runs", "unended", "clean", "wrong", *TIMES, "sound", "false", "kprobe/s", "kcopy/s", "cpu s")
-UNENDED = {"run_ends", "no_crash"}
 
 
 def by_job(results: list[Result]) -> Groups:
@@ -25,6 +24,15 @@ def by_job(results: list[Result]) -> Groups:
 
 def overview(groups: Groups) -> Iterator[str]:
     return _table(COLUMNS, {title: _figures(results) for title, results in groups.items()})
+
+
+def by_sort(groups: Groups) -> Iterator[str]:
+    """The runs with a problem of each sort, and the pages whose true cause, of the two that they list, is no fault."""
+    rows: dict[str, list[object]] = {}
+    for title, results in groups.items():
+        runs = Counter(sort for result in results for sort in _sorts(result))
+        rows[title] = [*(runs[sort] for sort in Sort), sum(result.findings.pages_for_sound_gear for result in results)]
+    return _table((*(f"{sort} runs" for sort in Sort), "pages for sound gear"), rows)
 
 
 def by_shape(groups: Groups) -> Iterator[str]:
@@ -51,15 +59,19 @@ def failed_checks(groups: Groups) -> Iterator[str]:
 
 
 def problems(results: list[Result], checks: list[str]) -> Iterator[str]:
-    """`wrong` stands for every check that is not about lateness."""
+    """A sort, such as `false`, stands for its problems, and `wrong` for all that are not about lateness."""
     for result in results:
         for problem in result.findings.problems:
-            if problem.check in checks or ("wrong" in checks and problem.check not in LATENESS):
+            if {problem.check, sort_of(problem)} & {*checks} or ("wrong" in checks and problem.check not in LATENESS):
                 yield f"{result.job}:{result.seed} {problem}"
 
 
 def _checks(result: Result) -> list[str]:
     return sorted({problem.check for problem in result.findings.problems})
+
+
+def _sorts(result: Result) -> set[Sort]:
+    return set(map(sort_of, result.findings.problems))
 
 
 def _due(results: list[Result]) -> list[Timing]:
@@ -68,10 +80,10 @@ def _due(results: list[Result]) -> list[Timing]:
 
 def _figures(results: list[Result]) -> list[object]:
     findings = [result.findings for result in results]
-    ended = [result for result in results if UNENDED.isdisjoint(_checks(result))] or results
+    ended = [result for result in results if Sort.unended not in _sorts(result)] or results
     return [
         len(results),
-        sum(not UNENDED.isdisjoint(_checks(result)) for result in results),
+        sum(Sort.unended in _sorts(result) for result in results),
         sum(not found.problems for found in findings),
         sum(not LATENESS.issuperset(_checks(result)) for result in results),
         *_times([timing for timing in _due(results) if timing.shape != HOST_PORT]),

@@ -106,6 +106,14 @@ def put(column: np.ndarray, rows: object, value: object) -> None:
     column[rows] = value
 
 
+def clear_at_sound_end(record: Record) -> None:
+    """A link's fault, which is not due, is alerted from its far end and resolved there while it lasts."""
+    spec = record.episodes[0].spec.model_copy(update={"switch": LEAF, "peer": FAULTY, "expect": "either"})
+    record.episodes[0] = replace(record.episodes[0], spec=spec, switches=frozenset([LEAF]))
+    change(record.alerts, 0, peer=LEAF)
+    change(record.alerts, 2, seen_at=18)
+
+
 def keep_outcomes(reading: Outcomes, rows: object) -> None:
     for name, column in vars(reading).copy().items():
         setattr(reading, name, column[rows])
@@ -319,6 +327,17 @@ BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
     ("no_stale_alerts", "after its fault ended", lambda r: change(r.alerts, 0, seen_at=41)),
     ("no_all_clear_between_spells", "comes back", lambda r: happen(r, "loss", 40, switch=FAULTY, rate=0.001)),
     ("no_blind_all_clear", "resolves 13 s into", lambda r: change(r.alerts, 2, seen_at=18)),
+    ("no_blind_all_clear", "resolves 13 s into", lambda r: clear_at_sound_end(r)),
+    ("growth_true", "no fault has grown", lambda r: update(r, 18, grew="loss")),
+    (
+        "growth_is_said",
+        "does not say so",
+        lambda r: [change(r.alerts, 0, severity="warning"), update(r, 12, severity="critical")],
+    ),
+    ("growth_is_said", "does not say so", lambda r: [change(r.alerts, 0, peer=LEAF), update(r, 12, peer="leaf-0-1")]),
+    ("no_tracebacks", "2 tracebacks", lambda r: r.run.tracebacks.update({"analyzer-0.log": 2})),
+    ("never_falsely_healthy", "must not read", lambda r: happen(r, "rack_excluded", switch=SOUND)),
+    ("no_unprobed_all_clear", "no probe could meet", lambda r: happen(r, "rack_excluded", 19, switch=FAULTY)),
     ("wire_is_whole", "do not go with its fate", lambda r: put(r.wire.switch, 0, 1)),
     ("wire_is_whole", "a NIC or a time", lambda r: put(r.wire.nic, 0, NICS)),
     ("untested_is_said", "east-west", lambda r: happen(r, "decap_limit", switch="tor-0-*", per_second=0)),
@@ -362,6 +381,31 @@ def test_a_crashed_process_fails_a_drill_that_kept_every_promise():
     record = sound_record()
     record.run.crashes.append("prober-0.log")
     assert not verdict_on(record).held
+
+
+def test_a_second_fault_may_page_again():
+    record = sound_record()
+    happen(record, "loss", 15, switch=FAULTY, rate=0.1)
+    update(record, 18, grew="loss")
+    assert not complaints(record, "growth_true")
+
+
+@pytest.mark.parametrize(
+    ("fault", "said", "sort"),
+    [
+        ({"peer": LEAF}, {}, "vague"),
+        ({"peer": LEAF}, {"peer": "leaf-0-1"}, "false"),
+        ({}, {"peer": LEAF}, "false"),
+        ({"kind": "blackhole"}, {}, "vague"),
+        ({}, {"kind": "blackhole"}, "false"),
+    ],
+)
+def test_an_alert_that_says_too_little_fails_too_but_is_told_from_a_false_one(fault, said, sort):
+    record = sound_record()
+    change(record.episodes, 0, spec=record.episodes[0].spec.model_copy(update=fault))
+    change(record.alerts, 0, **said)
+    problems = findings.findings_of(record, [CHECKS["alerts_precise"], CHECKS["alert_kinds_true"]]).problems
+    assert [*map(findings.sort_of, problems)] == [sort]
 
 
 def test_every_check_is_shown_to_fail():
@@ -408,7 +452,7 @@ def test_an_open_alert_may_fire_again_for_a_second_fault():
 
 def test_an_alert_may_begin_as_a_vague_warning_and_be_updated():
     record = sound_record()
-    update(record, 14)
+    update(record, 14, grew="severity")
     change(record.alerts, 0, severity="warning", peer="leaf-0-0", loss=0.0001)
     record.final_alerts = record.alerts
     record.coverage = [replace(r, faulty=frozenset([FAULTY] * (10 <= r.seen_at < 50))) for r in record.coverage]

@@ -2,6 +2,8 @@
 
 from functools import cache
 
+from known_bugs import assert_none
+
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of
@@ -76,7 +78,7 @@ def test_a_switch_that_was_off_beside_its_dead_twin_is_not_named_when_it_is_back
 def test_a_top_switch_that_eats_probes_is_named_beside_a_prober_that_loses_more() -> None:
     prober = {"at": 1, "kind": "prober_loss", "prober": "prober-0", "rate": 0.05, "direction": "down"}
     top = {"at": 4, "kind": "loss", "switch": "border-0", "rate": 0.02, "direction": "down", "eats_mirror": True}
-    assert not findings_of(run(15, prober, top)).problems
+    assert_none(findings_of(run(15, prober, top)).problems)
 
 
 def test_black_holes_for_replies_at_all_tors_of_a_pod_are_both_named() -> None:

@@ -4,6 +4,7 @@ from itertools import groupby
 from pathlib import Path
 
 import pytest
+from known_bugs import assert_none
 
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario, load_scenario
@@ -207,7 +208,7 @@ def test_the_fleet_stays_watched_beside_a_dead_spine() -> None:
     fabric = {"pods": 6, "tors_per_pod": 24, "leaves_per_pod": 4, "borders": 4}
     down = {"at": 0, "kind": "switch_down", "switch": "spine-1-1"}
     quiet = {"at": 6, "kind": "loss", "switch": "tor-2-5", "rate": 0.001}
-    assert not simulate(scenario_of(down, quiet, duration=13, **fabric)).problems
+    assert_none(simulate(scenario_of(down, quiet, duration=13, **fabric)).problems)
 
 
 def test_a_small_black_hole_is_found_where_no_copy_shows_the_next_hop() -> None:
@@ -236,7 +237,7 @@ def test_a_tors_numbers_show_what_it_ate_while_its_hosts_are_stalled() -> None:
 
 @pytest.mark.parametrize("name", ["steady-loss", "whisper", "every-kind", "innocent-1", "innocent-2"])
 def test_a_random_scenario_keeps_the_promises(name: str) -> None:
-    assert not simulate(load_scenario(SCENARIOS / f"{name}.yaml")).problems
+    assert_none(simulate(load_scenario(SCENARIOS / f"{name}.yaml")).problems)
 
 
 @pytest.mark.parametrize("name", ["fault-long-over", "border-dies"])

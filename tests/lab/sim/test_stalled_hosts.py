@@ -1,6 +1,7 @@
 """Loss at a ToR's host ports while its hosts are stalled, where no tour can reach and few replies come in time."""
 
 import pytest
+from known_bugs import assert_none
 
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of
@@ -39,7 +40,7 @@ def problems(events: list[dict], fabric: dict) -> list[str]:
     ],
 )
 def test_the_fault_is_found(fault: dict, delay_ms: list[int], drop: float, fabric: dict) -> None:
-    assert not problems([STALL | {"delay_ms": delay_ms, "drop": drop}, fault], fabric)
+    assert_none(problems([STALL | {"delay_ms": delay_ms, "drop": drop}, fault], fabric))
 
 
 @pytest.mark.parametrize("fabric", [{}, {"erspan": 1}, PLAIN])
@@ -67,6 +68,7 @@ def test_loss_that_no_probe_can_show_leaves_the_tor_not_healthy_and_its_rack_wit
 def test_an_alert_waits_for_the_replies_that_weed_out_its_probes_and_counts_the_unsure_drops_too() -> None:
     run = simulation([STALL | {"delay_ms": [500, 12000]}, EATEN], {"erspan": 1})
     run.run()
+    assert run.ledger.alerts, "no alert came"
     [(at, alert)] = run.ledger.alerts
     assert 6 < at - ZERO - EATEN["at"] < 10
     assert alert.loss

@@ -1,6 +1,7 @@
 """Faults that take all or most of what they meet. They look like shut links, policers or silent hosts."""
 
 import pytest
+from known_bugs import assert_none
 
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
@@ -22,7 +23,7 @@ def run(*events: dict, **fabric: object) -> Record:
 def assert_is_alerted(record: Record) -> None:
     findings = findings_of(record)
     assert not [str(timing) for timing in findings.timings if timing.late]
-    assert not [problem for problem in findings.problems if problem.check != "healthy_when_quiet"]
+    assert_none([problem for problem in findings.problems if problem.check != "healthy_when_quiet"])
 
 
 @pytest.mark.parametrize(("switch", "direction"), [("border-0", "down"), ("leaf-1-0", "up"), (TOR, "up")])

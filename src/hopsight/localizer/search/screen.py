@@ -70,6 +70,7 @@ class Tables(NamedTuple):
     suspected: np.ndarray  # for each node, the loss that it may turn out to have
     needed: float
     is_crowded: bool  # the fleet is large
+    is_large_cell: bool
     at_nics: np.ndarray  # for each NIC, its unmarked losses, fading with those of its rack
     is_tor: np.ndarray  # for each node
     are_probes_scarce: bool = False  # as in `Screen`
@@ -81,7 +82,8 @@ class Screen:
         self.tables = Tables(
             np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
             np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(LEAST_SUSPECT_ODDS)),
-            evidence.site.scope.fleet_nodes > LARGE_FLEET, np.zeros(len(evidence.site.graph.nic_port), np.float32),
+            evidence.site.scope.fleet_nodes > LARGE_FLEET, nodes > LARGE_FLEET,
+            np.zeros(len(evidence.site.graph.nic_port), np.float32),
             np.isin(range(nodes), range(evidence.site.fabric.first_tor, len(evidence.site.fabric))),
         )  # fmt: skip
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
@@ -329,7 +331,7 @@ def _gap_at_lowest(graph, tables, row):
     """For a large fleet's loss that may lie anywhere on its path: the lowest level there, and the fewest probes that a
     switch of that level had since its last loss."""
     lowest, gap = signed(NONE), np.inf
-    for hop in row["path"][: row["hops"] * (len(tables.suspected) > LARGE_FLEET and not is_placed(row))]:
+    for hop in row["path"][: row["hops"] * (tables.is_large_cell and not is_placed(row))]:
         if hop["node"] != NONE and graph.level[hop["node"]] >= lowest:
             own = tables.tests[hop["node"], hop["way"], hop["cell"] // SORTS, 0]["gap"]
             lowest, gap = signed(graph.level[hop["node"]]), own if graph.level[hop["node"]] > lowest else min(gap, own)

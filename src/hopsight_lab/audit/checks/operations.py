@@ -10,6 +10,7 @@ from hopsight_lab.audit.chores import SAMPLE
 from hopsight_lab.audit.record import LIMIT_S, Record
 from hopsight_lab.checks.coverage import FRESH_S
 from hopsight_lab.checks.precision import alerts_for
+from hopsight_lab.record.files import tracebacks_in
 from hopsight_lab.record.record import find
 
 RECOVERY_S = 15  # no document says how soon
@@ -22,9 +23,8 @@ PLANNED_GAPS = ("restore", "change_topology", "unmount_archive")
 def no_node_crashes(record: Record) -> Findings:
     for log in record.run["crashes"]:
         yield f"the process of {log} ended by itself"
-    for log in sorted(record.logs.glob("*.log")):
-        if tracebacks := log.read_text(errors="replace").count("Traceback (most recent call last)"):
-            yield f"{log.name} has {tracebacks} tracebacks"
+    for log, tracebacks in tracebacks_in(record.logs).items():
+        yield f"{log} has {tracebacks} tracebacks"
     return f"{sum(len(failure['nodes']) for failure in record.failures)} failures of nodes"
 
 

@@ -73,6 +73,8 @@ def a_page_stands_while_its_fault_lasts(record: Record) -> Findings:
 def a_fault_is_one_alert_that_resolves_after_it(record: Record) -> Findings:
     yield from ordering.alerts_fire_once(told := record.as_drill)
     yield from paging.link_alerted_once(told)
+    yield from paging.growth_is_said(told)
+    yield from paging.growth_true(told)
     yield from detection.alerts_resolve(told)
     yield from detection.no_unprobed_all_clear(told)
     return f"{len(told.faults)} faults; {sum(alert.state == 'resolved' for alert in told.alerts)} resolved"

@@ -4,7 +4,16 @@ from collections.abc import Callable
 from random import Random
 
 from hopsight_lab.scenario.schema import Scenario
-from hopsight_lab.sim.campaigns import beside_loud, failures, hard_cases, innocent, production, real_gear
+from hopsight_lab.sim.campaigns import (
+    beside_loud,
+    failures,
+    hard_cases,
+    innocent,
+    operations,
+    production,
+    real_gear,
+    rewired,
+)
 from hopsight_lab.sim.campaigns.draft import Draft
 
 CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
@@ -23,6 +32,13 @@ CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
     "loud-above-quiet": hard_cases.loud_above_quiet,
     "blind-spots": hard_cases.blind_spots,
     "beside-loud": beside_loud.beside_loud,
+    "bundles": rewired.bundles,
+    "bonds": rewired.bonds,
+    "empty-racks": rewired.empty_racks,
+    "racked-probers": rewired.racked_probers,
+    "cells": operations.cells,
+    "live-changes": operations.live_changes,
+    "probing-rules": operations.probing_rules,
 }
 
 

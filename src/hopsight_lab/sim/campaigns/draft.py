@@ -6,7 +6,8 @@ from typing import Any
 from hopsight_lab.checks.coverage import LOUD_RATE
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.record.layout import Layout, rack_of, tier_of
-from hopsight_lab.scenario.schema import Event, Machines, Record, Scenario, SwitchFault, parse_event
+from hopsight_lab.scenario.fabric_file import FabricFile
+from hopsight_lab.scenario.schema import Event, Machines, Record, Scenario, Shape, SwitchFault, parse_event
 from hopsight_lab.sim.campaigns import draws, due
 
 MACHINES = Machines(probers=2, analyzers=1)  # more analyzers share the same evidence, and only take longer to simulate
@@ -19,7 +20,7 @@ class Draft:
         """`shape` fixes some of the fabric's fields, which are otherwise drawn."""
         self.random, self.duration = random, duration
         self.shape = draws.draw_shape(random, most_pods).model_copy(update=shape)
-        self.layout, self.noise = Layout(self.shape), draws.draw_noise(random)
+        self.noise = draws.draw_noise(random)
         self.classes = random.choice([["default"], ["default", "storage"]])
         self.machines, self.sample = MACHINES, SAMPLE
         self.mistakes: list[dict[str, str]] = []
@@ -30,14 +31,20 @@ class Draft:
         self._events: list[Event] = []
         self._placed: list[Event] = []
         self._taken: set[str] = set()
+        self.more: dict[str, Any] = {}  # other fields of the scenario
+        self.set_fabric(self.shape)
+
+    def set_fabric(self, fabric: Shape | FabricFile) -> None:
+        """Before any event is added. A wiring must be that of `shape`, changed, with the same names."""
+        self.fabric, self.layout = fabric, Layout(fabric)
         self._sides = {switch: self.layout.sides(switch) for switch in self.layout.switches}
         self._groups = {side for sides in self._sides.values() for side in sides}
         self.hosts: dict[str, list[str]] = {tor: [] for tor in self.layout.tiers["tor"]}
         for host in topology_of(self.scenario("draft")).hosts:
-            self.hosts[rack_of(host)].append(host)
+            self.hosts.setdefault(rack_of(host), []).append(host)
 
     def scenario(self, name: str) -> Scenario:
-        fields = {"name": name, "seed": self._seed, "duration": self.duration, "fabric": self.shape}
+        fields = {"name": name, "seed": self._seed, "duration": self.duration, "fabric": self.fabric, **self.more}
         fields |= {
             "cluster": self.machines,
             "classes": self.classes,
@@ -74,10 +81,15 @@ class Draft:
             return False
         if isinstance(event, SwitchFault) and self._is_screened(event):
             return False
+        self.reserve(event)
+        return True
+
+    def reserve(self, fields: Event | dict[str, Any]) -> None:
+        """Takes it, whatever else is going on, and keeps later events from piling up with it."""
+        event = parse_event(fields, "campaign") if isinstance(fields, dict) else fields
         self._taken |= self._spoilt(event)
         self._placed.append(event)
         self._events.append(event)
-        return True
 
     def _overlap(self, one: Event, other: Event) -> bool:
         return max(one.at, other.at) < min(one.ends_at(self.duration), other.ends_at(self.duration)) + APART_S

@@ -36,6 +36,11 @@ def looks_like_the_hosts(fault: SwitchFault, shape: Shape) -> bool:
     return from_hosts(fault) and fault.eats_mirror
 
 
+def looks_like_shut_links(fault: SwitchFault) -> bool:
+    """At a switch with no host below it, which only loopbacks reach. No alert is then due."""
+    return fault.kind == "switch_down" or drops_everything(fault)
+
+
 def drops_everything(fault: SwitchFault) -> bool:
     """Of what passes its place in one queue at least, whatever the size and the moment."""
     spares_some = fault.min_bytes or fault.per_bytes or fault.every

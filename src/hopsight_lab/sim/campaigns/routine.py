@@ -1,6 +1,6 @@
 """What sound gear does on a working day. Each function adds one sort of it to a draft, before any fault."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from hopsight_lab.checks.limits import QUIET_RATE
@@ -92,6 +92,12 @@ def bad_prober(draft: Draft) -> None:
     draft.add(draft.span(12, 25) | fields | {"kind": "prober_loss", "rate": log_uniform(draft.random, 0.0005, 0.02)})
 
 
+def prober_fails(draft: Draft) -> None:
+    """One of the two, from some time on. That excuses no deadline."""
+    failure = {"kind": draft.random.choice(["kill", "pause"]), "process": f"prober-{draft.random.randrange(2)}"}
+    draft.add({"at": moment(draft.random, 0, 14), **failure})
+
+
 def hosts_swapped(draft: Draft) -> None:
     name, other = (draft.random.choice(draft.hosts[tor]) for tor in draft.random.sample(list(draft.hosts), 2))
     draft.mistakes.append({"kind": "hosts_swapped", "name": name, "other": other})
@@ -118,7 +124,7 @@ EVERYTHING = [*HARMLESS, rack_off, switch_away, light_congestion, heavy_congesti
 EVERYTHING += [hosts_swapped, poor_mirror, garbage]
 
 
-def add_routine(draft: Draft, sorts: list[Routine]) -> None:
+def add_routine(draft: Draft, sorts: Sequence[Routine]) -> None:
     """Some scenarios get a few of the sorts, so that a failure is easy to read, and some get nearly all."""
     chance = draft.random.choice([0.2, 0.5, 0.9])
     for add in sorts:
