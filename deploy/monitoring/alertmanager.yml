@@ -5,7 +5,8 @@ route:
   routes:
     - matchers: [source="hopsight", alertname="SwitchFault"]
       receiver: network-on-call
-      group_by: [alertname, switch, page] # a fault that grows is a new incident, though the last was acknowledged
+      # Each alert, and each growth of one, is a new incident, though the last was acknowledged.
+      group_by: [alertname, switch, alert_seq, page]
       group_wait: 0s # the default would hold a page back for 30 s
       group_interval: 1s # or a switch that fails again soon after it was clean would wait this long
       repeat_interval: 4h

@@ -53,7 +53,8 @@ class Scrape:
         yield _gauge("paused", "Whether an operator has stopped all probing.", self.status.paused is not None)
         yield _gauge("stale", "Whether this api node has no quorum or no fresh analysis.", self.status.stale)
         yield _gauge("cells", "The cells into which the fabric is divided.", self.picture.cell_count)
-        yield _gauge("unwatched_cells", "Cells with no fresh analysis, or a blind one.", self.picture.unwatched_cells)
+        unwatched = self.picture.unwatched_cells if is_blind or not self.status.paused else 0
+        yield _gauge("unwatched_cells", "Cells with no fresh analysis, or a blind one, but for a pause.", unwatched)
         reasons = {(reason.coverage, reason.name): count for reason, count in self.picture.reason_counts().items()}
         reasons["unobserved", LEFT_OUT] = self.picture.left_out_count
         yield gauges("switches", "Switches by coverage and its reason.", ("coverage", "reason"), reasons)

@@ -16,6 +16,8 @@ import pytest
 import yaml
 
 from hopsight.cluster.supervisor import ProcessGroup
+from hopsight.ledger import keys
+from hopsight.ledger.etcd.calls import delete
 from hopsight_lab.cluster.ports import Ports
 
 SHIPPED = Path(__file__).parents[3] / "deploy" / "monitoring"
@@ -124,8 +126,10 @@ class Tools:
     def receiver(self) -> Receiver:
         return Receiver(self._port(), self._stack)
 
-    def alertmanager(self, pager: Receiver) -> Server:
+    def alertmanager(self, pager: Receiver, released: bool = False) -> Server:
+        """With the shipped routes, or those that were `released` with 0.2.0."""
         settings = (SHIPPED / "alertmanager.yml").read_text().replace("http://pager.example", pager.url)
+        settings = settings.replace(" alert_seq,", "") if released else settings
         return self._serve("prometheus-alertmanager", settings, "--storage.path", "--cluster.listen-address=")
 
     def prometheus(self, targets: list[str], authority: Path, token: str) -> Server:
@@ -181,6 +185,7 @@ def notify(desk, tools: Tools):
     def restart_with(**settings: object) -> None:
         tools.configure(desk.config_file, **settings)
         desk.supervisor.kill("api-0", "api-1")
+        desk.ledger.etcd.write(delete(keys.PAGED))  # the last test's alerts are not owed to this one's peers
         desk.await_ready()
 
     return restart_with

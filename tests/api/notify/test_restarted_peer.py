@@ -32,7 +32,7 @@ def pages(monkeypatch):
         held = [notifier._health_alert(HEARTBEAT, "none", "", second - age, HEARTBEAT_LIFE_S) for age in ages]
         posted = {alert["labels"]["alertname"]: alert for alert in notifier._own_health(held, second)}
         if beat := posted.pop(HEARTBEAT, None):
-            dated = alertmanager._unix_s(beat["endsAt"]) - HEARTBEAT_LIFE_S
+            dated = alertmanager.unix_s(beat["endsAt"]) - HEARTBEAT_LIFE_S
             assert dated == pytest.approx(tracker.saw_at, abs=0.002) and all(dated > second - age for age in ages)
         assert posted.keys() <= {alertmanager.BLIND}
         return bool(posted)
@@ -139,7 +139,7 @@ def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, requ
     request_s *= is_slow_for_both
     for tenth in range(1200, 1900):
         clock.now = tenth / 10
-        assert not alertmanager._named(alertmanager.BLIND, cut_off._own_health(*cut_off._read_peer()))
+        assert not alertmanager.named(alertmanager.BLIND, cut_off._own_health(*cut_off._read_peer()))
 
 
 def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):

@@ -1,40 +1,57 @@
 """Keeps one Alertmanager in step with the ledger.
 
-It is told each switch's present state, never history: it forgets everything when it restarts, and an old `firing`
-would reopen a resolved alert. Whatever else of ours it holds is resolved. Every api node does this at once, so the
-loss of one delays nothing.
+It is told each switch's present state, since it forgets everything when it restarts. Whatever else of ours it holds is
+resolved. Every api node does this at once, so the loss of one delays nothing.
 
 The peer believes whichever post reaches it last. So a fault that it already holds is not posted again, and a node with
 a slow path to it leaves changes of wording to the others, if they make them.
 
-Each time an alert grows it is posted under a new `page` label, so the peer pages again, even past a silence of the page
-before. The earlier pages stay open there, in today's words, until the alert resolves: their end would read as an
-all-clear. A peer that restarts forgets what it held, so it is then told the recent resolutions again.
+Each alert, and each growth of one, is posted under labels of its own (see `pages`), so the peer pages again, even past
+a silence of the page before. The earlier pages stay open there, in today's words, until the alert resolves: their end
+would read as an all-clear. A peer that restarts forgets what it held, so it is then told the recent resolutions again.
+A critical alert that ended before any peer had it is posted late: see `owed`.
 
 After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
 only once the localizer stands by it. The ledger also lacks alerts whose faults may go on. The peer keeps each of those,
 worded as in doubt, until it has fired again, or hopsight has watched its switch for as long as an all-clear takes.
 """
 
+import heapq
 import json
 import math
 import threading
 import time
 from contextlib import suppress
-from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
 from urllib.parse import quote, urlencode
 
 import httpx
 
-from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Notifier, bearer
-from hopsight.api.notify.routing import Posted, Routing
+from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Notifier, Undelivered, bearer
+from hopsight.api.notify.owed import LOOK_S, Owed
+from hopsight.api.notify.pages import ALERT_SEQ, OWN_LABELS, Pages, annotations_of, as_late
+from hopsight.api.notify.posted import (
+    BLIND,
+    FAULT,
+    HEARTBEAT,
+    LOST,
+    NOTICE,
+    PAUSED,
+    Key,
+    Posted,
+    as_resolved,
+    content,
+    key_of,
+    labels_for,
+    named,
+    timestamp,
+    unix_s,
+)
+from hopsight.api.notify.routing import Routing
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.tracker import Tracker
-from hopsight.api.wording import describe_congestion, describe_event, describe_fault, describe_growth
 from hopsight.base.config import Alertmanager, Notify
-from hopsight.base.records import AlertEvent
-from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
+from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.alerts.summaries import PAGE
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import GIVE_UP_S
@@ -51,12 +68,9 @@ BLIND_REPEAT_S = 1.0
 REQUESTS_FOR_A_BEAT = 4  # at a slow peer, from the reading that dates one heartbeat until the next has landed
 BEAT_OVERDUE_S = BLIND_FOR_S - REQUEST_S - 2 * FIRST_RETRY_S  # one that is sent then still lands in time
 KEPT_S = 30.0  # as long as an alert stays open without its loss
-RESOLVED_AGAIN_S = 300.0  # given: as long as Alertmanager asks its clients to repeat a resolution
+MOST_CLEARED = 200  # chosen: switches whose resolutions are repeated in one post, which a page may share
 SAME_MOMENT_S = 0.1
-PROBES_LISTED = 10
 IN_DOUBT = "The ledger has lost this alert, and hopsight is checking whether its fault goes on. It said: "
-FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
-PAUSED, NOTICE = "HopsightPaused", "HopsightNotice"
 OURS = urlencode({"filter": ["source=hopsight", f"alertname!={NOTICE}"]}, doseq=True)  # for those, see notices.py
 
 
@@ -72,21 +86,24 @@ class AlertmanagerNotifier(Notifier):
         history: History,
         tracker: Tracker,
         repairs: RepairKeeper | None = None,
+        owed: Owed | None = None,
     ) -> None:
         super().__init__(name, peer)
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
-        self._repairs, self._mitigated = repairs, dict[str, str]()
+        self._repairs, self._owed, self._mitigated = repairs, owed, dict[str, str]()
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
         self._pages_at = math.inf  # unless a node sees before then
         self._rounded_off_s = 0.0  # of the peer's clock, at the last reading
         self._request_s = 0.0  # how long the peer took to answer, at the last reading
         self._beat_due_at, self._peer_ahead_s = math.inf, 0.0  # the next heartbeat at the latest; the peer's clock
-        self._left: set[str] = set()  # the alerts whose rewording it has just left to the other nodes
+        self._left: set[Key] = set()  # the alerts whose rewording it has just left to the other nodes
         self._borne_out: set[tuple[int, str]] = set()  # restored alerts, each with the ledger's generation
         self._watched_s: dict[str, float] = {}  # for how long each lost alert's switch has been in view
-        self._told: tuple[str | None, float] = None, math.inf  # the peer's `_start_of`, and when, at the last post
+        self._told: tuple[str, int] | None = None  # the peer's `_start_of`, and the ledger's generation
+        self._cleared: dict[str, int] = {}  # for each switch, the `seq` up to which it has since had the resolutions
+        self._were_open: set[Key] = set()  # the pages there after the last post
         self._stepped = 0, 0.0  # that loss, and the time, at the last step
 
     def start(self) -> None:
@@ -103,33 +120,60 @@ class AlertmanagerNotifier(Notifier):
                     self._call("POST", self._url, self._headers | {"content-type": "application/json"}, body)
 
     def _step(self) -> None:
-        if self._repairs:
-            self._repairs.catch_up_once()
         # The ledger is read only once the peer has answered. So nothing stale piles up at a peer that is paused,
         # and what the peer held but the ledger has not is surely over.
         asked_at = time.monotonic()
-        held, peer_now = self._read_peer()
         try:
-            alerts = self._tracker.confirmed_alerts()
+            held, peer_now = self._read_peer()
+        except Undelivered:
+            self._settle_without_peer()
+            raise
+        try:
+            pages = Pages(self._settings, alerts := self._tracker.confirmed_alerts(), held)
+            due, late = self._due(pages, peer_now)
         except LedgerUnavailable:
             self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
             self._page_on_time()
             raise
-        kept = self._kept(alerts, held)
-        doubted = kept | self._doubted(alerts, held, kept)
-        faults = self._faults(alerts, held, peer_now, self._request_s > SLOW_S)
-        if _start_of(held) != self._told[0]:
-            faults += self._resolved_again(alerts, held, peer_now)
+        kept = self._kept(pages)
+        doubted = kept | self._doubted(pages, kept)
+        if (told := (_start_of(held), alerts.lineage.current.id)) != self._told:
+            self._told, self._cleared = told, {}
+        faults, are_open = self._faults(pages, due, late, peer_now)
+        uncleared = self._uncleared(alerts, doubted.union(alert.fired.switch for alert in late))
+        faults += self._resolved_again(pages, uncleared, peer_now)
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
-        faults += _renewed([alert for alert in _named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
+        faults += _renewed([alert for alert in named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
         faults = self._routing.dress(faults, alerts)
         self._send(
             [*faults, *self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
         )
-        self._told = _start_of(held), peer_now
+        self._cleared |= {switch: alerts.last[switch].last.seq for switch in uncleared}
+        self._were_open = are_open
         is_pressing = self._left or doubted or self._tracker.picture().blindness
-        next_at = asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
+        next_at = time.monotonic() + LOOK_S if late else asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
         self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
+
+    def _due(self, pages: Pages, peer_now: float) -> tuple[list[Alert], list[Alert]]:
+        """The alerts that the peer must have: the open ones, and the ended ones that are still owed."""
+        alerts = pages.alerts
+        due = [alerts.last[switch] for switch in alerts.open]
+        if self._repairs:
+            if not all(map(pages.held_for, due)) or (self._owed and self._owed.has_unpaged(alerts)):
+                self._repairs.catch_up()
+            due = [alert for alert in due if not self._repairs.is_held_back(alert, alerts)]
+        if not self._owed:
+            return due, []
+        self._owed.note(pages, peer_now)
+        return due, self._owed.settle(alerts)
+
+    def _settle_without_peer(self) -> None:
+        """An alert that ends during its link's maintenance is not owed, though the peer returns only after that."""
+        if self._owed:
+            self._owed.lose_sight()
+        if self._owed and not self._tracker.picture().stale:
+            with suppress(LedgerUnavailable):
+                self._owed.settle(self._tracker.confirmed_alerts())
 
     def _page_on_time(self) -> None:
         """If it falls due while the next step would be waiting for the ledger."""
@@ -157,18 +201,20 @@ class AlertmanagerNotifier(Notifier):
 
     def _is_ours(self, labels: dict[str, str]) -> bool:
         """Another hopsight, with other `notify.labels`, may share the peer."""
-        own = {name: labels[name] for name in ("severity", "switch", "page", "after_lost_writes") if name in labels}
-        return labels == self._labels(labels.get("alertname", ""), **own)
+        own = {name: labels[name] for name in OWN_LABELS if name in labels}
+        return labels == labels_for(self._settings, labels.get("alertname", ""), **own)
 
-    def _kept(self, alerts: AlertState, held: list[Posted]) -> set[str]:
+    def _kept(self, pages: Pages) -> set[str]:
         """The switches whose alert at the peer is newer than what the ledger has gone back to."""
+        alerts, held = pages.alerts, [*pages.held.values()]
         if not (loss := alerts.lineage.last_loss):
             return set()
         if alerts.cursor > PAGE:  # so an alert that is not in memory may have ended before this node started
-            for switch in {alert["labels"].get("switch") for alert in _named(FAULT, held)}.difference(alerts.last):
+            for switch in {alert["labels"].get("switch") for alert in held}.difference(alerts.last):
                 alerts = self._history.alert_reader.with_past(alerts, switch)
         now, (known, stepped_at) = time.monotonic(), self._stepped
-        lost = {alert["labels"].get("switch") for alert in _named(FAULT, held) if self._is_lost(alerts, alert, loss)}
+        pages = Pages(self._settings, alerts, held)
+        lost = {alert["labels"].get("switch") for alert in held if _is_lost(pages, alert, loss)}
         if known != loss.id:
             self._watched_s, stepped_at = {}, now
         self._stepped, picture = (loss.id, now), self._tracker.picture()
@@ -179,74 +225,53 @@ class AlertmanagerNotifier(Notifier):
             self._watched_s[switch] += min(now - stepped_at, REPEAT_S)
         return {switch for switch in lost if self._watched_s.get(switch, math.inf) <= KEPT_S}
 
-    def _is_lost(self, alerts: AlertState, held: Posted, loss: Generation) -> bool:
-        if (switch := held["labels"].get("switch")) not in alerts.last:
-            return True
-        if alerts.claimed.get(switch, 0) > loss.alerts:
-            return False
-        ahead = int(held["annotations"].get("seq", 0)) - alerts.last[switch].last.seq
-        if switch in alerts.open:
-            return ahead > 0 or not self._is_open(alerts, held["labels"])
-        return ahead >= 0
-
-    def _doubted(self, alerts: AlertState, held: list[Posted], kept: set[str]) -> set[str]:
+    def _doubted(self, pages: Pages, kept: set[str]) -> set[str]:
         """The switches of which the peer is told nothing yet. If it holds an alert, it never heard of its end."""
-        generation, restored = alerts.lineage.current.id, alerts.restored()
+        generation, restored = pages.alerts.lineage.current.id, pages.alerts.restored()
         if not restored:
             return set()
-        paged = [alert["labels"] for alert in held]
-        known = {switch for switch in restored if self._fault_labels(alerts, switch) in paged}
+        known = {switch for switch in restored if pages.held_for(pages.alerts.last[switch])}
         known |= restored.intersection(self._tracker.picture().standing) - kept  # that may be said of the lost alert
         self._borne_out |= {(generation, switch) for switch in known}
         return {switch for switch in restored if (generation, switch) not in self._borne_out}
 
-    def _faults(self, alerts: AlertState, held: list[Posted], peer_now: float, is_slow: bool) -> list[Posted]:
-        over = [alert for alert in _named(FAULT, held) if not self._is_open(alerts, alert["labels"])]
-        there = {_key(alert["labels"]): alert["labels"] for alert in _named(FAULT, held)}
-        wanted = {key: labels for key, labels in there.items() if self._is_open(alerts, labels)}
-        due = alerts.open - self._repairs.held_back(alerts) if self._repairs else alerts.open
-        wanted |= {_key(labels): labels for labels in (self._fault_labels(alerts, switch) for switch in due)}
+    def _faults(
+        self, pages: Pages, due: list[Alert], late: list[Alert], peer_now: float
+    ) -> tuple[list[Posted], set[Key]]:
+        """What to post, and the pages that are then open at the peer."""
+        alerts = pages.alerts
+        wanted = {key: alerts.last[dict(key)["switch"]] for key in pages.held if pages.is_open(dict(key))}
+        wanted |= {key_of(pages.last_of(alert)): alert for alert in due}
         self._mitigated = self._repairs.mitigated(self._tracker.picture(), alerts) if self._repairs else {}
-        firing = {key: self._fault(alerts.last[labels["switch"]], labels, peer_now) for key, labels in wanted.items()}
-        known = {_content(alert) for alert in _lasting(held, peer_now)}
-        news = {key: alert for key, alert in firing.items() if _content(alert) not in known}
-        self._left = (news.keys() & there.keys() if is_slow else set()) - self._left
-        return [*(news[key] for key in news.keys() - self._left), *(as_resolved(old, peer_now) for old in over)]
+        firing = {key: self._fault(alert, dict(key), peer_now) for key, alert in wanted.items()}
+        known = {content(alert) for alert in _lasting([*pages.held.values()], peer_now)}
+        news = {key: alert for key, alert in firing.items() if content(alert) not in known}
+        self._left = (news.keys() & pages.held.keys() if self._request_s > SLOW_S else set()) - self._left
+        owed = {key_of(pages.last_of(alert)): alert for alert in late}
+        news |= {key: as_late(self._fault(owed[key], dict(key), peer_now)) for key in owed.keys() - pages.held.keys()}
+        over = (as_resolved(page, peer_now) for key, page in pages.held.items() if not (key in wanted or key in owed))
+        return [*(news[key] for key in news.keys() - self._left), *over], {*wanted, *owed}
 
-    def _resolved_again(self, alerts: AlertState, held: list[Posted], peer_now: float) -> list[Posted]:
-        """Each page of the alerts that ended while the peer was away, or too soon before for it to have told the pager.
-        Only once: a repeat that came just after the same switch had fired again would be a false all-clear."""
-        since, there = min(self._told[1], peer_now) - RESOLVED_AGAIN_S, {_key(each["labels"]) for each in held}
-        recent = (switch for switch, alert in alerts.last.items() if alert.last.at > since)
-        ended = (each for switch in recent for each in alerts.alerts_of(switch) if each.state == "resolved")
-        pages = {
-            _key(labels): as_resolved(self._fault(alert, labels, peer_now), peer_now)
-            for alert in ended
-            if alert.last.at > since
-            for labels in (self._fault_labels(alerts, e.switch, e) for e in alert.events if e.state in CLAIMS)
-            if not self._is_open(alerts, labels)
-        }
-        return [page for key, page in pages.items() if key not in there]
+    def _uncleared(self, alerts: AlertState, undecided: set[str]) -> list[str]:
+        """The switches with events since the peer last had their resolutions, the latest in the ledger first."""
+        changed = (switch for switch, alert in alerts.last.items() if alert.last.seq != self._cleared.get(switch))
+        return heapq.nlargest(MOST_CLEARED, set(changed) - undecided, key=lambda switch: alerts.claimed.get(switch, 0))
 
-    def _fault_labels(self, alerts: AlertState, switch: str, claim: AlertEvent | None = None) -> dict[str, str]:
-        """Other labels make it a new alert to the peer, which is routed and paged afresh: an alert that has grown or
-        changed its severity, and one that takes the place of a lost one."""
-        claim, loss = claim or alerts.last[switch].claim, str(alerts.loss_before(switch) or "")
-        page = str(claim.page or "")
-        return self._labels(FAULT, severity=claim.severity, switch=switch, page=page, after_lost_writes=loss)
-
-    def _is_open(self, alerts: AlertState, labels: dict[str, str]) -> bool:
-        """Whether they are of an open alert's last page, or of an earlier page with the same severity."""
-        if (switch := labels.get("switch")) not in alerts.open:
-            return False
-        last, any_page = self._fault_labels(alerts, switch), {"page": ""}
-        pages = ["", *map(str, range(1, alerts.last[switch].claim.page + 1))]
-        return labels | any_page == last | any_page and labels.get("page", "") in pages
+    def _resolved_again(self, pages: Pages, switches: list[str], peer_now: float) -> list[Posted]:
+        """The ended pages that the peer does not hold: it may have forgotten them before it told the pager of their
+        end. One that would make the peer repeat an open page waits for that to end, unless it was just open itself."""
+        return [
+            as_resolved(self._fault(alert, labels, peer_now), peer_now)
+            for switch in switches
+            for alert in pages.alerts.alerts_of(switch)
+            for labels in pages.ended(alert)
+            if (key := key_of(labels)) not in pages.held and (key in self._were_open or not pages.has_open_twin(labels))
+        ]
 
     def _fault(self, alert: Alert, labels: dict[str, str], peer_now: float) -> Posted:
         posted = {
             "labels": labels,
-            "annotations": _annotations(alert, self._mitigated.get(alert.fired.switch)),
+            "annotations": annotations_of(alert, self._mitigated.get(alert.fired.switch)),
             "startsAt": timestamp(min(alert.raised.at, peer_now)),
             "endsAt": timestamp(peer_now + FIRING_LIFE_S),
         }
@@ -261,11 +286,11 @@ class AlertmanagerNotifier(Notifier):
         exact_now = peer_now + self._rounded_off_s
         if not blindness:
             self._saw_at, self._expects_beat = now, True
-            over = (as_resolved(alert, peer_now) for alert in _named(BLIND, held) if not picture.pause)
+            over = (as_resolved(alert, peer_now) for alert in named(BLIND, held) if not picture.pause)
             next_is_late_s = max(0.0, REQUESTS_FOR_A_BEAT * self._request_s + 1 - BLIND_FOR_S)
             self._beat_due_at, self._peer_ahead_s = now + next_is_late_s + BEAT_OVERDUE_S, exact_now - now
             return [self._heartbeat(peer_now, exact_now + next_is_late_s), *over]
-        ages_s = [exact_now - _unix_s(alert["endsAt"]) + HEARTBEAT_LIFE_S for alert in _named(HEARTBEAT, held)]
+        ages_s = [exact_now - unix_s(alert["endsAt"]) + HEARTBEAT_LIFE_S for alert in named(HEARTBEAT, held)]
         if self._expects_beat and not ages_s:  # the peer has restarted, and a node that sees needs time to tell it
             self._saw_at = now
         beat_age_s, unseen_s = min(ages_s, default=math.inf), now - self._tracker.saw_at
@@ -279,9 +304,9 @@ class AlertmanagerNotifier(Notifier):
             return [self._heartbeat(peer_now, exact_now - unseen_s)] if is_news else []
         extent = "blind, so no switch is watched" if picture.blind else "partly blind"
         summary = f"hopsight is {extent}: {'; '.join(blindness)}"
-        page, paged = self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S), _named(BLIND, held)
+        page, paged = self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S), named(BLIND, held)
         is_slow = self._request_s > SLOW_S
-        return [] if any(is_slow or _content(old) == _content(page) for old in _lasting(paged, peer_now)) else [page]
+        return [] if any(is_slow or content(old) == content(page) for old in _lasting(paged, peer_now)) else [page]
 
     def _heartbeat(self, peer_now: float, saw_at: float) -> Posted:
         """Its end tells when the node last saw, by the peer's clock."""
@@ -292,7 +317,7 @@ class AlertmanagerNotifier(Notifier):
         """No page, since a person asked for it; but a pause that is forgotten must show somewhere."""
         if pause := self._tracker.picture().pause:
             return [self._health_alert(PAUSED, "warning", f"No switch is watched: {pause}", peer_now, HEARTBEAT_LIFE_S)]
-        return [as_resolved(alert, peer_now) for alert in _named(PAUSED, held)]
+        return [as_resolved(alert, peer_now) for alert in named(PAUSED, held)]
 
     def _loss(self, peer_now: float) -> list[Posted]:
         """It lapses by itself. An operator who restored a backup need not be woken to hear of it."""
@@ -303,15 +328,11 @@ class AlertmanagerNotifier(Notifier):
 
     def _health_alert(self, alertname: str, severity: str, summary: str, peer_now: float, life_s: float) -> Posted:
         return {
-            "labels": self._labels(alertname, severity=severity),
+            "labels": labels_for(self._settings, alertname, severity=severity),
             "annotations": {"summary": summary},
             "startsAt": timestamp(peer_now),
             "endsAt": timestamp(peer_now + life_s),
         }
-
-    def _labels(self, alertname: str, **own: str) -> dict[str, str]:
-        labels = self._settings.labels | own | {"alertname": alertname, "source": "hopsight"}
-        return {name: value for name, value in labels.items() if value}  # as the peer keeps them
 
 
 def endpoint_of(peer: Alertmanager) -> tuple[str, dict[str, str]]:
@@ -324,21 +345,25 @@ def clock_of(headers: httpx.Headers) -> float:
     return parsedate_to_datetime(date).timestamp() if date else time.time()
 
 
-def _named(alertname: str, alerts: list[Posted]) -> list[Posted]:
-    return [alert for alert in alerts if alert["labels"]["alertname"] == alertname]
-
-
-def _key(labels: dict[str, str]) -> str:
-    return json.dumps(labels, sort_keys=True)
+def _is_lost(pages: Pages, held: Posted, loss: Generation) -> bool:
+    """Whether the page is of events that the ledger no longer has."""
+    alerts, labels = pages.alerts, held["labels"]
+    if (switch := labels.get("switch")) not in alerts.last:
+        return True
+    alert = alerts.last[switch]
+    if alerts.claimed.get(switch, 0) > loss.alerts or int(labels.get(ALERT_SEQ, alert.fired.seq)) < alert.fired.seq:
+        return False
+    ahead = int(held["annotations"].get("seq", 0)) - alert.last.seq
+    return ahead > 0 or not pages.is_open(labels) if switch in alerts.open else ahead >= 0
 
 
 def _start_of(held: list[Posted]) -> str:
     """Changes when the peer restarts, since for as long as it holds the heartbeat it keeps the first one's start."""
-    return min((alert["startsAt"] for alert in _named(HEARTBEAT, held)), default="")
+    return min((alert["startsAt"] for alert in named(HEARTBEAT, held)), default="")
 
 
 def _lasting(alerts: list[Posted], peer_now: float) -> list[Posted]:
-    return [alert for alert in alerts if _unix_s(alert["endsAt"]) > peer_now + FIRING_LIFE_S - RENEWED_S]
+    return [alert for alert in alerts if unix_s(alert["endsAt"]) > peer_now + FIRING_LIFE_S - RENEWED_S]
 
 
 def _renewed(alerts: list[Posted], peer_now: float) -> list[Posted]:
@@ -351,39 +376,3 @@ def _renewed(alerts: list[Posted], peer_now: float) -> list[Posted]:
 def _in_doubt(alert: Posted) -> dict[str, str]:
     summary = alert["annotations"].get("summary", "").removeprefix(IN_DOUBT)
     return {**alert["annotations"], "summary": IN_DOUBT + summary}
-
-
-def _content(alert: Posted) -> str:
-    return json.dumps([alert.get(field) or None for field in ("labels", "annotations", "generatorURL")], sort_keys=True)
-
-
-def as_resolved(alert: Posted, peer_now: float) -> Posted:
-    kept = {field: alert[field] for field in ("labels", "annotations", "generatorURL") if field in alert}
-    return kept | {"startsAt": timestamp(min(_unix_s(alert["startsAt"]), peer_now)), "endsAt": timestamp(peer_now)}
-
-
-def _annotations(alert: Alert, mitigated: str | None = None) -> dict[str, str]:
-    claim, acknowledgement = alert.claim, alert.acknowledgement
-    values = {
-        "summary": describe_fault(claim),
-        **claim.model_dump(
-            include={"kind", "direction", "chip", "peer", "interface", "servers_affected", "traffic_class"}
-        ),
-        "causes": claim.either and " ".join(dict.fromkeys(cause.kind for cause in claim.either.causes)),
-        "suspects": " ".join(claim.suspects) if claim.is_of_group else None,
-        "grew": describe_growth(alert.raised),
-        "congestion": describe_congestion(claim),
-        "mitigated": mitigated,
-        "seq": alert.last.seq,
-        "probes": " ".join(evidence.probe_id for evidence in alert.evidenced.evidence[:PROBES_LISTED]),
-        "acknowledged": describe_event(acknowledgement) if acknowledgement else None,
-    }
-    return {name: str(value) for name, value in values.items() if value not in (None, "")}
-
-
-def timestamp(unix_s: float) -> str:
-    return datetime.fromtimestamp(unix_s, UTC).isoformat(timespec="milliseconds")
-
-
-def _unix_s(timestamp: str) -> float:
-    return datetime.fromisoformat(timestamp).timestamp()

@@ -9,9 +9,10 @@ from typing import NamedTuple
 from urllib.parse import quote, urlencode
 
 from hopsight.api.coverage import STALE_AFTER_S, Picture
-from hopsight.api.notify.alertmanager import NOTICE, as_resolved, clock_of, endpoint_of, timestamp
+from hopsight.api.notify.alertmanager import clock_of, endpoint_of
 from hopsight.api.notify.notifier import Notifier
-from hopsight.api.notify.routing import ROUTING, Posted, routing_of
+from hopsight.api.notify.posted import NOTICE, Posted, as_resolved, labels_for, timestamp
+from hopsight.api.notify.routing import ROUTING, routing_of
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.wiring import Place
 from hopsight.api.tracker import Tracker
@@ -122,8 +123,7 @@ class NoticeNotifier(Notifier):
             yield subject, (text, [Place(*place[:2]) for notice in notices for place in notice.places])
 
     def _labels(self, subject: Subject) -> dict[str, str]:
-        own = subject._asdict() | {"alertname": NOTICE, "source": "hopsight", "severity": "warning"}
-        return {name: value for name, value in (self._settings.labels | own).items() if value}
+        return labels_for(self._settings, NOTICE, severity="warning", **subject._asdict())
 
     def _subject_of(self, labels: dict[str, str]) -> Subject | None:
         """None if it is another hopsight's."""

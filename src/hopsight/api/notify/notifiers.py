@@ -2,6 +2,7 @@
 
 from hopsight.api.notify.alertmanager import AlertmanagerNotifier
 from hopsight.api.notify.notifier import Notifier
+from hopsight.api.notify.owed import Owed
 from hopsight.api.notify.webhooks import WebhookNotifier
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.tracker import Tracker
@@ -18,7 +19,7 @@ def notifiers_for(
     deliveries = Deliveries(ledger.etcd)
     return [
         *(
-            AlertmanagerNotifier(name, peer, settings, history, tracker, repairs)
+            AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, Owed(ledger, repairs.is_held_back))
             for name, peer in settings.alertmanagers.items()
         ),
         *(

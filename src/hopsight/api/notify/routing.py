@@ -2,13 +2,15 @@
 
 To Alertmanager other labels are another alert. So a page keeps those with which it first got there, and the notifier
 never sees them: they are taken off what the peer holds, and put back on what is sent. `routing` names them, since
-another hopsight that shares the peer may have the same names among its `notify.labels`.
+another hopsight that shares the peer may have the same names among its `notify.labels`. It names `alert_seq` too,
+so that an api node of 0.2.0 knows such a page for its own, and neither repeats it nor leaves it open.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Any
 
+from hopsight.api.notify.pages import ALERT_SEQ, raising
+from hopsight.api.notify.posted import Posted
 from hopsight.api.repair.happenings import faulty_places, scope_of
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.labels import Labels
@@ -19,8 +21,6 @@ from hopsight.ledger.alerts.state import AlertState
 
 ROUTING, BEHIND = "routing", "behind"  # a label, and an annotation
 MOST_VALUES, TOO_MANY = 8, "many"
-
-Posted = dict[str, Any]  # an alert as Alertmanager's API has it
 
 
 def routing_of(
@@ -51,9 +51,8 @@ class Routing:
         self._held = defaultdict(list)
         for alert in held:
             labels, annotations = alert["labels"], alert.setdefault("annotations", {})
-            taken = {
-                name: labels.pop(name) for name in (*labels.get(ROUTING, "").split(","), ROUTING) if name in labels
-            }
+            added = {*labels.get(ROUTING, "").split(","), ROUTING} - {ALERT_SEQ}
+            taken = {name: labels.pop(name) for name in added if name in labels}
             self._held[frozenset(labels.items())].append(
                 (taken, {BEHIND: annotations.pop(BEHIND)} if BEHIND in annotations else {})
             )
@@ -68,10 +67,10 @@ class Routing:
         ]
 
     def _new(self, fault: Posted, alerts: AlertState) -> tuple[dict[str, str], dict[str, str]]:
-        if not (self._repairs and (alert := alerts.last.get(fault["labels"].get("switch")))):
-            return {}, {}
-        known, claim = self._repairs.last_labels, alert.raised
-        scope, places = scope_of(claim, known.wiring.fabric), faulty_places(claim, known.wiring)
-        labels, annotations = routing_of(known, self._settings, claim.switch, scope, places)
+        labels, annotations = dict[str, str](), dict[str, str]()
+        if self._repairs and (claim := raising(fault["labels"], alerts)):
+            known = self._repairs.last_labels
+            scope, places = scope_of(claim, known.wiring.fabric), faulty_places(claim, known.wiring)
+            labels, annotations = routing_of(known, self._settings, claim.switch, scope, places)
         labels = {name: value for name, value in labels.items() if name not in fault["labels"]}
-        return labels | {ROUTING: ",".join(sorted(labels))} if labels else {}, annotations
+        return labels | {ROUTING: ",".join(sorted([*labels, ALERT_SEQ]))}, annotations

@@ -1,5 +1,6 @@
 """What an api node keeps for repairs, and the threads that keep it fresh. None of them is on a page's way."""
 
+import math
 import threading
 import time
 from collections.abc import Callable, Collection, Iterator
@@ -20,7 +21,7 @@ from hopsight.api.repair.wiring import Wiring
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.repairs import Work
-from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.repairs import delays
@@ -32,6 +33,7 @@ from hopsight.ledger.repairs.works import read_works
 from hopsight.topology.fabric import Fabric
 
 NOTE_S, FOLLOW_S, DELAYS_S = 1.0, 1.0, 2.0
+LABELS_FRESH_S = 3 * FOLLOW_S
 READ_AHEAD_S = 60.0  # derived: the timeline gains a stretch each minute
 SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
 
@@ -48,8 +50,8 @@ class RepairKeeper:
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
         self._wiring = Wiring(tracker.fabric)
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
-        self._works: list[Work] = []
-        self._has_followed = False
+        self._works: tuple[float, list[Work]] = -math.inf, []  # with when they were asked for
+        self._labels_read_at, self._works_lock = -math.inf, threading.Lock()
         self._mitigated: tuple[Picture, AlertState, dict[str, str]] | None = None
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
@@ -92,7 +94,7 @@ class RepairKeeper:
     @property
     def works(self) -> list[Work]:
         """The maintenance, as last read."""
-        return [work for work in self._works if time.time() < work.until]
+        return [work for work in self._works[1] if time.time() < work.until]
 
     def mitigated(self, picture: Picture, alerts: AlertState) -> dict[str, str]:
         """See `absences.mitigations`. It never waits, and callers share the answer until either argument changes."""
@@ -100,11 +102,9 @@ class RepairKeeper:
             last = self._mitigated = picture, alerts, absences.mitigations(picture, self._wiring, alerts)
         return last[2]
 
-    def held_back(self, alerts: AlertState) -> set[str]:
-        """The switches whose open alerts are only for links in maintenance."""
-        works = [work for work in self.works if work.peer]
-        ends = alerts.open.intersection(end for work in works for end in (work.switch, work.peer))
-        return {switch for switch in ends if is_held_back(alerts.last[switch], self._wiring, works)}
+    def is_held_back(self, alert: Alert, alerts: AlertState) -> bool:
+        """Whether the alert is only for links in maintenance, as last read."""
+        return is_held_back(alert, self._wiring, self.works)
 
     def note(self) -> float:
         """Brings the timeline up to now, and returns that time."""
@@ -126,18 +126,25 @@ class RepairKeeper:
         seen.add(self.recorder.stretches(wiring, *span, time.time()), which, *span, matters)
         return seen
 
-    def catch_up_once(self) -> None:
-        """So that the first page of a node that has just started is routed, or held back, as any later one."""
-        if not self._has_followed:
-            with suppress(LedgerUnavailable):
-                self._follow()
-            self._has_followed = True
+    def catch_up(self) -> None:
+        """Before a page, so that it is held back and routed alike at every node. Raises LedgerUnavailable."""
+        self._read_works()
+        if time.monotonic() - self._labels_read_at > LABELS_FRESH_S:
+            self._read_labels()
 
     def _follow(self) -> None:
-        self._works = list(read_works(self._etcd, time.time()).in_force.values())
+        self._read_works()
+        self._read_labels()
+
+    def _read_works(self) -> None:
+        read = time.monotonic(), list(read_works(self._etcd, time.time()).in_force.values())
+        with self._works_lock:
+            self._works = max(self._works, read, key=lambda each: each[0])
+
+    def _read_labels(self) -> None:
         self.label_store.read()
         self.labels(self._tracker.fabric)
-        self._has_followed = True
+        self._labels_read_at = time.monotonic()
 
     def _read_delays(self) -> None:
         asked_at = time.monotonic()

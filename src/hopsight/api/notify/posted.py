@@ -1,0 +1,46 @@
+"""An alert as Alertmanager's API has it. No I/O."""
+
+import json
+from datetime import UTC, datetime
+from typing import Any
+
+from hopsight.base.config import Notify
+
+FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
+PAUSED, NOTICE = "HopsightPaused", "HopsightNotice"
+
+Posted = dict[str, Any]
+LabelSet = dict[str, str]
+Key = frozenset[tuple[str, str]]
+
+
+def labels_for(settings: Notify, alertname: str, **own: str) -> LabelSet:
+    """Without empty values, as the peer keeps them."""
+    labels = settings.labels | own | {"alertname": alertname, "source": "hopsight"}
+    return {name: value for name, value in labels.items() if value}
+
+
+def key_of(labels: LabelSet) -> Key:
+    return frozenset(labels.items())
+
+
+def named(alertname: str, alerts: list[Posted]) -> list[Posted]:
+    return [alert for alert in alerts if alert["labels"]["alertname"] == alertname]
+
+
+def content(alert: Posted) -> str:
+    """All but its times."""
+    return json.dumps([alert.get(field) or None for field in ("labels", "annotations", "generatorURL")], sort_keys=True)
+
+
+def as_resolved(alert: Posted, peer_now: float) -> Posted:
+    kept = {field: alert[field] for field in ("labels", "annotations", "generatorURL") if field in alert}
+    return kept | {"startsAt": timestamp(min(unix_s(alert["startsAt"]), peer_now)), "endsAt": timestamp(peer_now)}
+
+
+def timestamp(seconds: float) -> str:
+    return datetime.fromtimestamp(seconds, UTC).isoformat(timespec="milliseconds")
+
+
+def unix_s(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()

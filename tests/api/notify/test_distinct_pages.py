@@ -1,0 +1,152 @@
+"""Each alert reaches the pager, whatever Alertmanager has missed. Real api nodes, and a real Alertmanager."""
+
+import json
+import time
+
+import httpx
+import pytest
+
+from hopsight.api.notify.alertmanager import REPEAT_S
+from hopsight.api.notify.pages import SENT_LATE
+from hopsight.api.notify.posted import timestamp
+from hopsight.api.schema import ProbingRequest
+from hopsight.base.records import AlertEvent
+
+pytestmark = pytest.mark.cluster
+
+PATIENCE_S = 40
+APIS = "api-0", "api-1"
+ROUTES = pytest.mark.parametrize("released", [False, True], ids=["shipped routes", "routes of 0.2.0"])
+
+
+def bodies(pager, switch: str) -> list[dict]:
+    told = (json.loads(request.body) for request in pager.requests if request.path == "/network")
+    return [body for body in told if body["groupLabels"].get("switch") == switch]
+
+
+def paged(pager, switch: str, annotation: str = "kind") -> set[str]:
+    told = (alert for body in bodies(pager, switch) for alert in body["alerts"])
+    return {alert["annotations"].get(annotation) for alert in told if alert["status"] == "firing"}
+
+
+def incidents(pager, switch: str) -> list[str]:
+    """The last status of each."""
+    return [*{body["groupKey"]: body["status"] for body in bodies(pager, switch)}.values()]
+
+
+def post_as_released(peer, fired: AlertEvent) -> None:
+    labels = {"alertname": "SwitchFault", "source": "hopsight", "severity": "critical", "switch": fired.switch}
+    labels |= {"page": "1", "scope": "switch", "routing": "scope"}
+    page = {"labels": labels, "annotations": {"kind": fired.kind, "seq": str(fired.seq)}}
+    span = {"startsAt": timestamp(int(fired.at)), "endsAt": timestamp(time.time() + 86_400)}
+    httpx.post(f"{peer.url}/api/v2/alerts", json=[page | span]).raise_for_status()
+
+
+@ROUTES
+def test_an_alert_pages_though_the_peer_missed_the_end_of_the_one_before(desk, tools, notify, released):
+    peer = tools.alertmanager(pager := tools.receiver(), released)
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.append("tor-0-0", page=1, peer="host-0-0-1")
+    desk.until(lambda: paged(pager, "tor-0-0"), PATIENCE_S)
+    desk.supervisor.kill(*APIS)
+    desk.append("tor-0-0", "resolved", page=1)
+    desk.append("tor-0-0", page=1, kind="down")
+    desk.await_ready()
+    desk.until(lambda: "down" in paged(pager, "tor-0-0"), PATIENCE_S)
+    desk.until(lambda: incidents(pager, "tor-0-0") == ["resolved", "firing"][released:], PATIENCE_S)
+    desk.until(lambda: peer.alerts()["tor-0-0"]["labels"]["scope"] == "switch", PATIENCE_S)
+
+
+def test_an_alert_that_came_and_went_while_the_peer_was_away_pages_late_and_once(desk, tools, notify):
+    peer = tools.alertmanager(pager := tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.until(lambda: peer.alerts("HopsightHeartbeat"), PATIENCE_S)
+    peer.kill()
+    desk.supervisor.kill(*APIS)
+    for state in ("firing", "resolved"):
+        desk.append("tor-0-1", state, page=1)
+    peer.start()
+    desk.await_ready()
+    desk.until(lambda: pager.pages("tor-0-1") == ["firing", "resolved"], PATIENCE_S)
+    assert all(summary.startswith(SENT_LATE) for summary in paged(pager, "tor-0-1", "summary"))
+
+    peer.kill()
+    desk.supervisor.kill(*APIS)
+    peer.start()
+    desk.await_ready()
+    desk.append("tor-0-2", page=1)
+    desk.until(lambda: pager.pages("tor-0-2"), PATIENCE_S)
+    assert pager.pages("tor-0-1") == ["firing", "resolved"]
+
+
+def test_a_peer_that_returns_is_not_sent_what_another_has_paged(desk, tools, notify):
+    steady, away = tools.alertmanager(pager := tools.receiver()), tools.alertmanager(pager)
+    notify(alertmanagers={"a": {"url": steady.url}, "b": {"url": away.url}})
+    away.kill()
+    desk.append("tor-0-3", page=1)
+    desk.until(lambda: pager.pages("tor-0-3"), PATIENCE_S)
+    desk.append("tor-0-3", "resolved", page=1)
+    desk.until(lambda: incidents(pager, "tor-0-3") == ["resolved"], PATIENCE_S)
+    away.start()
+    desk.until(lambda: away.alerts("HopsightHeartbeat"), PATIENCE_S)
+    assert (away.alerts(), pager.pages("tor-0-3")) == ({}, ["firing", "resolved"])
+
+
+@ROUTES
+def test_a_grown_alerts_earlier_page_is_resolved_though_the_peer_has_restarted(desk, tools, notify, released):
+    peer = tools.alertmanager(pager := tools.receiver(), released)
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.append("tor-0-4", page=1)
+    desk.until(lambda: incidents(pager, "tor-0-4"), PATIENCE_S)
+    desk.append("tor-0-4", "updated", page=2, grew="kind", kind="down")
+    desk.until(lambda: incidents(pager, "tor-0-4") == ["firing"] * 2, PATIENCE_S)
+    peer.stop()
+    peer.start()
+    time.sleep(2 * REPEAT_S + 1)  # so each node has seen the restart while the alert was open
+    desk.append("tor-0-4", "resolved", page=2)
+    desk.until(lambda: incidents(pager, "tor-0-4") == ["resolved"] * 2, PATIENCE_S)
+
+
+@ROUTES
+def test_an_upgrade_neither_ends_nor_repeats_a_page_nor_takes_it_for_the_next_alerts(desk, tools, notify, released):
+    peer = tools.alertmanager(pager := tools.receiver(), released)
+    for switch in ("tor-1-0", "tor-1-1"):
+        post_as_released(peer, desk.append(switch, page=1, at=time.time() - 60))
+    desk.until(lambda: pager.pages("tor-1-0") and pager.pages("tor-1-1"), PATIENCE_S)
+    desk.append("tor-1-1", "resolved", page=1)
+    desk.append("tor-1-1", page=1, kind="down")
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.until(lambda: "down" in paged(pager, "tor-1-1"), PATIENCE_S)
+    time.sleep(2)
+    assert pager.pages("tor-1-0") == ["firing"] and "summary" in peer.alerts()["tor-1-0"]["annotations"]
+    for switch in ("tor-1-0", "tor-1-1"):
+        desk.append(switch, "resolved", page=1)
+    desk.until(lambda: {*incidents(pager, "tor-1-0"), *incidents(pager, "tor-1-1")} == {"resolved"}, PATIENCE_S)
+
+
+def test_a_node_that_has_yet_to_read_a_links_maintenance_does_not_page_it(desk, tools, notify):
+    peer = tools.alertmanager(pager := tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    url, racks = f"http://{desk.addresses[0]}/maintenance", [f"tor-1-{rack}" for rack in range(2, 6)]
+    for tor in racks:
+        httpx.post(url, json={"parts": [f"leaf-1-0:{tor}"], "by": "ada", "force": True}, timeout=30).raise_for_status()
+        desk.append(tor, peer="leaf-1-0", page=1)
+    desk.append(racks[0], "resolved", peer="leaf-1-0", page=1)
+    desk.append("tor-1-7", page=1)
+    desk.until(lambda: pager.pages("tor-1-7"), PATIENCE_S)
+    assert peer.alerts().keys() == {"tor-1-7"}
+    httpx.delete(url, params={"parts": "leaf-1-0:*"}, timeout=30).raise_for_status()
+    desk.until(lambda: all(map(pager.pages, racks[1:])), PATIENCE_S)
+    assert not pager.pages(racks[0]), "it ended during the maintenance"
+
+
+def test_a_pause_leaves_no_cell_unwatched_for_the_rule_that_pages_as_blind(desk, client):
+    def scraped() -> list[str]:
+        return httpx.get(f"http://{desk.addresses[0]}/metrics", timeout=30).text.splitlines()
+
+    client.change_probing(ProbingRequest(action="pause", by="ada"))
+    try:
+        wanted = {"hopsight_paused 1.0", "hopsight_blind 0.0", "hopsight_unwatched_cells 0.0"}
+        desk.until(lambda: wanted.issubset(scraped()))
+    finally:
+        client.change_probing(ProbingRequest(action="resume", by="ada"))
