@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from hopsight.api.client import ApiUnavailable, Client
+from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import load_config
 from hopsight.base.records import AlertEvent, Coverage, Evidence, Loss
 from hopsight.cluster.supervisor import ProcessGroup, Supervisor
@@ -20,6 +21,7 @@ from hopsight.topology.load import load_fabric
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
+from tests.api.traffic import with_traffic
 
 SHAPE = {"pods": 2, "tors_per_pod": 8, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 2}
 
@@ -61,7 +63,8 @@ class Desk:
     def healthy_view(self) -> Coverage:
         nodes = {"prober-0": {"started_at": 1.0, "probes_sent": 1234.0}, "analyzer-0": {"started_at": 1.0}}
         floors = np.full(len(self.fabric), 5e-4, np.float32)
-        return Coverage(np.zeros(len(self.fabric), np.uint8), floors, [], nodes, port_floors=8 * floors)
+        view = Coverage(np.zeros(len(self.fabric), np.uint8), floors, [], nodes, port_floors=8 * floors)
+        return with_traffic(view, Wiring(self.fabric))
 
     def append(self, switch: str, state: str = "firing", loss: float = 0.001, **fields: object) -> AlertEvent:
         last = self.ledger.latest_alerts().get(switch)

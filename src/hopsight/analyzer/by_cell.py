@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from hopsight.analyzer.carried import carried_ports
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import expect_trace
 from hopsight.base.jit import inner, kernel, signed
@@ -53,7 +54,20 @@ class EvidenceByCell:
             tables = self._site.graph.level, self._site.fabric.first_tor, cells.of_switch, cells.is_sampled
             audiences = _audiences(*tables, cells.uppers, plan.segments, traces)
             found = self._share_out(self._summarizer.by_audience(audiences, plan, traces, *look))
-        return {cell: evidence for cell, evidence in found.items() if len(evidence.losses) or len(evidence.tallies)}
+        found = {cell: evidence for cell, evidence in found.items() if len(evidence.losses) or len(evidence.tallies)}
+        return self._with_carried(found, carried_ports(self._site, plan, traces, look[1].states))
+
+    def _with_carried(self, found: dict[int, Evidence], carried: np.ndarray) -> dict[int, Evidence]:
+        """Only the cell of a link's lower end hears of it."""
+        if not len(carried):
+            return found
+        cells = self._cells.of_link(self._site.graph, carried)
+        for cell, look in found.items():
+            own = carried[cells == cell]
+            if self._tables:
+                own = _fold_counts(self._tables[cell], 1, look.crossings[:0], own, look.tallies[:0])[1]
+            found[cell] = look._replace(carried=own)
+        return found
 
     def _share_out(self, by_audience: dict[int, Evidence]) -> dict[int, Evidence]:
         uppers, parts = range(self._cells.uppers), defaultdict[int, list[Evidence]](list)

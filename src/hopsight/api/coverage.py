@@ -15,7 +15,7 @@ from pydantic_core import to_json
 from hopsight.api.joined import joined
 from hopsight.api.restricted import Restricted
 from hopsight.api.schema import CoverageReport, State, Status, SwitchCoverage
-from hopsight.base.records import CUT_OFF, Coverage, Notice, Publication, Reason, Suspect
+from hopsight.base.records import CUT_OFF, OVERLAID, Coverage, Notice, Publication, Reason, Suspect
 from hopsight.topology.cells import Cells
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.steps import divided
@@ -175,6 +175,8 @@ class Picture:
         self.unwatched_cells = self.cell_count if self.blind else len(unwatched)
         self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested + fabric.untested
         self.untested += restricted.untested if restricted else []
+        self.made_after = -math.inf if self.stale else reading.made_after
+        self.link_sightings, self.port_sightings = view.link_sightings, view.port_sightings
         self.standing, self.clean_s = view.standing, view.clean_s
         self.fabric, self._view, self.left_out_count = fabric, view, len(fabric.left_out)
         self.reasons = view.reasons.copy()
@@ -185,9 +187,12 @@ class Picture:
             self.reasons[self.reasons == Reason.watched] = Reason.blind
         elif cells and unwatched:
             self.reasons[np.isin(cells.of_switch, list(unwatched))] = Reason.blind
+        # Without the alerts and the maintenance. A view of an older release does not say what those hide.
+        hidden = view.own_reasons if len(view.own_reasons) else np.uint8(Reason.blind)
+        self.own_reasons = np.where(np.isin(self.reasons, OVERLAID), hidden, self.reasons)
         if restricted:
             restricted.lay_over(self.reasons)
-        self._own_reasons = self.reasons.copy()
+            restricted.lay_over(self.own_reasons)
         if not self.stale:
             self.reasons[[fabric.number[name] for name in maintenance if name in fabric.number]] = Reason.maintenance
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
@@ -201,7 +206,7 @@ class Picture:
     def is_unprobed(self) -> np.ndarray:
         """For each switch, now or until just now. Its notices may then be out of date, and new ones not back yet."""
         by_request = self.restricted.is_unprobed if self.restricted else False
-        return np.asarray(np.isin(self._own_reasons, UNPROBED) | by_request | self.blind)
+        return np.asarray(np.isin(self.own_reasons, UNPROBED) | by_request | self.blind)
 
     @property
     def off(self) -> list[str]:

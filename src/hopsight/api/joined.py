@@ -17,6 +17,9 @@ BY_SWITCH = {
     "port_floors": np.float32(1),
     "mirrored": np.False_,
     "is_off": np.False_,
+    "own_reasons": np.uint8(Reason.blind),
+    "link_sightings": np.array(b"", object),
+    "port_sightings": np.array(b"", object),
 }
 
 

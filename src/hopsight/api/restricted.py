@@ -36,15 +36,18 @@ class Restricted:
         if last is None and not (controls.paused or controls.rules):
             return None
         until, untried_until = np.full((2, len(fabric)), -math.inf)
-        if last and last.fabric is not fabric:  # its switches have other numbers
-            untried_until[:], last = last._resumed_by, None
-        if last and last.restriction.controls.stamp == controls.stamp:
+        if last and last.fabric is fabric and last.restriction.controls.stamp == controls.stamp:
             later = replace(last, now=now) if last.now < last._resumed_by else last
             return later if controls.paused or controls.rules or now < last._resumed_by else None
         restriction = Restriction.of(fabric, controls)
         if last:
-            until, untried_until = np.minimum(last.unprobed_until, now + RESUMING_S), last.untried_until.copy()
-            untried_until[fabric.nic_switch[last.restriction.is_apart & ~restriction.is_apart]] = now + RESUMING_S
+            was = np.array(
+                [last.fabric.number.get(name, -1) for name in fabric.names]
+            )  # a topology has its own numbers
+            until = np.minimum(np.append(last.unprobed_until, -math.inf)[was], now + RESUMING_S)
+            untried_until = np.append(last.untried_until, -math.inf)[was]
+            was_apart = np.isin(fabric.nic_address, last.fabric.nic_address[last.restriction.is_apart])
+            untried_until[fabric.nic_switch[was_apart & ~restriction.is_apart]] = now + RESUMING_S
         until = np.where(restriction.is_excluded | restriction.is_idle, math.inf, until)
         return cls(fabric, restriction, until, untried_until, now)
 

@@ -327,6 +327,7 @@ _REASONS = {
 }
 
 
+OVERLAID = Reason.maintenance, Reason.alert_open  # these say nothing of what is seen, and hide the reason that does
 CUT_OFF = "no reply reaches it, so the others probe its racks; check its links"  # of a `prober_loss` notice
 PORT_MEMORY_S = 30.0  # chosen: the counts of each host's port fade over this long
 
@@ -397,6 +398,11 @@ class Coverage:
     port_floors: np.ndarray = field(default_factory=lambda: np.zeros(0, np.float32), kw_only=True)
     # Or empty: whether each switch is out of service, also where an alert or maintenance gives it another reason.
     is_off: np.ndarray = field(default_factory=lambda: np.zeros(0, bool), kw_only=True)
+    # Or empty: each switch's reason if it had no alert and were in no maintenance.
+    own_reasons: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint8), kw_only=True)
+    # Or empty: for each switch, the bytes of `base/sightings.py` for its uplinks, and those for its hosts' ports.
+    link_sightings: np.ndarray = field(default_factory=lambda: np.zeros(0, object), kw_only=True)
+    port_sightings: np.ndarray = field(default_factory=lambda: np.zeros(0, object), kw_only=True)
     # Whether each switch's mirror worked for as long as it was seen to pass probes.
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`

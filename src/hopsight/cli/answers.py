@@ -121,8 +121,11 @@ def show_started(report: WorksReport) -> None:
     for work in report.started:
         effect = "Alertmanager gets no page for it" if work.peer else "raises no alert"
         print(f"{work.part} is in maintenance, and {effect} until {day_and_time(work.until)}")
-    if report.drain.verdict != "safe":
-        print(f"warning, if you drain it: {printable(report.drain.answer)}", file=sys.stderr)
+
+
+def warn_unless_safe(drain: DrainReport) -> None:
+    if drain.verdict != "safe":
+        print(f"warning, if you drain it: {printable(drain.answer)}", file=sys.stderr)
 
 
 def show_verification(report: VerifyReport) -> None:

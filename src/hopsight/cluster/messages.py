@@ -181,6 +181,7 @@ class Evidence(NamedTuple):
     tallies: np.ndarray  # CROSSING, with the count in `probes`
     age_s: float  # since the round began
     seconds: float  # for which it was sent
+    carried: np.ndarray = np.zeros(0, np.int32)  # see analyzer/carried.py
 
 
 HEALTH_S = 0.5

@@ -28,7 +28,8 @@ from hopsight.topology.graph import NONE, WAYS
 from hopsight.topology.renumbering import Renumbering, carry, remaining, renumbered
 
 # Each array of a view has an entry for each switch. For one that its decider lacks that is 0, or else as here.
-NOT_YET_WATCHED = {"reasons": Reason.not_probed, "floors": 1, "port_floors": 1}
+NOT_YET_WATCHED: dict[str, object] = {"reasons": Reason.not_probed, "floors": 1, "port_floors": 1}
+NOT_YET_WATCHED |= {"own_reasons": Reason.not_probed, "link_sightings": b"", "port_sightings": b""}
 
 
 def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int) -> Any:
@@ -43,6 +44,7 @@ def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int
                 crossings=_counts(message.crossings, cell, cell.places, WAYS * sorts),
                 looped=message.looped if cell.keeps_all else remaining(cell.ports, message.looped),
                 tallies=_counts(message.tallies, cell, cell.nodes, TALLIES),
+                carried=message.carried if cell.keeps_all else remaining(cell.ports, message.carried),
             )
         case MirrorHealth() if message.moved or not cell.keeps_nodes:
             copies = np.zeros(np.count_nonzero(cell.target.level >= 0), message.copies.dtype)

@@ -146,6 +146,9 @@ def encode_coverage(view: Coverage) -> bytes:
         port_floors=view.port_floors.astype("<f2").tobytes(),
         mirrored=view.mirrored.tobytes(),
         is_off=view.is_off.tobytes(),
+        own_reasons=view.own_reasons.astype(np.uint8).tobytes(),
+        link_sightings=view.link_sightings.tolist(),
+        port_sightings=view.port_sightings.tolist(),
         notices=[notice.model_dump() for notice in view.notices],
         suspects=[suspect.model_dump() for suspect in view.suspects],
         **{
@@ -162,9 +165,11 @@ def off_in_old_view(data: bytes) -> list[str]:
 
 def decode_coverage(data: bytes) -> Coverage:
     fields = unpack(data, _LISTED_VIEW)
-    reasons = np.frombuffer(fields["reasons"], np.uint8)
     return Coverage(
-        reasons=np.where(reasons < len(Reason), reasons, np.uint8(Reason.newer_reason)),
+        reasons=_known_reasons(fields["reasons"]),
+        own_reasons=_known_reasons(fields.get("own_reasons", b"")),
+        link_sightings=np.array(fields.get("link_sightings", ()), object),
+        port_sightings=np.array(fields.get("port_sightings", ()), object),
         floors=np.frombuffer(fields["floors"], "<f4"),
         port_floors=np.frombuffer(fields.get("port_floors", b""), "<f2").astype(np.float32),
         mirrored=np.frombuffer(fields.get("mirrored", b""), bool),
@@ -178,6 +183,11 @@ def decode_coverage(data: bytes) -> Coverage:
         cell_size=fields.get("cell_size", 0),
         **{name: fields[name] for name in _PLAIN_IN_VIEW},
     )
+
+
+def _known_reasons(data: bytes) -> np.ndarray:
+    reasons = np.frombuffer(data, np.uint8)
+    return np.where(reasons < len(Reason), reasons, np.uint8(Reason.newer_reason))
 
 
 @lru_cache(NOTICES_CACHED)

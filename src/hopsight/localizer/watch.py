@@ -29,6 +29,8 @@ class Watch:
 
     def read(self, sender: str, message: tuple, now: float) -> None:
         evidence, fabric = self.evidence, self._site.fabric
+        if isinstance(message, messages.Evidence) and len(message.carried):
+            self.surveyor.traffic.add(message.carried, now - message.age_s)
         match message:
             case messages.Evidence() if message.age_s < WINDOW_S and len(rows := evidence.add(message, now)):
                 self.bounds.add_losses(rows, self.screen.add(rows, now))
@@ -54,7 +56,7 @@ class Watch:
 
     def orders(self, now: float) -> messages.Orders:
         orders = self.dispatcher.orders(self.surveyor.watched, now)
-        return orders._replace(streams=join([self.surveyor.notices.streams(), orders.streams]))
+        return orders._replace(streams=join([self.surveyor.streams(), orders.streams]))
 
     def _sum_up(self, now: float) -> None:
         site, baselines, by_way = self._site, self.evidence.baselines, self.evidence.places.by_way

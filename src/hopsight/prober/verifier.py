@@ -46,10 +46,20 @@ class Job:
     until: float
     asked: Verification
     missed: np.ndarray  # probes with no prompt answer, since it last backed off
+    light: np.ndarray  # since then too: the probes sent and lost before it was eased, and those after
 
     @property
     def is_eased(self) -> np.ndarray:
         return np.asarray(self.missed * self.senders.clip(1, VERIFY_EASES_AFTER // 2) >= VERIFY_EASES_AFTER)
+
+    def told(self) -> np.ndarray:
+        """Its counts. Light loss that goes on much the same once a stream is eased was no policer's before either."""
+        (sent_before, lost_before), (sent_after, lost_after) = self.light
+        goes_on = (lost_after >= LEAST_HEAVY) & (2 * lost_after * sent_before >= lost_before * sent_after)
+        counts = self.counts.copy()
+        counts[:, LOST] += lost_before * goes_on
+        counts[:, UNANSWERED] -= lost_before * goes_on
+        return counts
 
 
 @dataclass(eq=False)
@@ -83,9 +93,7 @@ class Verifier:
 
     def counts(self) -> dict[str, np.ndarray]:
         """For each verification: by leg, class and COUNTS."""
-        return {
-            name: job.counts.reshape(-1, self._site.classes, len(COUNTS)).copy() for name, job in self._jobs.items()
-        }
+        return {name: job.told().reshape(-1, self._site.classes, len(COUNTS)) for name, job in self._jobs.items()}
 
     def is_due(self, next_slice: int, now: float) -> bool:
         """Whether to plan a round. The last has then left."""
@@ -130,7 +138,8 @@ class Verifier:
                 self._back_off(sent)
             sent.is_glanced_at = True
             if now > sent.round.ended_at + HOST_TIMEOUT_S:
-                sent.job.counts += _count(sent) * was_sound(sent.round)
+                if was_sound(sent.round):
+                    _add_counts(sent)
                 self._sent.remove(sent)
 
     def _back_off(self, sent: Sent) -> None:
@@ -156,7 +165,8 @@ class Verifier:
         ports = {self._port(lower, upper) for upper, lower in asked.avoided_links} - {NONE}
         avoided = Avoided(tuple(ports), tuple(number[name] for name in asked.avoided_switches if name in number))
         counts, missed = np.zeros((len(streams), len(COUNTS)), int), np.zeros(len(streams), int)
-        return Job(streams, rates, senders, counts, avoided, now + asked.seconds, asked, missed)
+        light = np.zeros((2, 2, len(streams)), int)
+        return Job(streams, rates, senders, counts, avoided, now + asked.seconds, asked, missed, light)
 
     def _stream_of(self, leg: Leg) -> tuple | None:
         fabric = self._site.fabric
@@ -177,7 +187,7 @@ class Verifier:
 
 
 def _count(sent: Sent) -> np.ndarray:
-    """A probe is LOST only if neither a busy host nor a policer explains it; or else it is UNANSWERED."""
+    """A probe is LOST only if no busy host explains it; or else it is UNANSWERED."""
     rows, size = sent.round.rows, len(sent.rates)
     state, is_own = rows["state"], (sent.streams >= 0) & (rows["state"] != UNSENT)
     is_prompt, is_missing = (state == PROMPT) | (state == QUEUED), (state < PROMPT) | (state == CHANGED)
@@ -186,10 +196,19 @@ def _count(sent: Sent) -> np.ndarray:
     counts = np.zeros((size, len(COUNTS)), int)
     for column, which in ((SENT, is_own), (LOST, is_lost), (UNANSWERED, is_missing & ~is_lost)):
         counts[:, column] = np.bincount(sent.streams[which & is_own], minlength=size)
-    may_be_policed = (_is_heavy(counts) | ~sent.is_eased) & (sent.rates > LEAST_VERIFY_RATE)
+    return counts
+
+
+def _add_counts(sent: Sent) -> None:
+    """To its job's. What a policer may have taken is UNANSWERED too."""
+    job, counts = sent.job, _count(sent)
+    is_heavy = _is_heavy(counts)
+    may_be_policed = (is_heavy | ~sent.is_eased) & (sent.rates > LEAST_VERIFY_RATE)
+    job.light += np.array([may_be_policed, sent.is_eased])[:, None] * counts[:, [SENT, LOST]].T
+    job.light *= ~is_heavy
     counts[may_be_policed, UNANSWERED] += counts[may_be_policed, LOST]
     counts[may_be_policed, LOST] = 0
-    return counts
+    job.counts += counts
 
 
 def _is_heavy(counts: np.ndarray) -> np.ndarray:

@@ -14,6 +14,9 @@ from hopsight.topology.rules import MOST_LEVELS, bonded_hosts, levels_of, partne
 from hopsight.topology.schema import Switch, TopologyFile
 
 NAMES_SHOWN = 8
+OFF_LEVEL = "switches behind a rack or too deep, at another level than most racks', with those hosts"
+PAIRED = "switches that servers' bonds join otherwise than in pairs of ToRs, with their hosts"
+BONDED = "the ports of servers that are bonded otherwise than to a pair of ToRs, on"
 
 
 class UpperNic(NamedTuple):
@@ -42,13 +45,18 @@ class Watchable:
         uppers = [nic.switch for nic in self.upper_nics]
         gaps = {
             f"switches that lead to no rack {rack}, and their links": [n for n in self.left_out if n not in told],
-            "switches behind a rack or too deep, at another level than most racks', with those hosts": self.off_level,
-            "switches that servers' bonds join otherwise than in pairs of ToRs, with their hosts": self.paired,
-            "the ports of servers that are bonded otherwise than to a pair of ToRs, on": self.with_unprobed_hosts,
+            OFF_LEVEL: self.off_level,
+            PAIRED: self.paired,
+            BONDED: self.with_unprobed_hosts,
             "single ports of hosts above the racks, which are tested only together, on": uppers,
             "links between switches of one level": self.peer_links,
         }
         return [f"{what}: {some(names)}" for what, names in gaps.items() if names]
+
+
+def has_unprobed_hosts(untested: list[str]) -> bool:
+    """By a topology's `untested`, which is all that a stored one has of them."""
+    return any(sentence.startswith((OFF_LEVEL, PAIRED, BONDED)) for sentence in untested)
 
 
 def _probed(

@@ -32,6 +32,7 @@ from hopsight.ledger.etcd.calls import get_under
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import change_works, read_works
 from hopsight_lab.network.exporter import Exporter
+from tests.api.traffic import with_traffic
 
 pytestmark = pytest.mark.cluster
 LONG_S = 90
@@ -222,7 +223,8 @@ def test_a_links_page_waits_for_the_end_of_its_maintenance_and_says_when_it_is_m
     assert "tor-0-4" not in receivers.peer.alerts()
     run("maintenance end leaf-0-1:tor-0-4")
     desk.until(lambda: receivers.pager.pages("tor-0-4") == ["firing"], LONG_S)
-    desk.view = replace(desk.view, notices=[Notice(kind="link_shut", switch="leaf-0-1", peer="tor-0-4", text="shut")])
+    shut = Notice(kind="link_shut", switch="leaf-0-1", peer="tor-0-4", text="shut")
+    desk.view = with_traffic(replace(desk.view, notices=[shut]), Wiring(desk.fabric))
     desk.until(lambda: "mitigated" in receivers.peer.alerts()["tor-0-4"]["annotations"], LONG_S)
     desk.until(lambda: "the link leaf-0-1:tor-0-4 is shut" in run("alerts")[1], LONG_S)
 

@@ -16,6 +16,7 @@ from hopsight.ledger.alerts.state import AlertState
 from hopsight.topology.load import build_fabric
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
+from tests.api.traffic import with_traffic
 
 SHAPE = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 3}
 TOPOLOGIES = Path(__file__).parents[3] / "drills" / "topologies"
@@ -30,6 +31,9 @@ class Scene:
         self.wiring, self.alerts, self.age_s = Wiring(self.fabric), AlertState(), 0
         self.notices: list[Notice] = []
         self.reasons: dict[str, Reason] = {}
+        self.ages_s: dict[
+            str, float
+        ] = {}  # of the last traffic on a link or a port; by default 0, unless it has a notice
         self.labelled: dict[str, list[str]] = {}
 
     def alert(self, switch: str, state: str = "firing", at: float = 0, **fields: object) -> AlertEvent:
@@ -54,7 +58,10 @@ class Scene:
     def picture(self) -> Picture:
         reasons = np.array([self.reasons.get(name, Reason.watched) for name in self.fabric.names], np.uint8)
         floors = np.full(len(self.fabric), 0.0005, np.float32)
-        view = Coverage(reasons, floors, [*self.notices], port_floors=8 * floors)
+        shown = np.where(np.isin(self.fabric.names, [*self.alerts.open]), Reason.alert_open, reasons).astype(np.uint8)
+        view = Coverage(shown, floors, [*self.notices], port_floors=8 * floors, own_reasons=reasons)
+        dead = {name: np.inf for name in self.alerts.open if self.alerts.last[name].claim.kind == "down"}
+        view = with_traffic(view, self.wiring, dead | self.ages_s)
         return Picture(self.fabric, Reading(view, 0), self.alerts.open, self.age_s)
 
     @property

@@ -3,13 +3,17 @@
 import itertools
 from pathlib import Path
 
+import numpy as np
 import pytest
 import yaml
 
 from hopsight.api.repair.absences import absences, mitigations
 from hopsight.api.repair.drain_schema import DrainReport
-from hopsight.api.repair.drains import DrainCheck, Remains
+from hopsight.api.repair.drains import check_drain
 from hopsight.api.repair.held_back import is_held_back
+from hopsight.api.repair.parts import Parts
+from hopsight.api.repair.remains import Remains
+from hopsight.api.repair.tiers import tiers_of
 from hopsight.api.repair.wiring import NotFound, Place
 from hopsight.base.records import Reason
 from hopsight.base.repairs import Work
@@ -21,9 +25,9 @@ def works(scene, parts: str, at: float = 0) -> list[Work]:
     return [Work(switch=place.switch, peer=place.peer, by="", at=at) for place in scene.wiring.named(parts.split())]
 
 
-def check(scene, parts: str, beside: str = "", least: float = 0.5) -> DrainReport:
-    absent = absences(picture := scene.picture, scene.wiring, scene.alerts, works(scene, beside))
-    return DrainCheck(scene.labels, picture, absent, scene.wiring.named(parts.split()), least).report()
+def check(scene, parts: str, beside: str = "", least: float = 0.5, since: float = -np.inf) -> DrainReport:
+    absent = absences(known := Parts(scene.picture, scene.wiring, scene.alerts), works(scene, beside))
+    return check_drain(scene.labels, known, absent, scene.wiring.named(parts.split()), least, since)
 
 
 def test_a_link_has_one_name_from_either_end_and_by_its_interface(scene):
@@ -48,7 +52,9 @@ def test_the_count_of_paths_is_that_of_a_plain_search(scene):
         return sum(count(upper, without) for upper in ways) if fabric.level[switch] else 1
 
     for without in itertools.combinations([*map(Place, fabric.names[: fabric.first_tor]), *links], 2):
-        found = Remains(scene.wiring, without).paths[fabric.first_tor :].tolist()
+        is_there = np.ones(len(fabric) + len(links) + len(fabric.nic_host), bool)
+        is_there[[at for place in without for at in scene.wiring.positions(place)]] = False
+        found = Remains(scene.wiring, *tiers_of(scene.wiring), is_there).paths[fabric.first_tor :].tolist()
         assert found == [count(tor, without) for tor in range(fabric.first_tor, len(fabric))]
 
 

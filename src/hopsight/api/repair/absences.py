@@ -2,39 +2,28 @@
 
 from collections.abc import Iterable, Iterator
 
-import numpy as np
-
 from hopsight.api.coverage import Picture
 from hopsight.api.repair.happenings import faulty_places, switches_in_place_of_links
+from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Place, Wiring
-from hopsight.api.web.host import PORT_TROUBLE, SILENCES
 from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import AlertState
 
-SHUT = "link_shut", "out_of_service"  # kinds of notice
+# By the kind of their notice. The ports of a server that answers on none are not among them: they are unknown.
+PORTS = {"last_hop_loss": "faulty", "host_port_silent": "down", "hosts_off": "down"}
 
 
-def shut_places(picture: Picture, wiring: Wiring) -> set[Place]:
-    """Routing is seen to go round these. A notice outlasts its probes, so it counts only while they go on."""
-    said = {wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT} | {*map(Place, picture.off)}
-    number = picture.fabric.number
-    return {place for place in said if not any(picture.is_unprobed[number[end]] for end in place if end in number)}
-
-
-def absences(picture: Picture, wiring: Wiring, alerts: AlertState, works: Iterable[Work]) -> dict[Place, str]:
+def absences(parts: Parts, works: Iterable[Work]) -> dict[Place, str]:
     """Each with the gravest of its reasons: faulty, maintenance, down or shut."""
-    found = {
-        Place(notice.switch, host): "faulty" if notice.kind == "last_hop_loss" else "down"
-        for notice in picture.notices
-        if notice.kind in (*PORT_TROUBLE, *SILENCES)
-        for host in notice.ports.values()
-    }
-    claims = [alert.claim for alert in alerts.worst_first()]
-    found |= {place: "faulty" for claim in claims for place in _broken(claim, wiring) if place not in found}
+    notices = (notice for notice in parts.picture.notices if notice.kind in PORTS)
+    found = {Place(notice.switch, host): PORTS[notice.kind] for notice in notices for host in notice.ports.values()}
+    claims = [alert.claim for alert in parts.alerts.worst_first()]
+    found |= {place: "faulty" for claim in claims for place in _broken(claim, parts.wiring) if place not in found}
     found |= {Place(work.switch, work.peer): "maintenance" for work in works}
-    found |= {Place(claim.switch): "down" for claim in claims if claim.kind == "down" and not claim.either}
-    return found | dict.fromkeys(shut_places(picture, wiring), "shut")
+    return (
+        found | dict.fromkeys(sorted(parts.dead, key=str), "down") | dict.fromkeys(sorted(parts.shut, key=str), "shut")
+    )
 
 
 def _broken(claim: AlertEvent, wiring: Wiring) -> Iterator[Place]:
@@ -55,24 +44,28 @@ def _broken(claim: AlertEvent, wiring: Wiring) -> Iterator[Place]:
 
 def mitigations(picture: Picture, wiring: Wiring, alerts: AlertState) -> dict[str, str]:
     """For each open alert all of whose parts are seen to be out of service, a sentence that says so."""
-    shut, found = shut_places(picture, wiring), {}
-    for switch in alerts.open if shut else ():
-        causes = [_why_unused(place, shut, wiring) for place in _broken(alerts.last[switch].claim, wiring)]
+    if not alerts.open:
+        return {}
+    wiring = wiring if wiring.fabric is picture.fabric else Wiring(picture.fabric)  # just after a change of topology
+    parts, found = Parts(picture, wiring, alerts), {}
+    for switch in alerts.open if parts.shut else ():
+        causes = [_why_unused(place, parts) for place in _broken(alerts.last[switch].claim, wiring)]
         if causes and all(causes):
             found[switch] = f"{', and '.join([*dict.fromkeys(causes)][:3])}, so no traffic crosses the fault"
     return found
 
 
-def _why_unused(place: Place, shut: set[Place], wiring: Wiring) -> str:
-    """Empty if it is in use."""
-    if place.peer and place in shut:
+def _why_unused(place: Place, parts: Parts) -> str:
+    """Empty if it may be in use. A switch that is cut off from the probers still joins any two switches below it."""
+    wiring = parts.wiring
+    if place.peer and place in parts.shut:
         return f"the link {place} is shut"
     for end in filter(None, place):
-        if (number := wiring.fabric.number.get(end)) is None or number >= wiring.fabric.first_tor:
+        number = wiring.fabric.number.get(end)
+        if number is None or number >= wiring.fabric.first_tor or wiring.has_hosts[number]:
             continue  # a ToR that is off has taken its rack with it, and may have died
         links = range(*wiring.uplinks[number : number + 2])
-        if Place(end) in shut or (links and all(wiring.place_of_link(link) in shut for link in links)):
-            downlinks = np.flatnonzero(wiring.upper == number).tolist()  # over which it would still join its racks
-            if Place(end) in shut or sum(wiring.place_of_link(link) not in shut for link in downlinks) < 2:
-                return f"{end} is out of service"
+        is_cut_off = Place(end) in parts.shut or (links and parts.shut.issuperset(map(wiring.place_of_link, links)))
+        if is_cut_off and parts.links_left_below(number) < 2:
+            return f"{end} is out of service"
     return ""

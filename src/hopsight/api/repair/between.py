@@ -4,11 +4,12 @@ import numpy as np
 
 from hopsight.api.repair.happenings import is_in_service
 from hopsight.api.repair.labels import Labels, Selection
+from hopsight.api.repair.parts import SHUT
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.schema import BetweenReport, Event, Gap, NicReport
 from hopsight.api.web import host as host_page
-from hopsight.api.wording import counted, duration, percent
+from hopsight.api.wording import counted, duration, listed, percent
 from hopsight.base.records import PORT_MEMORY_S, Reason
 from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.ledger.repairs.stretch import REWIRED
@@ -66,11 +67,28 @@ def answer(
         unrecorded_s=round(unrecorded_s, 2),
         untested=[*["their traffic with any other host"] * (len(chosen.hosts) > 1), *UNTESTED, *seen.untested],
     )
-    is_clear = report.floor < 1 and report.port_floor < 1 and not chosen.unknown
+    doubts = _doubts_about_links(paths, seen, found) if is_whole else []
+    is_clear = report.floor < 1 and report.port_floor < 1 and not (chosen.unknown or doubts)
     if not is_stale:
         report.verdict = _trouble(paths, found, nics) or ("clear" if is_clear else "unknown")  # type: ignore[assignment]
-    report.answer = STALE if is_stale else " ".join(_sentences(report, chosen, float(crossed["floor"].max())))
+    sentences = [*_sentences(report, chosen, float(crossed["floor"].max())), *doubts]
+    if fabric.left_out and report.links:
+        sentences.append(f"Switches that are not probed may be on their paths too: {listed(fabric.left_out)}.")
+    report.answer = STALE if is_stale else " ".join(sentences)
     return report
+
+
+def _doubts_about_links(paths: Paths, seen: Seen, found: list[Happening]) -> list[str]:
+    """A switch is healthy by the mean over the links that work, which says nothing of the others."""
+    wiring, doubts = paths.wiring, []
+    shut = [wiring.place(*happening.places[0][:2]) for happening in found if happening.kind in SHUT]
+    if pair := paths.parted_by(shut):
+        doubts.append("Each of the shortest paths between {} and {} has or had a shut link.".format(*pair))
+    if parts := seen.parts:
+        links = np.flatnonzero(paths.has_link & ~(parts.carrying() | parts.is_out)[parts.links])
+        if unseen := [str(wiring.place_of_link(link)) for link in links.tolist()]:
+            doubts.append(f"No traffic is seen on {listed(unseen)}, which may be shut or dead.")
+    return doubts
 
 
 def _urgency(happening: Happening) -> tuple:
@@ -82,9 +100,7 @@ def _trouble(paths: Paths, found: list[Happening], nics: list[NicReport]) -> str
     fabric, kinds = paths.wiring.fabric, {happening.kind for happening in found}
     alerted = [p for happening in found if is_in_service(happening) for p in happening.places if paths.crosses(p)]
     applies = {
-        "network": any(
-            fabric.number.get(end, -1) >= fabric.first_tor for place in alerted if place[3] for end in place[:2]
-        ),
+        "network": any(fabric.number.get(end, -1) in paths.tors for place in alerted if place[3] for end in place[:2]),
         "port": kinds.intersection(host_page.PORT_TROUBLE) or any(nic.is_lone_silent for nic in nics),
         "maybe": alerted or kinds.intersection(UNLOCATED),
         "hosts": kinds.intersection(host_page.OF_HOSTS),
@@ -97,6 +113,8 @@ def _nics(paths: Paths, seen: Seen, found: list[Happening]) -> tuple[list[NicRep
     wiring, fabric = paths.wiring, paths.wiring.fabric
     racks = seen.switches[fabric.nic_switch[paths.nics]]
     floors = np.where((racks["port_gaps"] != 0) | (racks["port_floor"] == 0), 1, racks["port_floor"])
+    if seen.parts:
+        floors[~seen.parts.carrying()[seen.parts.ports][paths.nics]] = 1
     hosts, named = wiring.host_of_nic[paths.nics], dict[int, tuple[Happening, float | None]]()
     by_host = np.argsort(hosts, kind="stable")
     for happening, (switch, host, address, loss, *_) in ((each, place) for each in found for place in each.places):
@@ -154,7 +172,9 @@ def _sentences(report: BetweenReport, chosen: Selection, floor_while_healthy: fl
         ]
     sentences, length_s = [LEADS[report.verdict]], (report.until or 0) - (report.since or 0)
     if chosen.unknown:
-        sentences.append(f"{counted(len(chosen.unknown), 'name is', 'names are')} of no probed host.")
+        sentences.append(
+            f"{counted(len(chosen.unknown), 'name is', 'names are')} of no host whose ports are all measured."
+        )
     if report.unrecorded_s:
         sentences.append(f"Nothing was recorded for {duration(report.unrecorded_s)} of the {duration(length_s)}.")
     if report.gaps_s:

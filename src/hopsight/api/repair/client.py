@@ -7,7 +7,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from hopsight.api.client import BULK_PATIENCE_S, SLOW_PATH_PATIENCE_S, ApiUnavailable, Client, in_path
-from hopsight.api.repair.drain_schema import DrainReport, WorksReport, WorksRequest
+from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, WorksReport, WorksRequest
 from hopsight.api.repair.schema import (
     BetweenReport,
     CounterReport,
@@ -64,7 +64,7 @@ class RepairClient:
         return CounterReport.model_validate(self._read("/port-counters", switch=switch))
 
     def drain_check(self, parts: Sequence[str]) -> DrainReport:
-        return DrainReport.model_validate(self._read("/drain-check", parts=[*parts]))
+        return DrainReport.model_validate(self._read("/drain-check", EVIDENCE_S, parts=[*parts]))
 
     def works(self) -> list[Work]:
         return [*map(Work.model_validate, self._client.ask("GET", "/maintenance", params={"links": True}).json())]
@@ -72,9 +72,8 @@ class RepairClient:
     def start_works(self, asked: WorksRequest) -> WorksReport:
         """Unless it is forced, it raises Conflict if the drain is not safe."""
         request: dict[str, Any] = {"params": self._as_of("/maintenance"), "json": asked.model_dump()}
-        return WorksReport.model_validate(
-            self._client.ask("POST", "/maintenance", 2 * BULK_PATIENCE_S, **request).json()
-        )
+        reply = self._client.ask("POST", "/maintenance", 2 * BULK_PATIENCE_S, EVIDENCE_S * (not asked.force), **request)
+        return WorksReport.model_validate(reply.json())
 
     def end_works(self, parts: Sequence[str]) -> None:
         self._client.ask(
@@ -100,14 +99,14 @@ class RepairClient:
     def delays(self) -> DelayTable:
         return DelayTable.model_validate(self._read("/delay"))
 
-    def _read(self, path: str, **query: Any) -> Any:
+    def _read(self, path: str, wait_s: float = 0, /, **query: Any) -> Any:
         """It is stale only if it is so at every node that answers."""
         given = {name: value for name, value in query.items() if value is not None}
 
         def is_fresh(reply: Any) -> bool:
             return not (isinstance(answer := reply.json(), dict) and answer.get("stale"))
 
-        return self._client.ask("GET", path, SLOW_PATH_PATIENCE_S, good=is_fresh, params=given).json()
+        return self._client.ask("GET", path, SLOW_PATH_PATIENCE_S, wait_s, good=is_fresh, params=given).json()
 
     def _as_of(self, path: str, **query: str) -> dict[str, Any]:
         return {"as_of": self._client.ask("GET", path, BULK_PATIENCE_S, params=query).headers[AS_OF_HEADER]}

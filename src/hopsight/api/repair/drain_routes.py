@@ -1,16 +1,20 @@
 """The routes for drains and maintenance."""
 
+import asyncio
+import math
 import time
 from collections.abc import Iterable
 from typing import Annotated
 
-from fastapi import APIRouter, HTTPException, Query, Response
+from anyio.to_thread import run_sync
+from fastapi import APIRouter, HTTPException, Query, Request, Response
 
 from hopsight.api.auth import Caller
-from hopsight.api.readers.turns import LISTS, QUESTIONS
+from hopsight.api.readers.turns import CLIENT_GONE, LISTS, QUESTIONS
 from hopsight.api.repair.absences import absences
-from hopsight.api.repair.drain_schema import DrainReport, StartedMaintenance, WorksReport, WorksRequest
-from hopsight.api.repair.drains import DrainCheck
+from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
+from hopsight.api.repair.drains import check_drain
+from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import BadQuestion, NotFound, Place
 from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
 from hopsight.api.schema import AS_OF_HEADER, MaintenanceRequest
@@ -21,15 +25,39 @@ from hopsight.ledger.etcd.calls import LEASE_S
 from hopsight.ledger.repairs.works import MOST_PARTS, change_works, read_works
 
 BUSY = "other changes of maintenance keep coming first; ask again"
-Parts = Annotated[list[str], Query(description="each is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, or a pattern")]
+LOOK_S = 0.1
+Named = Annotated[list[str], Query(description="each is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, or a pattern")]
 
 router = APIRouter(tags=["repair"])
 
 
-@router.get("/drain-check", responses=problems(400, 404, 503), dependencies=QUESTIONS.for_route)
-def drain_check(node: Node, parts: Parts) -> DrainReport:
-    """May these parts be drained together? It reserves nothing: for that, see `POST /maintenance`."""
-    return _check(node, _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values())
+@router.get("/drain-check", responses=problems(400, 404, 503))
+async def drain_check(node: Node, parts: Named, request: Request) -> DrainReport:
+    """May these parts be drained together? It reserves nothing: for that, see `POST /maintenance`.
+
+    `safe` rests only on probes that were sent after the question, so it takes 2 to 7 s.
+    """
+    return await _await_evidence(node, parts, request, time.monotonic())
+
+
+async def _await_evidence(node: ApiNode, parts: list[str], request: Request, asked_at: float) -> DrainReport:
+    """It waits only while older evidence says `safe`, and holds no turn meanwhile."""
+
+    def look() -> DrainReport | None:
+        places, works = _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values()
+        report = _check(node, places, works, asked_at)
+        if report.verdict != "unknown":
+            return report
+        lately = _check(node, places, works)
+        return lately if lately.verdict != "safe" else report if time.monotonic() > asked_at + EVIDENCE_S else None
+
+    while True:
+        viewed_at = max(node.tracker.picture().made_after, asked_at)
+        async with QUESTIONS.turn(request):
+            if report := await run_sync(look):
+                return report
+        while node.tracker.picture().made_after <= viewed_at and time.monotonic() <= asked_at + EVIDENCE_S:
+            await asyncio.sleep(LOOK_S)
 
 
 def _named(node: ApiNode, parts: list[str]) -> list[Place]:
@@ -38,13 +66,13 @@ def _named(node: ApiNode, parts: list[str]) -> list[Place]:
     return places
 
 
-def _check(node: ApiNode, places: list[Place], works: Iterable[Work]) -> DrainReport:
+def _check(node: ApiNode, places: list[Place], works: Iterable[Work], since: float = -math.inf) -> DrainReport:
     picture, alerts = node.tracker.confirmed_picture()
     if gone := [place.switch for place in places if place.switch not in picture.fabric.number]:
         raise NotFound(f"{gone[0]} has just left the topology")
     known = node.repairs.labels(picture.fabric)
-    absent = absences(picture, known.wiring, alerts, works)
-    return DrainCheck(known, picture, absent, dict.fromkeys(places), node.config.repair.least_paths).report()
+    parts, least = Parts(picture, known.wiring, alerts), node.config.repair.least_paths
+    return check_drain(known, parts, absences(parts, works), dict.fromkeys(places), least, since)
 
 
 @router.get("/maintenance", responses=problems(503), dependencies=LISTS.for_route, response_model_exclude_none=True)
@@ -57,11 +85,21 @@ def maintenance(
 
 
 @router.post("/maintenance", responses=problems(400, 404, 409, 503))
-def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: AsOf) -> WorksReport:
+async def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: AsOf, request: Request) -> WorksReport:
     """Puts all of the parts in maintenance, if draining them is safe beside all that is there already; or else 409.
 
     The check and the start are one step, at whichever api nodes two requests arrive. Safe to repeat.
+    Unless it is forced, it first waits for new evidence, as `GET /drain-check` does.
     """
+    asked_at = -math.inf if asked.force else time.monotonic()
+    if not asked.force:
+        await _await_evidence(node, asked.parts, request, asked_at)
+        if await request.is_disconnected():
+            raise HTTPException(CLIENT_GONE)
+    return await run_sync(_start_works, node, asked, caller, as_of, asked_at)
+
+
+def _start_works(node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int, asked_at: float) -> WorksReport:
     places, etcd, signed = (
         _named(node, asked.parts),
         node.ledger.etcd,
@@ -75,7 +113,8 @@ def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: AsOf) ->
         for work in (work for work in wanted if work.peer):
             earlier = read.in_force.get((work.switch, work.peer), work)
             work.since = earlier.since or earlier.at
-        report = _check(node, places, read.in_force.values())
+        if (report := _check(node, places, read.in_force.values())).verdict == "safe" and not asked.force:
+            report = _check(node, places, read.in_force.values(), asked_at)
         if read.changed.intersection(places):
             standing = [read.in_force[place] for place in places if place in read.in_force and place in read.changed]
             if [work.model_copy(update={"at": now}) for work in standing] != wanted:
@@ -89,7 +128,7 @@ def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: AsOf) ->
 
 
 @router.delete("/maintenance", status_code=204, responses=problems(400, 404, 409, 503))
-def end_works(node: Node, parts: Parts, as_of: AsOf) -> None:
+def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
     """Takes the parts out of maintenance. If one still drops packets, an alert follows."""
     etcd = node.ledger.etcd
     deadline, since, give_up_at = etcd.deadline(), node.ledger.revision_at(as_of), time.monotonic() + LEASE_S

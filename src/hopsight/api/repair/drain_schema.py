@@ -9,6 +9,10 @@ from hopsight.api.schema import MaintenanceRequest, Stale
 from hopsight.base.records import Maintenance
 from hopsight.base.repairs import Work
 
+# Derived: a probe's evidence takes 2 to 3 s to reach an api node, and a large fleet's links each get two a second.
+# A client of 0.2.0 waits 8 s at most.
+EVIDENCE_S = 7.0
+
 
 class RackPaths(BaseModel):
     rack: str = Field(description="its ToR")
@@ -36,7 +40,9 @@ class DrainReport(BaseModel):
     losing_a_port: int = Field(description="how many others would lose some of their ports")
     labels: LabelCounts
     already: list[Absence] = Field(description="some of the parts on those racks' paths that are not counted on")
-    unseen: list[str] = Field(description="some switches that it would rely on, and that are not healthy")
+    unseen: list[str] = Field(
+        description="some parts on those paths that are not seen to be healthy and to carry traffic"
+    )
     untested: list[str]
 
 

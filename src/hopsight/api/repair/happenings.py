@@ -29,6 +29,7 @@ def coverage_of(picture: Picture, slots: np.uint64) -> np.ndarray:
     floors, port_floors = picture.floors()
     is_healthy &= not picture.blind
     switches["reasons"] = np.uint64(1) << picture.reasons.astype(np.uint64)
+    switches["reasons"] |= np.isin(picture.own_reasons, OUT_OF_SIGHT) << picture.own_reasons.astype(np.uint64)
     switches["gaps"], switches["floor"] = ~is_healthy * slots, floors * is_healthy
     switches["port_gaps"], switches["port_floor"] = (port_floors >= 1) * slots, port_floors * (port_floors < 1)
     return switches

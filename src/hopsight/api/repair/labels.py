@@ -2,7 +2,7 @@
 
 import fnmatch
 import ipaddress
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -10,11 +10,13 @@ import numpy as np
 
 from hopsight.api.repair.wiring import Wiring, expanded, is_glob
 from hopsight.base.repairs import Label
+from hopsight.topology.watchable import has_unprobed_hosts
 
 
 class Selection(NamedTuple):
     hosts: np.ndarray  # their numbers
-    unknown: list[str]  # the terms that name no probed host
+    unknown: list[str]  # the terms that name no probed host, and the hosts that have a port that is not measured
+    uppers: Sequence[int] = ()  # those of their NICs that are on switches above the racks
 
 
 class Labels:
@@ -60,7 +62,25 @@ class Labels:
                 unknown.append(term)
             if term in self.members and 0 < len(hosts) < len(self.labels[term].hosts):
                 unknown += [host for host in self.labels[term].hosts if host not in known]
-        return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)])
+        uppers, fabric = self._uppers({*terms, *unknown}, is_chosen), self.wiring.fabric
+        unknown += [fabric.upper_hosts[nic] for nic in uppers]
+        unknown += [term for term in others if self._may_mean_more(term)]
+        return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)], uppers)
+
+    def _uppers(self, terms: set[str], is_chosen: np.ndarray) -> list[int]:
+        """The NICs above the racks that those terms mean, or that belong to the chosen hosts."""
+        fabric, known = self.wiring.fabric, self.wiring.host_number
+        globs = (term for term in terms if is_glob(term) and term not in self.members)
+        terms = terms.union(*(fnmatch.filter(fabric.upper_hosts, glob) for glob in globs))
+        nics = enumerate(zip(fabric.upper_hosts, fabric.upper_addresses, fabric.upper_switches, strict=True))
+        return [nic for nic, own in nics if terms.intersection(own) or (own[0] in known and is_chosen[known[own[0]]])]
+
+    def _may_mean_more(self, term: str) -> bool:
+        """Whether it may also stand for hosts that are not probed, whose names an api node does not have."""
+        fabric = self.wiring.fabric
+        if term in self.members or not is_glob(term):
+            return term in fabric.with_unprobed_hosts
+        return has_unprobed_hosts(fabric.untested)
 
     def select_devices(self, names: list[str]) -> Selection:
         """An inventory lists switches too, and a ToR's owner is not that of its servers."""

@@ -1,49 +1,49 @@
 """The switches and links that traffic among some hosts can cross. No I/O."""
 
-import operator
-from collections.abc import Sequence
-from functools import cache, reduce
-from itertools import pairwise
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
 
-from hopsight.api.repair.wiring import Wiring
+from hopsight.api.repair.shortest import parted_among, ways_among
+from hopsight.api.repair.tiers import tiers_of
+from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.ledger.repairs.happening import Happening
 
 
 class Paths:
-    """Traffic between two racks turns at the lowest switches that are above both. For one host, all above it counts."""
+    """Traffic between two racks takes the wiring's shortest ways. For one host, all its ways to the top count."""
 
-    def __init__(self, wiring: Wiring, hosts: np.ndarray) -> None:
+    def __init__(self, wiring: Wiring, hosts: np.ndarray, uppers: Sequence[int] = ()) -> None:
+        """`uppers` are further NICs, on switches above the racks."""
         self.wiring, fabric = wiring, wiring.fabric
-        self.hosts = {wiring.hosts[host] for host in hosts.tolist()}
+        self.hosts = {wiring.hosts[host] for host in hosts.tolist()} | {fabric.upper_hosts[nic] for nic in uppers}
         self.nics = np.flatnonzero(np.isin(wiring.host_of_nic, hosts, kind="table"))
-        self.tors = np.unique(fabric.nic_switch[self.nics])
-        self.is_crossed = wiring.above(self.tors)
-        if len(hosts) > 1:
-            self.is_crossed &= wiring.below([*self.tors, *self._turning_points()])
-        self.has_link = self.is_crossed[wiring.upper] & self.is_crossed[wiring.lower]
+        self.is_crossed = np.zeros(len(fabric), bool)
+        self.is_crossed[fabric.nic_switch[self.nics]] = True
+        self.is_crossed[[fabric.number[fabric.upper_switches[nic]] for nic in uppers]] = True
+        self.tors = np.flatnonzero(self.is_crossed)
+        self.has_link = ways_among(wiring, self.tors).has_link if len(self.hosts) > 1 else self._to_the_top()
+        self.is_crossed[wiring.lower[self.has_link]] = self.is_crossed[wiring.upper[self.has_link]] = True
         self.switches = {fabric.names[switch] for switch in np.flatnonzero(self.is_crossed).tolist()}
 
-    def _turning_points(self) -> list[int]:
-        """The switches that are above more of the racks than any one switch below them is."""
-        wiring, turning = self.wiring, []
-        racks = {tor: 1 << bit for bit, tor in enumerate(self.tors.tolist())}  # for each switch, a bit for each below
+    def _to_the_top(self) -> np.ndarray:
+        has_link = np.zeros(len(self.wiring.lower), bool)
+        for tiers in tiers_of(self.wiring):
+            is_reached = self.is_crossed.copy()
+            for links in tiers.layers[::-1]:
+                is_reached[tiers.upper[links[is_reached[tiers.lower[links]]]]] = True
+            has_link |= is_reached[tiers.lower]
+        return has_link
 
-        @cache  # the leaves of a pod have the same below them, as have the spines of a plane
-        def joined(lowers: tuple[int, ...]) -> tuple[int, bool]:
-            each = {racks[lower] for lower in lowers}
-            return (union := reduce(operator.or_, each)), union not in each
-
-        for links in wiring.layers[::-1]:
-            links = links[self.is_crossed[wiring.lower[links]]]
-            links = links[np.argsort(wiring.upper[links], kind="stable")]
-            starts, lowers = np.flatnonzero(np.diff(wiring.upper[links], prepend=-1)), wiring.lower[links].tolist()
-            for upper, ends in zip(wiring.upper[links[starts]].tolist(), pairwise([*starts, len(links)]), strict=True):
-                racks[upper], is_turning = joined(tuple(lowers[slice(*ends)]))
-                turning += [upper] * is_turning
-        return turning
+    def parted_by(self, places: Iterable[Place]) -> list[str]:
+        """Two of their ToRs that have none of these paths to each other without those parts, if any."""
+        wiring, size = self.wiring, len(self.wiring.fabric)
+        is_there = np.ones(size + len(wiring.lower) + len(wiring.fabric.nic_host), bool)
+        is_there[[at for place in places for at in wiring.positions(place)]] = False
+        has_link = is_there[size:][: len(wiring.lower)] & is_there[wiring.lower] & is_there[wiring.upper]
+        pair = None if has_link[self.has_link].all() else parted_among(wiring, self.tors, has_link)
+        return sorted(wiring.fabric.names[switch] for switch in pair or ())
 
     def crosses(self, place: Sequence[Any]) -> bool:
         """Of a place as a Happening has it."""

@@ -10,6 +10,7 @@ import numpy as np
 from hopsight.api.coverage import STALE_AFTER_S, Picture
 from hopsight.api.repair import happenings
 from hopsight.api.repair.absences import mitigations
+from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, Spans, add_happenings, joined
@@ -121,6 +122,7 @@ class Seen:
     untested: dict[str, None] = field(default_factory=dict)
     recorded: Spans = ()
     with_gaps: Spans = ()  # when any of those switches was not healthy
+    parts: Parts | None = None  # of the present
 
     @classmethod
     def at_present(
@@ -134,7 +136,8 @@ class Seen:
     ) -> "Seen":
         found = [*_open_alerts(picture, wiring, alerts, now, now), *others]
         met = {each.key: each for each in found if matters(each)}
-        return cls(happenings.coverage_of(picture, np.uint64(1)), None, met, dict.fromkeys(picture.untested))
+        switches = happenings.coverage_of(picture, np.uint64(1))
+        return cls(switches, None, met, dict.fromkeys(picture.untested), parts=Parts(picture, wiring, alerts))
 
     def add(
         self,

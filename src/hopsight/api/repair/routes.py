@@ -111,7 +111,7 @@ def is_it_the_network(
     known = node.repairs.fresh_labels(picture)
     if not len((chosen := known.select(hosts)).hosts):
         raise NotFound(_none_of(chosen.unknown))
-    paths, now = Paths(known.wiring, chosen.hosts), time.time()
+    paths, now = Paths(known.wiring, chosen.hosts, chosen.uppers), time.time()
     if span:
         seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
     else:

@@ -5,16 +5,17 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair.absences import SHUT
 from hopsight.api.repair.happenings import OUT_OF_SIGHT, faulty_places
+from hopsight.api.repair.parts import SHUT, Parts
 from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.wiring import Wiring
 from hopsight.api.wording import listed
-from hopsight.base.records import Reason
+from hopsight.base.records import Part, Reason
 from hopsight.base.repairs import Verification
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.ledger.repairs.stretch import REWIRED
+from hopsight.wire.probe import IP_BYTES, MTU, TCP_BYTES
 
 CLEAN_S = 5.0  # derived: an alert's own probes meet its fault about once a second
 # As a rack changes probers it is `not_probed` for a moment, in which the localizers forget nothing of its links.
@@ -25,6 +26,8 @@ class Doubts(NamedTuple):
     void: str | None  # why it can neither pass nor fail
     unproved: list[str]  # why it cannot pass
     is_alerted: bool  # the part, or a switch at its end
+    sizes: tuple[tuple[str, int], ...] = ()  # each way that its probes went, with their size there in bytes
+    unused: tuple[str, ...] = ()  # its links over which routing sends nothing
 
 
 def matters(happening: Happening) -> bool:
@@ -44,12 +47,44 @@ def doubts_about(
             void = f"{place} is or was shut. Bring it up, and ask again"
         elif notice.kind not in SHUT and place.switch in ends:
             void = f"{place} does not end IP-in-IP, so no probe can be pinned to its links"
-    is_dark = (seen.switches["reasons"] & _BLINDING != 0) | np.isin(picture.reasons, OUT_OF_SIGHT)
+    parts, legs = Parts(picture, wiring, alerts), [leg for leg in asked.legs if leg.kind == "link"]
+    is_dark = (seen.switches["reasons"] & _BLINDING != 0) | ~parts.is_in_sight
+    links = {leg.name: link for leg in legs if (link := wiring.link(leg.switch, leg.peer)) is not None}
     if ends and seconds_within(seen.recorded, asked.at, until) < asked.seconds:
         unproved.append("hopsight was blind for a part of the time, so nothing shows that its links were up")
     elif dark := sorted(end for end in ends if end not in numbers or is_dark[numbers[end]]):
         unproved.append(f"{listed(dark)} was unobserved, so nothing shows that the probes did not go round the link")
+    elif unseen := [leg.name for leg in legs if leg.name not in links or not parts.passes_both_ways[links[leg.name]]]:
+        unproved.append(f"no marked probe was seen to cross {listed(unseen)} both ways")
     named = {switch: {*map(str, faulty_places(alerts.last[switch].claim, wiring))} for switch in alerts.open}
     if lossy := sorted(name for name in named if named[name] & names and picture.clean_s.get(name, 0) < CLEAN_S):
         unproved.append(f"the probes that follow the alert on {listed(lossy)} do not show that its loss has ended")
-    return Doubts(void, unproved, any(places & (names | ends) for places in named.values()))
+    faults = (part for name in sorted(named) if named[name] & names for part in alerts.last[name].claim.all_parts)
+    unproved += dict.fromkeys(filter(None, (_why_untested(fault, asked, wiring) for fault in faults)))
+    is_alerted, is_carrying = any(places & (names | ends) for places in named.values()), parts.carrying()[parts.links]
+    unused = tuple(name for name, link in links.items() if not is_carrying[link])
+    return Doubts(void, unproved, is_alerted, _sizes(asked, wiring), unused)
+
+
+def _why_untested(fault: Part, asked: Verification, wiring: Wiring) -> str | None:
+    """Unless the verification's probes are such as that fault took."""
+    kinds = {leg.kind for leg in asked.legs}
+    if fault.direction == "across" and "across" not in kinds:
+        return "its open alert is for east-west traffic, which only a verification of the whole switch sends"
+    is_at_host = fault.peer is not None and fault.peer not in wiring.fabric.number
+    if fault.large_packets and "link" in kinds and not is_at_host and all(probe.host for probe in fault.evidence):
+        return "its open alert is for full-size packets, and probes that are pinned to a link are smaller"
+    return None
+
+
+def _sizes(asked: Verification, wiring: Wiring) -> tuple[tuple[str, int], ...]:
+    """A loopback sheds a header at each switch, and a host's reply is a reset."""
+    fabric, sizes = wiring.fabric, []
+    if legs := [leg for leg in asked.legs if leg.kind == "link" and leg.switch in fabric.number]:
+        down = MTU - IP_BYTES * max(int(fabric.level[fabric.number[leg.switch]]) for leg in legs)
+        ways = (f"towards {legs[0].switch}", f"from {legs[0].switch}")
+        ways = ("away from the probers", "towards the probers") if legs[1:] else ways
+        sizes += [(ways[0], down), (ways[1], down - IP_BYTES)]
+    if any(leg.kind == "nic" for leg in asked.legs):
+        sizes += [("to a server", MTU), ("from a server", IP_BYTES + TCP_BYTES)]
+    return tuple(sizes)

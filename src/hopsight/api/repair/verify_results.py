@@ -1,10 +1,12 @@
-"""Gives each verification its result once its time is over."""
+"""Gives each verification its result once its time is over. That is timed here, since clocks may differ."""
 
+import math
 import time
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from hopsight.api.repair import verify_doubts, verify_verdict
 from hopsight.api.tracker import Tracker
+from hopsight.base.repairs import Verification
 from hopsight.ledger import codec
 from hopsight.ledger.etcd.calls import Etcd
 from hopsight.ledger.repairs import verifications
@@ -13,20 +15,38 @@ if TYPE_CHECKING:
     from hopsight.api.repair.keeper import RepairKeeper
 
 LAST_COUNTS_S = 3.5  # derived: a prober hears of a verification, waits for its last replies, and tells of them
+WITNESS_S = 3.0  # chosen: a node that looked so shortly before a verification began knows when that was
+
+
+class Start(NamedTuple):
+    noticed_at: float  # by the monotonic clock
+    is_witnessed: bool
 
 
 class VerifyResults:
     def __init__(self, etcd: Etcd, tracker: Tracker, keeper: "RepairKeeper") -> None:
         self._etcd, self._tracker, self._keeper = etcd, tracker, keeper
+        self._starts: dict[str, Start] = {}
+        self._looked_at = -math.inf
 
     def conclude(self) -> None:
-        keeper = self._keeper
-        for due in verifications.under_way(self._etcd)[0]:
-            if time.time() > due.at + due.seconds + LAST_COUNTS_S:
-                tables, picture = verifications.read(self._etcd, due.id)[1], self._tracker.picture()
-                wiring, now = keeper.wiring(picture.fabric), keeper.note()
-                ends = {end for leg in due.legs for end in (leg.switch, leg.peer)}
-                seen = keeper.seen_in(wiring, ends, (due.at, now), verify_doubts.matters)
-                doubts = verify_doubts.doubts_about(due, wiring, seen, picture, self._tracker.alerts, now)
-                report = verify_verdict.judge(due, tables, keeper.delays.classes, doubts)
-                verifications.conclude(self._etcd, due.id, codec.encode_model(report))
+        """The first result stands, so a node that missed the start leaves time for one that saw it."""
+        asked_at, running, now = time.monotonic(), verifications.under_way(self._etcd)[0], time.monotonic()
+        new, self._looked_at = Start(now, now - self._looked_at < WITNESS_S), asked_at
+        self._starts = {each.id: self._starts.get(each.id, new) for each in running}
+        for each in running:
+            noticed_at, is_witnessed = self._starts[each.id]
+            if (age_s := time.monotonic() - noticed_at) > each.seconds + LAST_COUNTS_S + WITNESS_S * (not is_witnessed):
+                began_at = min(time.time() - age_s, math.inf if is_witnessed else each.at)
+                self._judge(each, began_at)
+
+    def _judge(self, due: Verification, began_at: float) -> None:
+        """`began_at` is by this node's clock, as its timeline is."""
+        keeper, tables, picture = self._keeper, verifications.read(self._etcd, due.id)[1], self._tracker.picture()
+        wiring, ends = keeper.wiring(picture.fabric), {end for leg in due.legs for end in (leg.switch, leg.peer)}
+        until = min(keeper.note(), began_at + due.seconds + LAST_COUNTS_S + WITNESS_S)
+        seen = keeper.seen_in(wiring, ends, (began_at, until), verify_doubts.matters)
+        here = due.model_copy(update={"at": began_at})
+        doubts = verify_doubts.doubts_about(here, wiring, seen, picture, self._tracker.alerts, until)
+        report = verify_verdict.judge(due, tables, keeper.delays.classes, doubts)
+        verifications.conclude(self._etcd, due.id, codec.encode_model(report))

@@ -6,9 +6,10 @@ import numpy as np
 
 from hopsight.api.repair.verify_doubts import Doubts
 from hopsight.api.repair.verify_schema import LegReport, VerifyReport
-from hopsight.api.wording import percent
+from hopsight.api.wording import listed, percent
 from hopsight.base.records import Loss
 from hopsight.base.repairs import COUNTS, LOST, SENT, UNANSWERED, Leg, Verification
+from hopsight.wire.probe import MTU
 
 LEAST_LOST, MOST_LEGS = 8, 20  # chosen: a switch has a hundred legs, and chance must fail none of them
 MOST = 0.5
@@ -39,7 +40,10 @@ def judge(
     bound, measured = max(leg.loss.high if leg.loss else 1 for leg in legs), f"{lost:,} lost of {of:,} probes"
     verdict, answer = _verdict(asked, legs, measured, doubts) if doubts else ("running", f"So far, {measured}.")
     said = {"verdict": verdict, "answer": answer, "lost": lost, "of": of, "bound": bound, "legs": legs[:MOST_LEGS]}
-    return VerifyReport.model_validate(asked.model_dump(exclude={"legs"}) | said | {"untested": UNTESTED})
+    larger = [
+        f"packets of more than {size:,} bytes {way}" for way, size in (doubts.sizes if doubts else ()) if size < MTU
+    ]
+    return VerifyReport.model_validate(asked.model_dump(exclude={"legs"}) | said | {"untested": UNTESTED + larger})
 
 
 def _leg(leg: Leg, traffic: str, own: np.ndarray, beside: np.ndarray, under: float) -> LegReport:
@@ -84,4 +88,9 @@ def _verdict(asked: Verification, legs: list[LegReport], measured: str, doubts: 
     if reasons := [*asked.doubts, *doubts.unproved]:
         return "unknown", f"hopsight cannot say that it is mended: {measured}, but {'; and '.join(reasons)}."
     which = "each of its links loses" if len({leg.name for leg in legs}) > 1 else "it loses"
-    return "passed", f"Passed: {measured}, so {which} under {percent(loss.high)}, at 95% confidence."
+    answer = f"Passed: {measured}, so {which} under {percent(loss.high)}, at 95% confidence."
+    if sizes := ", ".join(f"{size:,} bytes {way}" for way, size in doubts.sizes):
+        answer += f" That holds only for packets of up to {sizes}; larger ones were not tested."
+    if doubts.unused:
+        answer += f" Routing sends no traffic over {listed([*doubts.unused])}: check on the switch that it is up."
+    return "passed", answer

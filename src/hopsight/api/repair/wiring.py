@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.caches import cached_method
+from hopsight.base.sightings import Rows
 from hopsight.topology import hostlist
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, number_hosts
@@ -66,6 +67,28 @@ class Wiring:
     @cached_property
     def hosts(self) -> list[str]:
         return list(self.host_number)
+
+    @cached_property
+    def has_hosts(self) -> np.ndarray:
+        """For each switch, whatever its level."""
+        fabric, has_hosts = self.fabric, np.zeros(len(self.fabric), bool)
+        has_hosts[fabric.target_switch] = has_hosts[[fabric.number[name] for name in fabric.with_unprobed_hosts]] = True
+        return has_hosts
+
+    @cached_property
+    def link_rows(self) -> Rows:
+        return Rows(self.fabric.address[self.upper], self.uplinks)
+
+    @cached_property
+    def port_rows(self) -> Rows:
+        return Rows(self.fabric.nic_address, self.fabric.nic_switch.searchsorted(np.arange(len(self.fabric) + 1)))
+
+    def place_at(self, position: int) -> Place:
+        """The reverse of `positions`."""
+        fabric, link = self.fabric, position - len(self.fabric)
+        if (nic := link - len(self.lower)) >= 0:
+            return Place(fabric.names[fabric.nic_switch[nic]], fabric.nic_host[nic])
+        return self.place_of_link(link) if link >= 0 else Place(fabric.names[position])
 
     def _positions(self, place: Place) -> list[int]:
         """Where the part is in a list of all switches, then all links, and then all NICs."""

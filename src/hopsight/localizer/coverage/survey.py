@@ -6,12 +6,13 @@ from itertools import compress
 import numpy as np
 
 from hopsight.base.caches import cached_method
-from hopsight.base.records import Coverage, Reason, Suspect, Tally, Wait
+from hopsight.base.records import OVERLAID, Coverage, Reason, Suspect, Tally, Wait
 from hopsight.cluster.messages import Baseline, MirrorHealth
 from hopsight.localizer.coverage.captures import Captures
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
 from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.notices.notices import Notices
+from hopsight.localizer.coverage.traffic import Traffic
 from hopsight.localizer.coverage.upper_hosts import UpperHostTest
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
@@ -31,7 +32,7 @@ from hopsight.localizer.tuning import (
     WIDE_MARGIN,
     WINDOW_S,
 )
-from hopsight.plan.rounds import Avoided
+from hopsight.plan.rounds import Avoided, join
 from hopsight.prober.losses import SENT
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
@@ -67,6 +68,11 @@ class Surveyor:
         self.far_ends: list[int] = []  # of lossy links that no alert names
         self.notices, self.lossy_links = Notices(evidence, trials, now), LossyLinks(evidence, now)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
+        self.traffic, self._alerted = Traffic(evidence), list[int]()  # the second as in the last view
+
+    def streams(self) -> np.ndarray:
+        """The marked probes, as SEGMENT, that its notices and views need."""
+        return join([self.notices.streams(), self.traffic.detours(self._alerted)])
 
     def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
         self._captures.hear(analyzer, health, now)
@@ -92,6 +98,7 @@ class Surveyor:
     ) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
         self.spells.review(alerted, now)
+        self._alerted = alerted
         odds[0, self._with_unreached_chips(avoided.spared)] = np.inf
         may_be_lossy, is_lossy = self._lossy_mirrors(now)
         reasons = self._reasons(odds, clean, may_be_lossy, alerted, maintenance, now)
@@ -118,6 +125,9 @@ class Surveyor:
             ),
             notices,
             port_floors=port_floors,
+            own_reasons=np.where(np.isin(reasons, OVERLAID), self._own_reasons, reasons),
+            link_sightings=self.traffic.of_links(now),
+            port_sightings=self.traffic.of_ports(now),
             rechecks={site.name_of(n): Tally(*trials.tally_of(trials[n]).tolist()) for n in alerted if n in trials},
             clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
             gaps={site.name_of(n): trials[n].gaps for n in alerted if n in trials and trials[n].has_gaps},
@@ -233,10 +243,11 @@ class Surveyor:
             (Reason.not_probed, ~(evidence.baselines.is_probed | is_handed_over)),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
             (Reason.out_of_service, self._off(now)),
-            (Reason.maintenance, maintenance),
-            (Reason.alert_open, alerted),
         ):
             reasons[which] = reason
+        self._own_reasons = reasons[: len(fabric)].copy()
+        reasons[maintenance] = Reason.maintenance
+        reasons[alerted] = Reason.alert_open
         # Either end may answer for a link. So a faulty switch does not put all its neighbours in doubt.
         ends = np.array([graph.owner[self.lossy_links.lossy], graph.peer[self.lossy_links.lossy]])
         reasons[ends[:, (reasons[ends] == Reason.watched).all(axis=0)]] = Reason.loss_not_located

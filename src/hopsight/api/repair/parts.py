@@ -1,0 +1,110 @@
+"""What is known of each switch, link and host port: seen to carry traffic, seen to be out, or neither. No I/O.
+
+Neither is the default. Each reader takes its worse meaning: such a part is no path to rely on, and may be in use.
+No probe shows which member of a bundle or a bond it took, so a member is always unknown. See journal/known-parts.md.
+"""
+
+from functools import cached_property
+
+import numpy as np
+
+from hopsight.api.coverage import Picture
+from hopsight.api.repair.happenings import OUT_OF_SIGHT
+from hopsight.api.repair.wiring import Place, Wiring
+from hopsight.base.sightings import STOPPED, WENT_DOWN, WENT_UP, age_in, ages_of
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.topology.names import dotted
+
+SHUT = "link_shut", "out_of_service"  # kinds of notice
+LATELY_S = 12.0  # derived: the census crosses a link of a large fleet twice a second, and under a budget a port in 4 s
+QUIET_S = 2.0  # derived: under the 3 s of silence before any notice of an absence. Traffic since then refutes it
+
+
+class Parts:
+    """Unless it says otherwise, an array has an entry for each of `Wiring.positions`. Times are monotonic."""
+
+    def __init__(self, picture: Picture, wiring: Wiring, alerts: AlertState) -> None:
+        self.picture, self.wiring, self.alerts = picture, wiring, alerts
+        switches, links = len(wiring.fabric), len(wiring.lower)
+        self.links, self.ports = slice(switches, switches + links), slice(switches + links, None)
+
+    def carrying(self, since: float = -np.inf) -> np.ndarray:
+        """Whether routed probes that were sent lately, and since then, crossed it. A link must work both ways."""
+        is_so = self.carried_at > max(since, self.picture.made_after - LATELY_S)
+        is_so[self.links] &= self.passes_both_ways & self.is_in_sight[self.wiring.lower]
+        return np.asarray(is_so & ~self.is_out)
+
+    @cached_property
+    def carried_at(self) -> np.ndarray:
+        """When the last routed probe was sent that is seen to have crossed it. A rule or a pause voids that."""
+        picture, wiring, fabric = self.picture, self.wiring, self.wiring.fabric
+        of_links = np.where(picture.is_unprobed[wiring.lower], np.inf, ages_of(self._link_codes))
+        of_ports = ages_of(wiring.port_rows.unpacked(picture.port_sightings))
+        of_ports[picture.is_unprobed[fabric.nic_switch] | self._is_port_excluded] = np.inf
+        of_switches, is_single = np.full(len(fabric), np.inf), fabric.bond_mate == np.arange(len(of_ports))
+        for ends, ages_s in ((wiring.lower, of_links), (wiring.upper, of_links)):
+            np.minimum.at(of_switches, ends, ages_s)
+        np.minimum.at(of_switches, fabric.nic_switch[is_single], of_ports[is_single])
+        of_ports = np.minimum(of_ports, of_ports[fabric.bond_mate])  # which says only that the bond answers
+        return np.asarray(picture.made_after - np.concatenate([of_switches, of_links, of_ports]))
+
+    @cached_property
+    def passes_both_ways(self) -> np.ndarray:
+        """For each link: whether probes of any kind have lately gone down it, and up it."""
+        both = WENT_DOWN | WENT_UP
+        return np.asarray((self._link_codes & both == both) & ~self.picture.is_unprobed[self.wiring.lower])
+
+    @cached_property
+    def is_in_sight(self) -> np.ndarray:
+        """For each switch: whether it is probed and its mirror works, whatever its alert or maintenance."""
+        return np.asarray(~np.isin(self.picture.own_reasons, OUT_OF_SIGHT) & ~self.picture.is_unprobed)
+
+    @cached_property
+    def shut(self) -> set[Place]:
+        """Routing is seen to go round these."""
+        picture = self.picture
+        said = {self.wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT}
+        return set(filter(self._is_still_out, said | {*map(Place, picture.off)}))
+
+    @cached_property
+    def dead(self) -> set[Place]:
+        """The switches that are seen to pass nothing."""
+        claims = (self.alerts.last[switch].claim for switch in self.alerts.open)
+        return set(filter(self._is_still_out, (Place(c.switch) for c in claims if c.kind == "down" and not c.either)))
+
+    @cached_property
+    def is_out(self) -> np.ndarray:
+        """A server that does not answer may be at work. Its port is out only if its ToR is seen to send it nothing."""
+        wiring, fabric, is_out = self.wiring, self.wiring.fabric, np.zeros(len(self.carried_at), bool)
+        is_out[[at for place in self.shut | self.dead for at in wiring.positions(place)]] = True
+        is_out[self.links] |= is_out[wiring.lower]
+        for notice in (notice for notice in self.picture.notices if notice.kind == "hosts_off"):
+            if (tor := fabric.number.get(notice.switch)) is not None and self.is_in_sight[tor]:
+                nics = [nic for nic in wiring.nics_under(tor) if dotted(fabric.nic_address[nic]) in notice.ports]
+                is_out[self.ports][nics] = self._is_quiet[self.ports][nics] & ~self._is_port_excluded[nics]
+        return is_out
+
+    def links_left_below(self, switch: int) -> int:
+        """How many of its links to the switches below it may be up."""
+        links = np.flatnonzero(self.wiring.upper == switch)
+        is_stopped = (age_in(self._link_codes[links]) == STOPPED) & self.is_in_sight[self.wiring.lower[links]]
+        return int(np.count_nonzero(~self.is_out[self.links][links] & ~(is_stopped & self.is_out[switch])))
+
+    def _is_still_out(self, place: Place) -> bool:
+        """A notice or an alert outlasts its evidence. It counts only while probes go on, and none gets through."""
+        ends = [self.wiring.fabric.number.get(end) for end in place if end]
+        is_probed = all(end is not None and not self.picture.is_unprobed[end] for end in ends)
+        return is_probed and bool(self._is_quiet[self.wiring.positions(place)].all())
+
+    @cached_property
+    def _is_quiet(self) -> np.ndarray:
+        return np.asarray(self.carried_at < self.picture.made_after - QUIET_S)
+
+    @cached_property
+    def _is_port_excluded(self) -> np.ndarray:
+        restricted = self.picture.restricted
+        return restricted.restriction.nic_limit == 0 if restricted else np.zeros(len(self.wiring.fabric.nic_host), bool)
+
+    @cached_property
+    def _link_codes(self) -> np.ndarray:
+        return self.wiring.link_rows.unpacked(self.picture.link_sightings)

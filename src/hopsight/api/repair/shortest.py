@@ -1,0 +1,92 @@
+"""The shortest ways between racks, by the wiring alone: it does not matter where the probers sit. No I/O."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.api.repair.wiring import Wiring
+
+AT_ONCE = 64  # searches, each a bit of one word
+
+
+class Ways(NamedTuple):
+    has_link: np.ndarray  # for each link: whether a shortest way between two of the switches takes it
+    middles: tuple[np.ndarray, ...]  # the switches halfway along the longest of those; two sets if its length is odd
+
+
+def ways_among(wiring: Wiring, switches: np.ndarray) -> Ways:
+    size, has_link, longest = len(wiring.fabric), np.zeros(len(wiring.lower), bool), 0
+    is_middle, ends = np.zeros((2, size), bool), _ends_of(wiring)
+    for sources in _sources(ends, switches):
+        layers = _search(size, ends, sources)
+        length = max(distance for distance, layer in enumerate(layers) if layer[switches].any())
+        is_middle, longest = is_middle & (length <= longest), max(length, longest)
+        leads_on = np.zeros(size, np.uint64)  # the searches for which a switch is on the way to another of them
+        for distance in range(length, 0, -1):
+            leads_on[switches] |= layers[distance][switches]
+            if length == longest and distance in (length // 2, (length + 1) // 2):
+                farthest = np.zeros(size, np.uint64)
+                farthest[switches] = layers[length][switches]
+                for nearer in range(length - 1, distance - 1, -1):
+                    farthest = _step(ends, farthest) & layers[nearer]
+                is_middle[wiring.fabric.level[farthest != 0] % 2, farthest != 0] = True
+            ways = np.flatnonzero((leads_on != 0)[ends[0]])
+            has_link[ways[leads_on[ends[0, ways]] & layers[distance - 1][ends[1, ways]] != 0] % len(has_link)] = True
+            leads_on = _step(ends, leads_on) & layers[distance - 1]
+    return Ways(has_link, tuple(np.flatnonzero(side) for side in is_middle if side.any()))
+
+
+def parted_among(wiring: Wiring, switches: np.ndarray, has_link: np.ndarray) -> tuple[int, int] | None:
+    """Two of the switches that have none of their shortest ways left, with only those links."""
+    size, ends = len(wiring.fabric), _ends_of(wiring)
+    left = ends[:, np.tile(has_link, 2)]
+    for sources in _sources(np.hstack([ends, left]), switches):
+        layers = _search(size, ends, sources)
+        reached = layers[0]
+        for layer in layers[1:]:
+            reached = _step(left, reached) & layer
+            for other in switches[reached[switches] != layer[switches]].tolist():
+                return int(sources[int(reached[other] ^ layer[other]).bit_length() - 1]), other
+    return None
+
+
+def distances_from(wiring: Wiring, switches: np.ndarray) -> np.ndarray:
+    """For each switch, how many links it is from the nearest of those."""
+    distances, ends = np.full(len(wiring.fabric), -1), _ends_of(wiring)
+    distances[switches] = distance = 0
+    while len(further := ends[1, (distances[ends[0]] == distance) & (distances[ends[1]] < 0)]):
+        distances[further] = distance = distance + 1
+    return distances
+
+
+def _ends_of(wiring: Wiring) -> np.ndarray:
+    """From where and to where each link leads one way, and then the other way."""
+    return np.array([np.append(wiring.lower, wiring.upper), np.append(wiring.upper, wiring.lower)])
+
+
+def _sources(ends: np.ndarray, switches: np.ndarray) -> list[np.ndarray]:
+    """One of each set of switches that have the same neighbours, as a pod's ToRs do, in groups of AT_ONCE.
+    Sums of random numbers stand for those sets."""
+    marks = np.random.default_rng(0).integers(1 << 62, size=ends.max() + 1)
+    np.add.at(sums := np.zeros_like(marks), ends[0], marks[ends[1]])
+    distinct = switches[np.unique(sums[switches], return_index=True)[1]]
+    return np.split(distinct, range(AT_ONCE, len(distinct), AT_ONCE))
+
+
+def _search(size: int, ends: np.ndarray, sources: np.ndarray) -> list[np.ndarray]:
+    """For each distance and switch, a bit for each source that is so far from it."""
+    layer, layers = np.zeros(size, np.uint64), []
+    layer[sources] = np.uint64(1) << np.arange(len(sources), dtype=np.uint64)
+    found = layer.copy()
+    while layer.any():
+        layers.append(layer)
+        layer = _step(ends, layer) & ~found
+        found |= layer
+    return layers
+
+
+def _step(ends: np.ndarray, bits: np.ndarray) -> np.ndarray:
+    """Gives each switch the bits of all its neighbours."""
+    near, far = ends.compress((bits != 0)[ends[0]], axis=1)
+    np.bitwise_or.at(spread := np.zeros_like(bits), far, bits[near])
+    return spread

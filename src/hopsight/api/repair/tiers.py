@@ -1,0 +1,49 @@
+"""Which way is up. A topology's levels count from the probers, which need not be at the top of the fabric. No I/O."""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.api.repair.shortest import distances_from, ways_among
+from hopsight.api.repair.wiring import Wiring
+
+
+class Tiers(NamedTuple):
+    """The wiring's links, by their usual numbers, as seen from some top switches."""
+
+    is_top: np.ndarray
+    lower: np.ndarray
+    upper: np.ndarray
+    layers: list[np.ndarray]  # of links, from the top down
+
+    @classmethod
+    def of(cls, wiring: Wiring, level: np.ndarray) -> "Tiers":
+        is_turned = level[wiring.lower] < level[wiring.upper]
+        lower, upper = np.where(is_turned, [wiring.upper, wiring.lower], [wiring.lower, wiring.upper])
+        return cls(level == 0, lower, upper, [np.flatnonzero(level[lower] == each) for each in np.unique(level[lower])])
+
+
+@lru_cache(2)
+def tiers_of(wiring: Wiring) -> list[Tiers]:
+    """Each set of switches to which a rack must keep its paths.
+
+    The probers' switches are the top if they are the *core*, halfway between the racks that are farthest apart; or if
+    they are beyond the core, as borders are. Otherwise the core is. The probers' switches then still count, as they may
+    be the way out of the fabric, unless they are all racks themselves.
+    """
+    fabric, racks = wiring.fabric, np.flatnonzero(wiring.has_hosts)
+    ways, by_probers = ways_among(wiring, racks), Tiers.of(wiring, fabric.level)
+    if not ways.middles or any(by_probers.is_top[side].all() for side in ways.middles):
+        return [by_probers]
+    is_beside_rack = np.zeros(len(fabric), bool)
+    is_beside_rack[wiring.upper[wiring.lower >= fabric.first_tor]] = True
+    from_probers = by_probers.is_top[wiring.upper]
+    if not (ways.has_link | is_beside_rack[wiring.lower])[from_probers].any():
+        return [by_probers]
+    by_core = Tiers.of(wiring, distances_from(wiring, max(ways.middles, key=lambda side: _rank_as_core(wiring, side))))
+    return [by_core] if wiring.has_hosts[by_probers.is_top].all() else [by_core, by_probers]
+
+
+def _rank_as_core(wiring: Wiring, switches: np.ndarray) -> tuple[bool, int]:
+    return not wiring.has_hosts[switches].any(), int(np.isin([wiring.lower, wiring.upper], switches).sum())

@@ -1,0 +1,54 @@
+"""How a view says when each link and host port was last seen to carry traffic: one byte for each.
+
+The low bits are the age, and the high two say which ways anything has lately passed. A switch has one row of bytes
+for its uplinks and one for its hosts' ports. A row starts with a checksum of the addresses at their far ends, so it
+can be read in any version of the topology that wires the switch alike, and in no other.
+"""
+
+import zlib
+from collections.abc import Sequence
+from itertools import pairwise
+
+import numpy as np
+
+AGE_STEP_S = 0.25
+NEVER, WENT_DOWN, WENT_UP = 0x3F, 0x40, 0x80  # the first is also the mask of the age
+STOPPED = NEVER - 1  # in place of a link's age: loopbacks that are sent up it die there
+KEY_BYTES = 4
+
+
+def age_codes(ages_s: np.ndarray) -> np.ndarray:
+    """Rounded up, so that nothing seems newer than it is."""
+    steps = np.ceil(ages_s / AGE_STEP_S).clip(0)
+    return np.where(steps < STOPPED, steps, NEVER).astype(np.uint8)
+
+
+def age_in(codes: np.ndarray) -> np.ndarray:
+    return codes & NEVER
+
+
+def ages_of(codes: np.ndarray) -> np.ndarray:
+    return np.where(age_in(codes) >= STOPPED, np.inf, age_in(codes) * AGE_STEP_S)
+
+
+class Rows:
+    """Switch s has the entries `starts[s]:starts[s + 1]`, which lead to those `addresses`."""
+
+    def __init__(self, addresses: np.ndarray, starts: np.ndarray) -> None:
+        self._spans, addresses = [*pairwise(starts.tolist())], addresses.astype("<u4")
+        self._keys = [zlib.crc32(addresses[start:stop].data).to_bytes(KEY_BYTES) for start, stop in self._spans]
+
+    def packed(self, codes: np.ndarray) -> np.ndarray:
+        """A row for each switch."""
+        data = codes.astype(np.uint8).tobytes()
+        return np.array([key + data[a:b] for key, (a, b) in zip(self._keys, self._spans, strict=True)], object)
+
+    def unpacked(self, rows: Sequence[bytes] | np.ndarray) -> np.ndarray:
+        """The codes. A view of an older release has no rows."""
+        parts = (
+            row[KEY_BYTES:] if row.startswith(key) and len(row) == KEY_BYTES + b - a else bytes([NEVER]) * (b - a)
+            for row, key, (a, b) in zip(
+                rows if len(rows) else [b""] * len(self._keys), self._keys, self._spans, strict=True
+            )
+        )
+        return np.frombuffer(b"".join(parts), np.uint8)
