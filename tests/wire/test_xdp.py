@@ -16,11 +16,12 @@ from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet, Slice
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
+from hopsight.wire.bpf import bpf
 from hopsight.wire.merged import Merged
-from hopsight.wire.tap import BLOCK_BYTES, EVERYTHING, Tap
+from hopsight.wire.tap import BLOCK_BYTES, EVERYTHING, Tap, interface_index
 from hopsight.wire.trains import pack, unpack
 from hopsight.wire.uplinks import LINK_CHECK_S, Uplink, UplinkSender
-from hopsight.wire.xdp import opening, port, sender
+from hopsight.wire.xdp import opening, port, program, sender
 from hopsight.wire.xdp.opening import open_port
 from hopsight.wire.xdp.program import mirror_copies, replies_to
 from hopsight.wire.xdp.sender import XdpSender
@@ -105,6 +106,37 @@ def test_copies_that_it_cannot_take_whole_are_left_to_the_tap(isolated):
         assert (sorted(heard(opened)), heard(tap), opened.overflows()) == (sorted(usual), left, 0)
 
     isolated(test, mirror_copies())
+
+
+def test_without_a_copy_so_are_those_that_would_not_fit_one_chunk(isolated, monkeypatch):
+    """No veth is zero-copy, so the port is only told that it is."""
+
+    def test(opened) -> None:
+        fits, too_long = (bytes(gre(0x88BE, size - 24)) for size in (1394, 1395))
+        tap = tap_on("to-west")
+        arrive("west", [fits, too_long])
+        assert (heard(opened), heard(tap)) == ([fits], [too_long])
+
+    monkeypatch.setattr(port, "is_zero_copy", lambda line: True, raising=False)
+    isolated(test, mirror_copies())
+
+
+def test_no_reply_vanishes_at_a_member_of_a_bond(isolated, monkeypatch):
+    """A bond puts its program on its members. Here each interface's is put on the other."""
+
+    def on_the_other(command: int, layout: str, *fields: object) -> int:
+        if command == program.LINK_CREATE:
+            [other] = {interface_index(f"to-{side}") for side in SIDES} - {fields[1]}
+            fields = (fields[0], other, *fields[2:])
+        return bpf(command, layout, *fields)
+
+    def test(opened) -> None:
+        source, replies = Merged(opened, tap_on("to-west")), [reset(to_port=20000 + n) for n in range(20)]
+        arrive("west", replies)
+        assert sorted(heard(source)) == sorted(replies)
+
+    monkeypatch.setattr(program, "bpf", on_the_other)
+    isolated(test)
 
 
 def test_what_arrives_while_the_reader_is_paused_is_kept_or_counted_and_it_then_goes_on(isolated):

@@ -82,6 +82,10 @@ def queues_of(interface: str) -> int:
     return max(1, int(channels[5] + channels[8]))  # those that only receive, and those that also send
 
 
+def is_zero_copy(line: socket.socket) -> bool:
+    return bool(line.getsockopt(SOL_XDP, OPTIONS) & ZERO_COPY)
+
+
 class XdpPort:
     """It is zero-copy if the drivers can be. `data` starts with `send_bytes` for any senders.
     Raises OSError, and leaves nothing behind, where AF_XDP cannot be had."""
@@ -102,9 +106,9 @@ class XdpPort:
                 self._open_queue(number, send_bytes + CHUNK_BYTES * (number * each + np.arange(each)), opened)
             for name in interfaces:
                 own = [line for line, (on, _) in zip(self._sockets, self.queues, strict=True) if on == name]
-                opened.callback(os.close, attach(interface_index(name), wanted, own))
+                opened.callback(os.close, attach(interface_index(name), wanted, own, is_zero_copy(own[0])))
             self._opened = opened.pop_all()
-        self.is_zero_copy = bool(self._sockets[0].getsockopt(SOL_XDP, OPTIONS) & ZERO_COPY)
+        self.is_zero_copy = is_zero_copy(self._sockets[0])
         self._trains, self._lent = np.zeros(at_once, TRAIN), np.zeros(len(self.queues), np.int64)
         self._timespec, self._unread = np.zeros(2, np.int64), np.zeros(1, np.int64)
 

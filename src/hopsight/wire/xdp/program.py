@@ -21,6 +21,7 @@ IF_PAST, IF_OVER, IF_IS, IF_NOT, GO, CALL, EXIT = 0x2D, 0x26, 0x16, 0x56, 0x05, 
 CLOCK, REDIRECT, XDP_PASS, XDP_REDIRECT = 5, 51, 2, 4
 RESULT, VALUE, CONTEXT, FRAME = 0, 2, 6, 7  # registers
 LONGEST_PACKET = CHUNK_BYTES - 256 - ETHERNET_BYTES  # the kernel keeps so much of each chunk
+LONGEST_WITHOUT_COPY = 1408 - ETHERNET_BYTES  # newer kernels then keep 320 bytes more, and round down to 128
 STAMP_BITS = 10  # a frame's first word becomes the time of its arrival, in units of so many bits of nanoseconds
 IP, AFTER_IP = ETHERNET_BYTES, ETHERNET_BYTES + IP_BYTES
 
@@ -49,12 +50,14 @@ def mirror_copies() -> list[Step]:
     return [*_test(LOAD_8, IP + 9, IF_NOT, GRE), *(step for test in kinds for step in test), (GO, 0, 0, "leave", 0)]
 
 
-def _assemble(wanted: list[Step], sockets: int) -> bytes:
+def _assemble(wanted: list[Step], sockets: int, interface_index: int, longest: int) -> bytes:
     steps: list[Step] = [
         (COPY, CONTEXT, 1, 0, 0), (LOAD_32, FRAME, CONTEXT, 0, 0), (LOAD_32, 3, CONTEXT, 4, 0),  # its start and end
         (COPY, VALUE, FRAME, 0, 0), (ADD, VALUE, 0, 0, AFTER_IP + 4), (IF_PAST, VALUE, 3, "leave", 0),
         *_test(LOAD_16, IP - 2, IF_NOT, IPV4), *_test(LOAD_8, IP, IF_NOT, 0x45),
-        *_test(LOAD_16, IP + 2, IF_OVER, LONGEST_PACKET),
+        *_test(LOAD_16, IP + 2, IF_OVER, longest),
+        # A bond hands its program to its members, whose frames the kernel would drop on their way to its socket.
+        (LOAD_32, VALUE, CONTEXT, 12, 0), (IF_NOT, VALUE, 0, "leave", interface_index),
         (LOAD_16, VALUE, FRAME, IP + 6, 0), (AND, VALUE, 0, 0, socket.htons(0x3FFF)),
         (IF_NOT, VALUE, 0, "leave", 0),  # a fragment
         *wanted,
@@ -76,13 +79,13 @@ def _assemble(wanted: list[Step], sockets: int) -> bytes:
     )
 
 
-def attach(interface_index: int, wanted: list[Step], queues: list[socket.socket]) -> int:
+def attach(interface_index: int, wanted: list[Step], queues: list[socket.socket], is_zero_copy: bool) -> int:
     """Returns a file. The program is taken off when that is closed, however this process ends."""
     with ExitStack() as files:
         files.callback(os.close, sockets := bpf(MAP_CREATE, "IIII", SOCKET_MAP, 4, 4, len(queues)))
         for number, queue in enumerate(queues):
             bpf(MAP_UPDATE, "IQQQ", sockets, struct.pack("I", number), struct.pack("I", queue.fileno()), 0)
-        code = _assemble(wanted, sockets)
+        code = _assemble(wanted, sockets, interface_index, LONGEST_WITHOUT_COPY if is_zero_copy else LONGEST_PACKET)
         program = bpf(PROG_LOAD, "IIQQIIQII", XDP_PROGRAM, len(code) // 8, code, b"", 0, 0, 0, 0, HAS_FRAGS)
         files.callback(os.close, program)
         return bpf(LINK_CREATE, "IIII", program, interface_index, XDP_HOOK, 0)
