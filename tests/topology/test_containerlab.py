@@ -87,3 +87,34 @@ def test_empty_sections_and_numbers_for_names_are_read_and_a_link_to_the_outside
     lab.write_text(yaml.safe_dump(given))
     described, notes = import_containerlab(lab, [])
     assert "7" in described.hosts and "left out: the link at rack-a:eth8: it leaves the lab" in notes
+
+
+@pytest.mark.parametrize("kind", ["${UNSET_KIND:=linux}", "${SET_KIND:-ceos}", "$SET_KIND", "${UNSET_KIND-$SET_KIND}"])
+def test_a_kind_that_is_a_variable_has_its_value(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str) -> None:
+    monkeypatch.setenv("SET_KIND", "linux")
+    plain = import_containerlab(changed(tmp_path, {"mail": {"kind": "linux"}}, "rack-a:eth4 mail:eth1"), [])
+    assert import_containerlab(changed(tmp_path, {"mail": {"kind": kind}}, "rack-a:eth4 mail:eth1"), []) == plain
+
+
+def test_an_unknown_kind_is_judged_by_its_links_and_told(tmp_path: Path) -> None:
+    lab = changed(tmp_path, {"mail": {"kind": "novel"}, "spine-a": {"kind": "novel"}}, "rack-a:eth4 mail:eth1")
+    described, notes = import_containerlab(lab, [])
+    assert "mail" in described.hosts and tops(described) == ["spine-a", "spine-b"]
+    assert {"guessed: mail is a host", "guessed: spine-a is a switch"} < {note.partition(".")[0] for note in notes}
+
+
+def test_a_hosts_address_on_its_link_is_kept(tmp_path: Path) -> None:
+    lab = yaml.safe_load((file := changed(tmp_path, {"mail": {"kind": "linux"}})).read_text())
+    ends = [{"node": "rack-a", "interface": "eth5"}, {"node": "mail", "interface": "eth2", "ipv4": "10.2.0.1/24"}]
+    brief = {"endpoints": ["rack-a:eth4", "mail:eth1"], "ipv4": ["172.16.2.1/24", "172.16.2.30/24"]}
+    lab["topology"]["links"] += [brief, {"endpoints": ends}]
+    file.write_text(yaml.safe_dump(lab))
+    described, notes = import_containerlab(file, [])
+    assert described.hosts["mail"] == ["172.16.2.30", "10.2.0.1"]
+    assert any(note.startswith("left out: 172.16.2.1") for note in notes)
+
+
+def test_dells_sonic_is_sonic(tmp_path: Path) -> None:
+    described, _ = import_containerlab(changed(tmp_path, {"spine-a": {"kind": "dell_sonic"}}), [])
+    [spine] = (switch for switch in described.switches if switch.name == "spine-a")
+    assert (spine.mirror.erspan, spine.interfaces) == (1, ["Ethernet0", "Ethernet1", "Ethernet2"])

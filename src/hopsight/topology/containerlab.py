@@ -1,30 +1,45 @@
 """A containerlab file as a topology. It gives only the wiring, so addresses and mirrors are ours to propose."""
 
+import os
 import re
 from collections import defaultdict
 from collections.abc import Collection
-from ipaddress import IPv4Address
+from ipaddress import IPv4Address, IPv4Interface
 from itertools import count
 from pathlib import Path
+from typing import Annotated, Literal
 
-from pydantic import BaseModel, Field, model_validator
+from pydantic import AfterValidator, BaseModel, Field, model_validator
 
 from hopsight.base.inputs import BadInput, read_model
+from hopsight.topology import containerlab_kinds as kinds
 from hopsight.topology.load import build_fabric
-from hopsight.topology.port_names import eos_name, sonic_name
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 
 FIRST_PROBER, FIRST_SWITCH, FIRST_NIC = map(IPv4Address, ("10.0.0.1", "10.1.0.1", "10.2.0.1"))
 ADDED_PROBER = "prober-0"
-# Kinds that say nothing of what runs in the node. It is a host unless it looks like a router.
-GENERAL_KINDS = {"linux", "ext-container", "k8s-kind", "host", "generic_vm", "freebsd", "openbsd"}
-TESTER_KINDS = {"keysight_ixia-c-one", "spirent_stc"}
-BRIDGE_KINDS = {"bridge", "ovs-bridge"}
 ROUTER_IMAGE = re.compile(r"\b(frr|frrouting|quagga|bird|cumulus|vyos|sonic)\b", re.IGNORECASE)
-PORT_NAMES = dict.fromkeys(("sonic-vs", "sonic-vm"), sonic_name)
-PORT_NAMES |= dict.fromkeys(("ceos", "arista_ceos", "vr-veos", "vr-arista_veos", "arista_veos"), eos_name)
+VARIABLE = re.compile(r"\$(\w+)|\$\{(\w+)(?:(:?)([-=+])([^}]*))?\}")
 
 Ports = dict[str, list[tuple[str, str]]]  # for each node, the node on each port and that port's own name
+
+
+def _with_values(text: str) -> str:
+    """containerlab puts in the environment's variables, in the shell's notation."""
+
+    def value(found: re.Match[str]) -> str:
+        plain, braced, colon, operator, other = found.groups()
+        given = os.environ.get(plain or braced)
+        is_set = bool(given) if colon else given is not None
+        if operator == "+":
+            return _with_values(other) * is_set
+        return _with_values(other) if operator and not is_set else given or found[0]
+
+    return VARIABLE.sub(value, text)
+
+
+_Text = Annotated[str, AfterValidator(_with_values)]
+_Address = IPv4Interface | Literal[""] | None
 
 
 class _Section(BaseModel, coerce_numbers_to_str=True):
@@ -36,19 +51,36 @@ class _Section(BaseModel, coerce_numbers_to_str=True):
 
 
 class _Node(_Section):
-    kind: str | None = None
-    group: str | None = None
-    image: str | None = None
+    kind: _Text | None = None
+    group: _Text | None = None
+    image: _Text | None = None
 
 
 class _Endpoint(_Section):
     node: str
     interface: str = ""
+    ipv4: _Address = None
 
 
 class _Link(_Section):
     endpoints: list[str | _Endpoint] = []
     endpoint: _Endpoint | None = None  # instead, for a link to the outside
+    ipv4: list[_Address] = []
+
+    @property
+    def addresses(self) -> dict[tuple[str, str], str]:
+        """By node and interface, for the ends that have one."""
+        listed = dict(zip(self.ends, self.ipv4, strict=False))
+        listed |= {
+            (end.node, end.interface): end.ipv4 for end in self.endpoints if not isinstance(end, str) and end.ipv4
+        }
+        return {end: str(address.ip) for end, address in listed.items() if address}
+
+    @property
+    def ends(self) -> list[tuple[str, str]]:
+        return [
+            end.partition(":")[::2] if isinstance(end, str) else (end.node, end.interface) for end in self.endpoints
+        ]
 
 
 class _Wiring(_Section):
@@ -102,12 +134,23 @@ def import_containerlab(
         )
         for name in tops:
             ports[name].append((ADDED_PROBER, _free_port([interface for _, interface in ports[name]])))
-    cabled = {host: sum(peer in names for peer, _ in ports[host]) for host in servers}
+    cabled = {host: [port for peer, port in ports[host] if peer in names] for host in servers}
     notes += [f"left out: {host}: it links to no switch" for host in servers if not cabled[host]]
-    nics = (str(FIRST_NIC + number) for number in count())
+    given = {end: address for link in wiring.links for end, address in link.addresses.items()}
+    taken = {*given.values()}
+    nics = (address for number in count() if (address := str(FIRST_NIC + number)) not in taken)
+    notes += [
+        f"left out: {given[end]}, at {':'.join(end)}: only hosts' are read" for end in given if end[0] not in servers
+    ]
+    if dells := [name for name in names if wiring.kind_of(name) == "dell_sonic"]:
+        notes.append(f"guessed: eth2 is Ethernet1 at {', '.join(dells)}, as with Dell's default HwSKU")
     described = TopologyFile.model_construct(
         switches=[_switch(name, wiring.kind_of(name), FIRST_SWITCH + n, ports[name]) for n, name in enumerate(names)],
-        hosts={host: [next(nics) for _ in range(cables)] for host, cables in cabled.items() if cables},
+        hosts={
+            host: [given.get((host, port)) or next(nics) for port in cables]
+            for host, cables in cabled.items()
+            if cables
+        },
         probers={name: str(FIRST_PROBER + number) for number, name in enumerate(probers or [ADDED_PROBER])},
     )
     try:
@@ -119,7 +162,7 @@ def import_containerlab(
 
 def _switch(name: str, kind: str, address: IPv4Address, ports: list[tuple[str, str]]) -> Switch:
     """SONiC and EOS have their own names for a container's interfaces, and mostly do not number their copies."""
-    own_name = PORT_NAMES.get(kind)
+    own_name = kinds.PORT_NAMES.get(kind)
     return Switch(
         name=name,
         address=str(address),
@@ -132,11 +175,9 @@ def _switch(name: str, kind: str, address: IPv4Address, ports: list[tuple[str, s
 
 def _ports(wiring: _Wiring, told: set[str], notes: list[str]) -> Ports:
     ports: Ports = defaultdict(list)
-    bridges = {name for name in wiring.nodes if wiring.kind_of(name) in BRIDGE_KINDS} - told
+    bridges = {name for name in wiring.nodes if wiring.kind_of(name) in kinds.BRIDGES} - told
     for link in wiring.links:
-        ends = [
-            end.partition(":")[::2] if isinstance(end, str) else (end.node, end.interface) for end in link.endpoints
-        ]
+        ends = link.ends
         if link.endpoint:
             notes.append(f"left out: the link at {link.endpoint.node}:{link.endpoint.interface}: it leaves the lab")
         elif strangers := [node for node, _ in ends if node not in wiring.nodes]:
@@ -154,15 +195,18 @@ def _ports(wiring: _Wiring, told: set[str], notes: list[str]) -> Ports:
 def _hosts(wiring: _Wiring, ports: Ports, others: set[str], given: set[str], notes: list[str]) -> list[str]:
     """A node of a general kind is a router if its image is one's. Where no image is, it is taken for a router if it
     has several links, and one of them to another such node."""
-    general = {name for name in ports if wiring.kind_of(name) in GENERAL_KINDS}
+    unknown = {name for name in ports if not kinds.is_known(wiring.kind_of(name))}
+    general = unknown | {name for name in ports if wiring.kind_of(name) in kinds.GENERAL}
     routers = {name for name in general if ROUTER_IMAGE.search(wiring.image_of(name))}
-    hosts = given | {name for name in ports if wiring.kind_of(name) in TESTER_KINDS} - others
+    hosts = given | {name for name in ports if wiring.kind_of(name) in kinds.TESTERS} - others
     for name in (name for name in ports if name in general - others - given):
         peers = {peer for peer, _ in ports[name]}
-        is_router = name in routers if routers else not peers.isdisjoint(general - others)
+        is_router = name in unknown or (
+            name in routers if routers else not peers.isdisjoint(general - unknown - others)
+        )
         if len(peers) == 1 or not is_router:
             hosts.add(name)
-        if len(peers) > 1 or name in routers:
+        if len(peers) > 1 or name in routers | unknown:
             taken, other = ("host", "switch") if name in hosts else ("switch", "host")
             notes.append(f"guessed: {name} is a {taken}. If not, give --{other} {name}")
     return [name for name in ports if name in hosts]

@@ -5,9 +5,9 @@ import re
 SONIC_LANES = 4  # for each port of the virtual switch
 
 
-def sonic_name(interface: str) -> str:
+def sonic_name(interface: str, lanes: int = SONIC_LANES) -> str:
     found = re.fullmatch(r"eth([1-9]\d*)", interface)
-    return f"Ethernet{SONIC_LANES * (int(found[1]) - 1)}" if found else interface
+    return f"Ethernet{lanes * (int(found[1]) - 1)}" if found else interface
 
 
 def eos_name(interface: str) -> str:
