@@ -36,7 +36,9 @@ class OpenAlerts(AlertPage):
 
 
 class Signature(Strict):
-    by: str = Field(min_length=1, max_length=100, description="with a token, its holder is recorded instead")
+    by: str = Field(
+        pattern=r"\S", min_length=1, max_length=100, description="with a token, its holder is recorded instead"
+    )
     note: str = Field("", max_length=2000)
 
 

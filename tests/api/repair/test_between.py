@@ -156,6 +156,16 @@ def test_a_past_fault_shows_only_in_the_spans_that_it_touched(scene):
     assert [point.unhealthy for point in report.coverage] == [0] * 40 + [1] * 40 + [0] * 40 and len(report.events) == 1
 
 
+def test_the_timeline_finds_in_any_case_a_note_from_before_an_alert_grew(scene):
+    recorder, span = Recorder(Store()), (ZERO, ZERO + 60)
+    scene.alert("leaf-0-0", at=ZERO)
+    scene.alert("leaf-0-0", "acknowledged", at=ZERO + 1, by="ada", note="Émetteur changé")
+    scene.alert("leaf-0-0", "updated", at=ZERO + 2, grew="loss", page=2)
+    watch(recorder, scene, 3, 60)
+    stretches = recorder.stretches(scene.wiring, *span, ZERO + 60, timeline.widest_for(*span, ZERO + 60))
+    assert timeline.timeline(scene.wiring, stretches, np.ones(len(scene.fabric), bool), "émetteur CHANGÉ", *span).events
+
+
 def test_time_that_no_node_saw_is_unknown_until_another_nodes_record_fills_it(scene):
     paused, other = Recorder(store := Store()), Recorder(store)
     watch(paused, scene, 0, 100)

@@ -58,8 +58,12 @@ def _matching(packed: Packed, names: np.ndarray | None, text: str, since: float,
     rows, places = np.flatnonzero((packed.table["began"] <= until) & (since <= packed.table["ended"])), packed.places
     if names is not None:
         rows = np.intersect1d(rows, places["row"][np.isin(places["switch"], names) | np.isin(places["far_end"], names)])
-    wanted = text.encode(errors="replace").lower()
-    return np.array([row for row in rows.tolist() if wanted in packed.rows[row].lower()], int) if text else rows
+    wanted = text.casefold()
+    return (
+        np.array([row for row in rows.tolist() if wanted in packed.rows[row].decode(errors="replace").casefold()], int)
+        if text
+        else rows
+    )
 
 
 def _latest(candidates: list[tuple[Packed, np.ndarray]]) -> tuple[list[Event], int]:

@@ -55,6 +55,11 @@ class AlertLine(BaseModel):
     pod: str = ""
     tier: str = ""
     scope: str = ""
+    raised_seq: int = Field(description="of the event that last paged")
+    ends: list[str] = Field(description="every switch, host and prober that it names")
+    pods: list[str] = Field(description="of those switches")
+    tiers: list[str] = Field(description="likewise")
+    names_a_host: bool
     by: str | None
     note: str | None
 

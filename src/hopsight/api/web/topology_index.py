@@ -44,6 +44,9 @@ class TopologyIndex:
         start, stop = np.searchsorted(self.fabric.nic_switch, [switch, switch + 1]).tolist()
         return list(dict.fromkeys(self.fabric.nic_host[start:stop]))
 
+    def has_host(self, name: str) -> bool:
+        return name in self._hosts
+
     def nics_of(self, host: str) -> list[Nic]:
         fabric = self.fabric
         return [

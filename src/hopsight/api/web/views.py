@@ -106,7 +106,7 @@ class Views:
         return SwitchView(
             **self.picture.switch(number).model_dump(),
             address=dotted(fabric.address[number]),
-            alerts=[self._line(alert) for alert in self.alerts.alerts_of(name)],
+            alerts=[self._line(alert) for alert in self._alerts_naming(number)],
             lacking=self.alerts.lacking,
             notices=self.picture.notices_on(name),
             suspect=self.picture.suspect(name),
@@ -115,6 +115,14 @@ class Views:
             below=[fabric.names[switch] for switch in fabric.below[number]],
             hosts=self.topology_index.hosts_on(number),
         )
+
+    def _alerts_naming(self, number: int) -> list[Alert]:
+        """A link's alert is filed under one end, and a group's under one switch. Each is the others' too."""
+        fabric, last = self.topology_index.fabric, self.alerts.last
+        name, near = fabric.names[number], {fabric.names[n] for n in (*fabric.above[number], *fabric.below[number])}
+        others = (last[switch] for switch in sorted(near.union(self.alerts.open) - {name}) if switch in last)
+        found = [*self.alerts.alerts_of(name), *(alert for alert in others if name in _ends(alert.claim))]
+        return sorted(found, key=lambda alert: alert.state == "resolved")
 
     def host(self, host: str) -> HostView | None:
         if not (nics := self.topology_index.nics_of(host)):
@@ -154,7 +162,8 @@ class Views:
     def _line(self, alert: Alert) -> AlertLine:
         fired, claim, taken = alert.fired, alert.claim, alert.acknowledgement
         fabric = self.topology_index.fabric
-        number = fabric.number.get(fired.switch)
+        number, ends = fabric.number.get(fired.switch), _ends(claim)
+        switches = [fabric.number[end] for end in ends if end in fabric.number]
         return AlertLine(
             switch=fired.switch,
             seq=fired.seq,
@@ -172,6 +181,11 @@ class Views:
             pod="" if number is None else fabric.pods[number],
             tier="" if number is None else fabric.tiers[number],
             scope=scope_of(claim, fabric),
+            raised_seq=alert.raised.seq,
+            ends=ends,
+            pods=sorted({fabric.pods[switch] for switch in switches}),
+            tiers=sorted({fabric.tiers[switch] for switch in switches}),
+            names_a_host=any(map(self.topology_index.has_host, ends)),
             by=taken.by if taken else None,
             note=taken.note if taken else None,
         )
@@ -186,6 +200,10 @@ class Views:
         lower_end = max(fabric.number[claim.switch], fabric.number.get(claim.peer or "", 0))
         bound = "" if lower_end >= fabric.first_tor else "up to "
         return bound + describe_servers(self.topology_index.servers_under(lower_end))
+
+
+def _ends(claim: AlertEvent) -> list[str]:
+    return [*dict.fromkeys([claim.switch, *claim.suspects, *(part.peer for part in claim.all_parts if part.peer)])]
 
 
 def _happening(event: AlertEvent) -> Happening:

@@ -1,11 +1,11 @@
 // Taking an alert in hand. The engineer's name is typed once, and remembered.
 
-import { explain, request } from "./api.js";
+import { explain, read } from "./api.js";
 import { fill, h } from "./dom.js";
 
 export function nameField() {
   const input = h("input", {
-    id: "by", required: true, maxlength: 100, size: 14, autocomplete: "name",
+    id: "by", required: true, pattern: ".*\\S.*", maxlength: 100, size: 14, autocomplete: "name",
     value: localStorage.getItem("by"), oninput: () => localStorage.setItem("by", input.value),
   });
   return h("label.by", "Your name", input);
@@ -16,7 +16,7 @@ export function acknowledger(name) {
   let seq, at; // of the last event drawn, so that nobody takes a newer or graver alert unseen
   const note = h("input", { placeholder: "Note (optional)", "aria-label": `Note on ${name}`, maxlength: 2000 });
   const [button, problem, taken] = [h("button", "Acknowledge"), h("span.problem", { role: "status" }), h("p.taken")];
-  const form = h("form.acknowledge", { onsubmit: send }, note, button, problem);
+  const form = h("form.acknowledge", { onsubmit: send }, note, button);
 
   async function send(event) {
     event.preventDefault();
@@ -26,7 +26,8 @@ export function acknowledger(name) {
     fill(problem);
     try {
       const body = { by: by.value, note: note.value, seq, at };
-      await request(`alerts/${encodeURIComponent(name)}/ack`, { method: "POST", body });
+      const first = await read(`alerts/${encodeURIComponent(name)}/ack`, { method: "POST", body });
+      if (body.note && first.note !== body.note) fill(problem, `${first.by} was first, so your note was not saved: ${body.note}`);
       note.value = "";
     } catch (error) {
       fill(problem, `Not confirmed: ${explain(error)}.`);
@@ -40,5 +41,5 @@ export function acknowledger(name) {
     fill(taken, line.by && ["Acknowledged by ", h("strong", line.by), line.note && `: ${line.note}`]);
   }
 
-  return { element: h("div", form, taken), draw };
+  return { element: h("div", form, taken, problem), draw };
 }

@@ -13,7 +13,8 @@ const HEADS = ["State", "Severity", "Fault", "Pod", "In whose hands"];
 export function chosenAlerts(lines) {
   const { text: words = "", ...wanted } = asked();
   const rank = (line) => Object.keys(STATES).indexOf(stateOf(line));
-  const fits = (line) => ["state", "severity", "pod", "tier", "scope"].every((name) => !wanted[name] || wanted[name] === { ...line, state: stateOf(line) }[name]);
+  const valuesOf = (line) => ({ state: [stateOf(line)], severity: [line.severity], pod: line.pods, tier: line.tiers, scope: [line.scope] });
+  const fits = (line) => Object.entries(valuesOf(line)).every(([name, values]) => !wanted[name] || values.includes(wanted[name]));
   const hasWords = (line) => [line.fault, line.by, line.note].join(" ").toLowerCase().includes(words.toLowerCase());
   return lines.filter((line) => fits(line) && hasWords(line)).sort((a, b) => rank(a) - rank(b));
 }
@@ -31,7 +32,7 @@ export function alertFilters(layout) {
   return form;
 }
 
-const cells = (line) => [stateTag(line), severityTag(line), [alertLink(line), alertNotes(line)], line.pod && link("pod", line.pod)];
+const cells = (line) => [stateTag(line), severityTag(line), [alertLink(line), alertNotes(line)], line.pods.filter(Boolean).map((pod) => [link("pod", pod), " "])];
 
 /** Rows are kept from one draw to the next, since someone may be typing a note in one. */
 export function alertTable() {

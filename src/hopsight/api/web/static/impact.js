@@ -26,7 +26,7 @@ const countersCard = ({ data: found }) => (found?.trouble || found?.ports.length
     [link("switch", port.switch), port.interface, port.link ?? "?", perSecond(port.discards), perSecond(port.fcs_errors)])));
 
 /** All three are of the switch's last alert, so an earlier one's page goes without them. */
-export function surroundings(name) {
+export function surroundings(name, seq) {
   const impact = follow(withQuery("impact", { switch: name, limit: MOST_SERVERS }), 5000);
   const ports = follow(withQuery("port-counters", { switch: name }), 10_000);
   const [behind, counters, repair, steps] = [h("div"), h("div"), h("div.stack"), new Map()];
@@ -37,7 +37,7 @@ export function surroundings(name) {
     const parts = isLast ? (impact().data?.parts.slice(0, MOST_PARTS) ?? [...steps.keys()]) : [];
     for (const [part, { element }] of steps) if (!parts.includes(part) && steps.delete(part)) element.remove();
     for (const part of parts) {
-      if (!steps.has(part)) repair.append(steps.set(part, repairSteps([part])).get(part).element);
+      if (!steps.has(part)) repair.append(steps.set(part, repairSteps([part], null, `${name}/${seq}`)).get(part).element);
       steps.get(part).draw(world);
     }
   }

@@ -21,14 +21,16 @@ export const endWorks = (parts) => request(ofParts("maintenance", parts), { meth
 const legTable = ({ legs }) => legs.length > 1 && table(["The worst links", "Class", "Lost", "Bound"], legs.slice(0, MOST_LEGS).map(({ loss, ...leg }) =>
   [h("span.name", leg.name), leg.traffic_class, loss ? `${loss.lost} of ${loss.of.toLocaleString("en")}` : "No probe", loss && percent(loss.high)]));
 
-/** The page must also hold a `nameField`. `details` gives more on a drain's report; without it there is a link. */
-export function repairSteps(parts, details) {
+/** The page must also hold a `nameField`. `details` gives more on a drain's report; without it there is a link.
+ * A verification is shown again only on a page of the same `occasion`. */
+export function repairSteps(parts, details, occasion = "") {
   const [check, works] = [follow(ofParts("drain-check", parts), 5000), followWorks()];
   const [drain, result, problem] = [h("div.stack"), h("div.stack"), h("p.problem", { role: "status" })];
-  const hours = h("input", { type: "number", min: 0.1, max: 168, step: "any", value: 4 });
-  const remembered = `verification ${parts}`; // so that it outlasts a look at another page
+  const hours = h("input", { type: "number", required: true, min: 0.1, max: 168, step: "any", value: 4 });
+  const remembered = `verification ${occasion} ${parts}`; // so that it outlasts a look at another page
   const followed = (id) => id && follow(`verifications/${id}`, 1000);
-  let verification = followed(sessionStorage.getItem(remembered));
+  let begun = JSON.parse(sessionStorage.getItem(remembered)); // {id, pages}
+  let [verification, pages] = [followed(begun?.id), []]; // the open alerts at these parts, each by its last page
 
   const action = (label, send) => h("button", {
     async onclick({ currentTarget: button }) {
@@ -40,18 +42,22 @@ export function repairSteps(parts, details) {
       button.disabled = false;
     },
   }, label);
-  const start = (force) => (by) => request("maintenance", { method: "POST", body: { parts, by, force, for_s: hours.value * 3600 } });
+  const start = (force) => async (by) => hours.reportValidity() && request("maintenance", { method: "POST", body: { parts, by, force, for_s: hours.value * 3600 } });
   const [reserve, force, end] = [action("Begin maintenance", start(false)), action("Begin it all the same", start(true)), action("End maintenance", () => endWorks(parts))];
   const lasting = h("label.by", "Hours", hours);
   const verify = action("Verify", async (by) => {
     verification = null;
+    const before = pages;
     const { id } = await read("verifications", { method: "POST", body: { part: parts[0], by } });
-    sessionStorage.setItem(remembered, id);
+    sessionStorage.setItem(remembered, JSON.stringify((begun = { id, pages: before })));
     verification = followed(id);
   });
 
   function draw(world) {
     const [{ data: found, problem: why }, { data: tested }] = [check(), verification?.() ?? {}];
+    const isNamed = (end) => parts.some((part) => part === end || part.startsWith(`${end}:`));
+    pages = world.overview.alerts.filter((line) => line.ends.some(isNamed)).map((line) => `${line.switch}/${line.raised_seq}`);
+    const isOutdated = tested?.verdict === "passed" && pages.some((page) => !begun.pages.includes(page));
     const own = (works().data ?? []).filter((work) => found?.parts.includes(partOf(work)));
     const [isWorkedOn, verdict] = [own.length === found?.parts.length, world.stale || !found ? "unknown" : found.verdict];
     fill(drain,
@@ -61,7 +67,7 @@ export function repairSteps(parts, details) {
       found && !world.stale && details?.(found));
     lasting.hidden = isWorkedOn || !found;
     [reserve.hidden, force.hidden, end.hidden] = [lasting.hidden || verdict !== "safe", lasting.hidden || verdict === "safe", !own.length];
-    fill(result, tested
+    fill(result, isOutdated ? quiet("An alert has come since it last passed. Verify it again.") : tested
       ? [verdictLine(tested.verdict, tested.verdict === "running" && `Probing for ${tested.seconds} s. `, tested.answer), legTable(tested),
         quiet(`From ${moment(tested.at)}. Not tested: ${tested.untested.join("; ")}.`)]
       : quiet("Once it is up again, probe it hard before it takes traffic."));

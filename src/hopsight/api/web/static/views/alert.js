@@ -93,7 +93,7 @@ function captureButton(name, seq) {
 
 export function alertView(name, seq) {
   const [title, about, left, ruledOut, probes, history] = ["div.title", "div", "div.stack", "div", "div", "div"].map((tag) => h(tag));
-  const [hand, by, around] = [acknowledger(name), nameField(), surroundings(name)];
+  const [hand, by, around] = [acknowledger(name), nameField(), surroundings(name, seq)];
 
   function draw(world, alert) {
     fill(title, h("p.tags", stateTag(alert.line), severityTag(alert.line)), h("h1", sentence(alert.line)), alertNotes(alert.line));

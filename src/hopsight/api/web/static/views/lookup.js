@@ -34,7 +34,8 @@ const markedSwitch = (world) => (name) => h("span", mark(world.markOf(name)), li
 export const searchView = (text) => plainView("Search", withQuery("console/search", { q: text }), (_, matches) => {
   const exact = matches.filter((match) => match.exact);
   if (exact.length === 1) location.replace(href(exact[0].kind, exact[0].name));
-  if (!matches.length && /[\s,=*?[]/.test(text)) location.replace(hrefWith("between", { hosts: text }));
+  if (!matches.length && /^[^\s,=:]+:[^,=]+$/.test(text)) location.replace(hrefWith("repair", { parts: text }));
+  else if (!matches.length && /[\s,=*?[]/.test(text)) location.replace(hrefWith("between", { hosts: text }));
   return [
     heading("Search", text),
     card("Best matches",

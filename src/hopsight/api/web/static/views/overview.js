@@ -58,10 +58,12 @@ const suspectsCard = ({ overview: { suspects } }) => suspects.length > 0 && card
 
 function hostTrouble(world) {
   const notices = world.overview.notices.filter(isAboutHosts);
+  const alerts = world.overview.alerts.filter((line) => line.names_a_host);
   return h("section.card.hosts",
-    h("div.heading", h("h2", "Servers and their links"), quiet("No switch is shown to be at fault")),
+    h("div.heading", h("h2", "Servers and their links"), !alerts.length && quiet("No switch is shown to be at fault")),
+    alertRows(alerts),
     noticeRows(notices),
-    !notices.length && quiet(world.sighted ? "No server is silent, no rack is overloaded, and no server's link is seen to lose probes." : "Unknown."));
+    !notices.length && !alerts.length && quiet(world.sighted ? "No server is silent, no rack is overloaded, and no server's link is seen to lose probes." : "Unknown."));
 }
 
 export function overviewView() {
@@ -105,7 +107,7 @@ export function podView(pod) {
   const element = h("div.stack");
 
   function draw(world, map) {
-    const lines = world.overview.alerts.filter((line) => line.pod === pod);
+    const lines = world.overview.alerts.filter((line) => line.pods.includes(pod));
     fill(element,
       h("div.title", quiet(h("a", { href: "#/fabric" }, "Site"), " › Pod"), h("h1", pod)),
       lines.length > 0 && card("Open alerts", alertRows(lines)),
