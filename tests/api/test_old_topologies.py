@@ -120,6 +120,16 @@ def test_if_that_was_never_stored_every_reader_is_told(desk, client):
     assert client.probe(probe_id).topology_missing
 
 
+def test_a_damaged_copy_costs_only_its_own_probes_their_hosts(desk):
+    index, damaged = ArchiveIndex(load_config(desk.config_file), desk.ledger.etcd), former(desk, "damaged")
+    probes = lose_a_probe(desk, damaged, "tor-1-1"), lose_a_probe(desk, desk.fabric, "tor-1-2")
+    name, identity = f"topologies/{damaged.fingerprint}", index.prove().value.decode()
+    index.archive.write_file(identity, name, topologies.encode(damaged)[:-9])
+    answer = host_of(desk, f"{probes[0]} OR probe_id = {probes[1]} ORDER BY probe_id")
+    assert [json.loads(row)["host"] for row in answer.stdout.splitlines()] == [None, desk.fabric.nic_host[0]]
+    assert answer.returncode == 3 and topologies.NOT_STORED in answer.stderr
+
+
 def test_a_node_that_starts_later_has_the_whole_curve_of_an_alert(desk):
     def watch(curves: Curves, seconds: range) -> Curves:
         for second in seconds:

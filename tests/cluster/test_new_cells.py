@@ -87,6 +87,28 @@ def test_open_alerts_their_acknowledgements_and_maintenance_outlast_each_change(
         assert len(told()) == len(before) + 1 + len(FAULTS) and not cluster.nodes.crashed()
 
 
+def test_nodes_start_over_for_more_cells_that_the_api_node_took_for_a_small_step(tmp_path: Path) -> None:
+    fields = {"duration": 1, "fabric": FABRIC | {"spines_per_plane": 1}, "cluster": MACHINES | {"analyzers": 1}}
+    cluster = Cluster(Scenario.model_validate(fields), tmp_path)
+    fewer = topology_of(cluster.scenario)
+    gone = {switch.name for switch in fewer.switches if switch.name.startswith(("leaf-2", "tor-2"))}
+    fewer.switches = [switch for switch in fewer.switches if switch.name not in gone]
+    fewer.hosts = {host: nics for host, nics in fewer.hosts.items() if not host.startswith("host-2")}
+    for switch in fewer.switches:
+        switch.ports, switch.chips, switch.interfaces = [peer for peer in switch.ports if peer not in gone], [], []
+    cluster.config.topology.write_text(fewer.model_dump_json())
+    with cluster, closing(Ledger(cluster.config)) as ledger:
+        client, config = cluster.client, yaml.safe_load(cluster.config_path.read_text())
+        cluster.wait_until_ready()
+        cluster.config_path.write_text(yaml.safe_dump(config | {"probing": {"cell_size": 1}}))
+        cluster.nodes.restart("analyzer-0", "prober-0")
+        until(lambda: len(ledger.read_coverage()[0].others) == 4 and client.status().ready, 60)
+        applied = client.apply_topology(topology_of(cluster.scenario).model_dump_json().encode(), True, "ada").applied
+        assert applied.base, "the api node still has the old cell_size"
+        until(lambda: client.topology().fingerprint == applied.fingerprint and client.status().ready, 60)
+        assert len(ledger.read_coverage()[0].others) == 5 and not cluster.nodes.crashed()
+
+
 def test_a_localizer_that_no_file_lists_takes_its_share_once_the_other_machines_reach_it(tmp_path: Path) -> None:
     fields = {"duration": 1, "fabric": FABRIC, "cluster": MACHINES | {"analyzers": 1}, "probing": {"cell_size": 1}}
     with Cluster(Scenario.model_validate(fields), tmp_path) as cluster, ExitStack() as running:

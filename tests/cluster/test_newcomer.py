@@ -11,6 +11,7 @@ from hopsight.base.config import Config
 from hopsight.cluster import node
 from hopsight.cluster.messages import ANALYZER
 from hopsight.cluster.node import Node
+from hopsight.cluster.running_topology import RunningTopology
 from hopsight.ledger.client import Ledger
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.network.clos import topology_of
@@ -51,8 +52,7 @@ def joining(small_scenario, tmp_path, monkeypatch) -> Iterator[Joining]:
             "etcd": [1],
             "apis": {"api": {"http": 1}},
         }
-        for reading in ("read_applied", "applied_topology"):
-            monkeypatch.setattr(Ledger, reading, lambda *_: None)
+        monkeypatch.setattr(RunningTopology, "_read_record", lambda _: None)
         old = Node(Config.model_validate(settings | {"analyzers": {OLD: analyzers[OLD]}}), ANALYZER, OLD)
         stack.callback(old.transport.close)
         new = Node(Config.model_validate(settings | {"analyzers": analyzers}), ANALYZER, NEW)

@@ -13,6 +13,7 @@ import pytest
 import yaml
 
 from hopsight.api.client import ApiUnavailable, Refused
+from hopsight.cluster.changed_file import AGREED_S
 from hopsight.cluster.supervisor import Supervisor
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import TopologyFile
@@ -110,9 +111,9 @@ def test_a_file_with_mistakes_or_one_that_was_cut_short_changes_nothing(cluster:
     assert command(cluster, "apply", file, "--allow-removals").returncode == 0
 
 
-@pytest.mark.parametrize(("node", "watched"), [("prober-0", "own"), ("analyzer-0", "")])
-def test_the_only_prober_or_analyzer_restarts_with_a_file_that_no_other_has(cluster, tmp_path, node: str, watched: str):
-    watched = watched or cluster.client.switch("tor-0-0").tier
+@pytest.mark.parametrize("node", ["prober-0", "analyzer-0"])
+def test_the_only_prober_or_analyzer_restarts_with_a_file_that_no_other_has(cluster, tmp_path, node: str):
+    watched = cluster.client.switch("tor-0-0").tier
     (tmp_path / "own.json").write_text(variant("own").model_dump_json())
     settings = yaml.safe_load(cluster.config_path.read_text()) | {"topology": "own.json"}
     (tmp_path / "own.yaml").write_text(yaml.safe_dump(settings))
@@ -168,4 +169,8 @@ def test_a_file_that_changed_just_before_an_apply_is_superseded_by_it(cluster: C
     cluster.client.apply_topology(variant("first").model_dump_json().encode(), True, "ada")  # the next is quick
     cluster.config.topology.write_text(variant("filed").model_dump_json())
     applied = cluster.client.apply_topology(variant("applied").model_dump_json().encode(), True, "ada").applied
-    assert applied.in_place_of(build_fabric(variant("filed")).fingerprint) == applied.fingerprint
+    assert build_fabric(variant("filed")).fingerprint in applied.supersedes
+    cluster.nodes.start("prober-0")
+    await_watched(cluster, "applied")
+    time.sleep(2 * AGREED_S)
+    assert cluster.client.topology().applied == applied

@@ -2,14 +2,18 @@
 
 import errno
 import json
+import signal
 import subprocess
 import time
 from contextlib import closing
 
 import pytest
 
+from hopsight.api import topology_worker
 from hopsight.base.config import Config, load_config
 from hopsight.base.inputs import BadInput
+from hopsight.cluster import fetcher
+from hopsight.cluster.versions import Version
 from hopsight.ledger.client import Ledger
 from hopsight.topology import reload
 from hopsight.topology.load import build_fabric
@@ -27,13 +31,18 @@ SEALED_WITHIN_S = 9  # its last probes left up to 0.8 s before, and a client nee
 
 
 @pytest.mark.cluster
-def test_a_dead_probers_batches_are_sealed_in_time(tmp_path):
+@pytest.mark.parametrize("by", ["file", "apply"])
+def test_a_dead_probers_batches_are_sealed_in_time(tmp_path, by: str):
+    restarting = CHANGED.model_copy(update={"switches": CHANGED.switches[::-1]}).model_dump_json()
     with Cluster(SCENARIO, tmp_path) as cluster, closing(Ledger(cluster.config)) as ledger:
         cluster.wait_until_ready()
         cluster.nodes.kill("prober-0")
         killed_at = time.monotonic()
         time.sleep(1.5)
-        cluster.config.topology.write_text(CHANGED.model_dump_json())
+        if by == "file":
+            cluster.config.topology.write_text(restarting)
+        else:
+            cluster.client.apply_topology(restarting.encode(), True, "ada")
         while ledger.open_batches():
             assert time.monotonic() < killed_at + SEALED_WITHIN_S
             time.sleep(0.1)
@@ -42,11 +51,32 @@ def test_a_dead_probers_batches_are_sealed_in_time(tmp_path):
             time.sleep(0.1)
 
 
-def test_a_check_that_could_not_be_started_is_tried_again(tmp_path, monkeypatch):
-    answers = [OSError(errno.EAGAIN, "too many processes"), Outline.of(build_fabric(CHANGED)).model_dump_json()]
+def test_a_topology_that_cannot_be_prepared_ends_no_node_and_holds_up_no_other(site, monkeypatch):
+    monkeypatch.setattr(fetcher, "AFTER_ERROR_S", 0.01, raising=False)
+    version, deadline = Version(site, 0), time.monotonic() + 10
+    fetch = fetcher.Fetcher({1: "unsound", 2: "sound"}.get, {"sound": version}.__getitem__)
+    while fetch(1) is None and fetch(2) is not version:
+        assert time.monotonic() < deadline
+    assert fetch(1) is None
 
-    def run(command: list[str], **_: object) -> subprocess.CompletedProcess:
-        if isinstance(answer := answers.pop(0), OSError):
+
+def test_an_api_nodes_check_that_hangs_is_ended_and_the_next_file_is_checked(tmp_path, monkeypatch):
+    worker = topology_worker.TopologyWorker(Cluster(SCENARIO, tmp_path).config_path)
+    with closing(worker):
+        fingerprint = worker.build(text := CHANGED.model_dump_json().encode(), ".json").fingerprint
+        worker._process.send_signal(signal.SIGSTOP)
+        with monkeypatch.context() as patch, pytest.raises(topology_worker.WorkerFailed):
+            patch.setattr(topology_worker, "HUNG_S", 0.5)
+            worker.build(text, ".json")
+        assert worker.build(text, ".json").fingerprint == fingerprint
+
+
+@pytest.mark.parametrize("error", [OSError(errno.EAGAIN, "too many processes"), subprocess.TimeoutExpired("check", 1)])
+def test_a_check_that_could_not_be_started_or_hung_is_tried_again(tmp_path, monkeypatch, error: Exception):
+    answers = [error, Outline.of(build_fabric(CHANGED)).model_dump_json()]
+
+    def run(command: list[str], timeout: float, **_: object) -> subprocess.CompletedProcess:
+        if isinstance(answer := answers.pop(0), Exception):
             raise answer
         return subprocess.CompletedProcess(command, 0, answer)
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from hopsight.base.config import Config
+from hopsight.cluster.changed_file import lacking
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.cluster.transport import Transport
 from hopsight_lab.cluster.ports import Ports
@@ -67,7 +68,9 @@ def test_a_prober_with_a_new_file_waits_for_the_other_probers_and_half_of_the_an
             for n in range(3)
             for role, name in ((PROBER, f"p{n}"), (ANALYZER, f"a{n}"), (LOCALIZER, f"a{n}"))
         ]
-        assert nodes[0].lacking(NEW[0]), "an analyzer that it has not heard may come back with the old file"
+        assert lacking(nodes[0].files(), NEW[0], 3) is None, (
+            "an analyzer that it has not heard may come back with the old file"
+        )
         deadline = time.monotonic() + 20
         while any(len(nodes[0].live(role)) < 3 for role in (PROBER, ANALYZER, LOCALIZER)):
             assert time.monotonic() < deadline
@@ -75,22 +78,4 @@ def test_a_prober_with_a_new_file_waits_for_the_other_probers_and_half_of_the_an
                 node.filed = (NEW if node.name in have_it else OLD)[0]
                 node.collect()
             time.sleep(0.02)
-        assert {label.partition("/")[2] for label in nodes[0].lacking(NEW[0])} == set(awaited.split())
-
-
-@pytest.mark.parametrize(
-    ("probers", "is_followed"), [("p0 p1 p2", True), ("p0", False), ("p0 p1", True)], ids=["three", "a stray", "half"]
-)
-def test_an_analyzer_with_no_prober_follows_those_on_another_topology(tmp_path, probers: str, is_followed: bool):
-    with ExitStack() as stack:
-        config = machines_in(tmp_path, stack, 4)
-        analyzer = stack.enter_context(closing(Transport(config, ANALYZER, "a0", *OLD)))
-        others = [stack.enter_context(closing(Transport(config, PROBER, name, *NEW))) for name in probers.split()]
-        for _ in range(75):
-            for node in (analyzer, *others):
-                node.fabric = (OLD if node is analyzer else NEW)[0]
-                node.collect()
-            time.sleep(0.02)
-        assert analyzer.counters["letters_from_another_topology"]
-        assert not analyzer.probers_elsewhere(dated_after=NEW[1]), "their file is no newer"
-        assert analyzer.probers_elsewhere(dated_after=OLD[1]) == NEW[0] * is_followed
+        assert {label.partition("/")[2] for label in lacking(nodes[0].files(), NEW[0], 3)} == set(awaited.split())

@@ -1,4 +1,4 @@
-"""What commits 89bdff4 and 5743450 stored opens whole. Each sample is from a real run: see samples/make_sample.py."""
+"""What earlier releases stored opens whole. Each sample is from a real run: see samples/make_sample.py."""
 
 import json
 import shutil
@@ -127,7 +127,7 @@ def totals_as_said(pages: list[dict]) -> Counter:
     return Counter({key: total % 2**64 for key, total in found.items()})
 
 
-@pytest.fixture(scope="module", params=["89bdff4", "5743450"])
+@pytest.fixture(scope="module", params=["89bdff4", "5743450", "37749f4b"])
 def site(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Upgraded]:
     with ExitStack() as stack:
         yield Upgraded(request.param, tmp_path_factory.mktemp(request.param), stack)
@@ -151,8 +151,26 @@ def test_each_alert_has_its_page_in_the_console(site: Upgraded) -> None:
 
 
 def test_maintenance_is_still_in_force(site: Upgraded) -> None:
-    (work,) = site.said["maintenance"]
-    assert as_far_as([work], site.rows("maintenance", "list")) == [work]
+    (work,), (listed, *links) = site.said["maintenance"], site.rows("maintenance", "list")
+    assert as_far_as(work, listed) == work
+    link = work | {"switch": "spine-1-1", "peer": "leaf-1-1", "since": work["at"]}
+    assert [as_far_as(link, each) for each in links] == [link] * (site.release == "37749f4b")
+
+
+def test_what_operators_set_and_verified_reads_as_it_did(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        site = Upgraded("37749f4b", tmp_path, stack)
+        said, probing, applied = site.said, site.get("/probing"), site.said["topology"]["applied"]
+        assert said["labels"] and as_far_as(said["labels"], site.get("/labels")) == said["labels"]
+        for part in ("rules", "changes"):
+            old = said["probing"][part]
+            assert len(old) == 2 and as_far_as(old, probing[part]) == old
+        verified = said["verification"]
+        assert as_far_as(verified, site.get(f"/verifications/{verified['id']}")) == verified
+        assert as_far_as(applied, site.get("/topology")["applied"]) == applied
+        until(lambda: site.get("/topology")["fingerprint"] == applied["fingerprint"])
+        events = said["timeline"]["events"]
+        assert events and as_far_as(events, site.get(f"/timeline?{said['span']}")["events"]) == events
 
 
 def test_a_webhook_gets_just_the_events_that_it_had_not_accepted(site: Upgraded) -> None:

@@ -12,6 +12,7 @@ from hopsight.ledger.etcd.calls import Etcd, get
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import load_fabric
 from hopsight.topology.reload import TopologyWatch
+from hopsight.topology.unstored import load_unstored
 
 CACHED = 2
 
@@ -23,6 +24,7 @@ class Fabrics:
         self._file, self._etcd, self._watch, self._index = config.topology, etcd, watch, ArchiveIndex(config, etcd)
         self._from_archive = TimedReads(self._read_archived, 0)
         self._stored = functools.lru_cache(CACHED)(self._read_stored)
+        self._unstored = functools.cache(lambda: load_unstored(config.topology))
 
     @property
     def filed(self) -> int:
@@ -54,6 +56,8 @@ class Fabrics:
     def _read_stored(self, fingerprint: int) -> Fabric:
         """Raises KeyError, which is not cached."""
         if found := topologies.from_ledger(self._etcd, fingerprint) or self._from_archive(fingerprint):
+            return found
+        if (found := self._unstored()) and found.fingerprint == fingerprint:
             return found
         raise KeyError(fingerprint)
 

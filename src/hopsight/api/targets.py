@@ -17,6 +17,7 @@ from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.plan.rounds import PROBE, Plan, routing_of
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import load_fabric
+from hopsight.topology.unstored import load_unstored
 
 SQL_TYPE = "STRUCT(prober VARCHAR, host VARCHAR, tor VARCHAR, marked BOOLEAN)"
 _ARROW_TYPE = pa.struct({"prober": pa.string(), "host": pa.string(), "tor": pa.string(), "marked": pa.bool_()})
@@ -60,6 +61,7 @@ class Targets:
         self._names = functools.lru_cache(CACHED_TOPOLOGIES)(self._load)
         self._plan = functools.lru_cache(CACHED_PLANS)(Plan.decode)
         self._filed = functools.cache(lambda: load_fabric(config.topology))
+        self._unstored = functools.cache(lambda: load_unstored(config.topology))
 
     def of(self, plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
         """A loopback probe has no host. Nothing is known of a probe whose topology is missing, or that is beyond its
@@ -81,6 +83,8 @@ class Targets:
         fabric = self._stored(fingerprint) if fingerprint else None
         if not fabric and fingerprint in (0, self._filed().fingerprint):
             fabric = self._filed()
+        if not fabric and (unstored := self._unstored()) and unstored.fingerprint == fingerprint:
+            fabric = unstored
         return _Names(fabric) if fabric else None
 
     def _stored(self, fingerprint: int) -> Fabric | None:

@@ -78,10 +78,10 @@ def _built(node: ApiNode, text: bytes, suffix: str) -> Fabric:
 
 def _apply(node: ApiNode, new: Fabric, signed: Signed, allow_removals: bool, as_of: int) -> TopologyReport:
     filed, running = node.tracker.filed, node.fabric
-    if not allow_removals:
-        _refuse_large_removals(running, new)
     since, replaced = node.ledger.revision_at(as_of), [running.fingerprint, filed]
     before = _last_applied(node) or running
+    if not allow_removals:
+        _refuse_large_removals(before, new)
     after = before.fingerprint * is_small_step(before, new, node.config.probing.cell_size)
     if last := applied.apply(node.ledger.etcd, new, signed, replaced, since, after):
         return _report(node, last)
@@ -89,9 +89,9 @@ def _apply(node: ApiNode, new: Fabric, signed: Signed, allow_removals: bool, as_
 
 
 def _last_applied(node: ApiNode) -> Fabric | None:
-    """If the nodes are to run that, though this one may not yet have seen them do so."""
+    """The nodes are to run that, though this one may not yet have seen them do so."""
     last = node.ledger.read_applied()
-    return node.tracker.fabric_of(last.in_place_of(node.fabric.fingerprint)) if last else None
+    return node.tracker.fabric_of(last.fingerprint) if last else None
 
 
 def _refuse_large_removals(old: Fabric, new: Fabric) -> None:
@@ -113,5 +113,5 @@ def _report(node: ApiNode, last: Applied | None) -> TopologyReport:
         fingerprint=fabric.fingerprint,
         switches=len(fabric) + len(fabric.left_out),
         nics=len(fabric.nic_host),
-        applied=last,
+        applied=last if last and last.number else None,
     )

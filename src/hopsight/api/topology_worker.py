@@ -9,6 +9,8 @@ import pickle
 import select
 import subprocess
 import sys
+import threading
+import time
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -16,6 +18,7 @@ from hopsight.base.inputs import BadInput
 from hopsight.ledger import differences
 from hopsight.topology.builder import Builder
 from hopsight.topology.fabric import Fabric
+from hopsight.topology.reload import HUNG_S
 
 IDLE_S = 3600.0  # chosen: it then gives its memory back, and the next file is checked whole
 NICENESS = 5  # chosen: the api node's pages come first
@@ -34,20 +37,23 @@ class TopologyWorker:
 
     def build(self, text: bytes, suffix: str) -> Fabric:
         """Raises BadInput, in which the file is called `topology`; or WorkerFailed."""
-        was_running = self._process is not None
+        was_running, began = self._process is not None, time.monotonic()
         process = self._process = self._process or subprocess.Popen(
             self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
         assert process.stdin and process.stdout
+        (limit := threading.Timer(HUNG_S, process.kill)).start()
         try:
             pickle.dump((text, suffix), process.stdin)
             process.stdin.flush()
             answer = pickle.load(process.stdout)
         except (OSError, EOFError, pickle.UnpicklingError) as error:
             self.close()
-            if was_running:  # it may only have been idle for too long
+            if was_running and time.monotonic() < began + HUNG_S:  # it may only have been idle for too long
                 return self.build(text, suffix)
             raise WorkerFailed from error
+        finally:
+            limit.cancel()
         if isinstance(answer, BadInput):
             raise answer
         return differences.fabric_from(answer)

@@ -189,7 +189,7 @@ class Tracker:
                 self.curves.save(self._ledger.etcd, alerts.lineage.current.id)
 
     def _next_fabric(self, reading: Reading, now: float) -> Fabric | None:
-        """That of a fresh view; or this node's own file, once the ledger has shown for a while that there is none."""
+        """That of a fresh view; or the applied one, once the ledger has shown for a while that there is none."""
         if not self._fabrics:
             return None
         wanted = 0
@@ -197,7 +197,7 @@ class Tracker:
             wanted, self._viewed_at = view.topology, reading.made_after
         elif now - max(self._viewed_at, self._interrupted_at, self._refused_at) > RECOVERY_S:
             applied, filed = self._ledger.read_applied(), self._fabrics.filed
-            wanted = applied.in_place_of(filed) if applied else filed
+            wanted = applied.fingerprint if applied else filed
         return None if wanted in (0, self.fabric.fingerprint) else self._fabrics.in_use(wanted)
 
     def _read(self, found: Publication, now: float) -> tuple[Fabric, Reading]:

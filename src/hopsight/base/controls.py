@@ -81,19 +81,20 @@ class Controls(BaseModel, frozen=True):
 class Applied(Signed, frozen=True):
     """A topology that was given to the whole cluster."""
 
-    number: int = Field(description="counts them, from 1")
+    number: int = Field(description="counts them, from 1. The topology of the first start is number 0")
     fingerprint: int
-    supersedes: tuple[int, ...] = Field((), description="a machine whose file has one of these fingerprints runs this")
+    supersedes: tuple[int, ...] = Field((), description="the last that it replaced. A late copy of one changes nothing")
     base: int = Field(0, description="the fingerprint from which it descends by changes that need no restart, or 0")
     steps: tuple[int, ...] = Field((), description="the last few that were applied between the two")
-    from_files: bool = Field(
-        False, description="the first prober applied it, since the machines' own files changed to it"
+    from_files: bool = Field(False, description="a node applied it, since the machines' own files changed to it")
+    is_binding: bool = Field(
+        False, description="false if 0.2.0 wrote it, whose nodes may since have left it for a file"
     )
+
+    def is_before(self, number: int, at: float) -> bool:
+        """Whether a restore has gone back to this from that one. One applied since may have a lower number too."""
+        return self.number < number and self.at < at
 
     def base_of(self, fingerprint: int) -> int:
         """Nodes work together, and change while they run, if their topologies have the same."""
         return self.base if self.base and fingerprint in (self.fingerprint, *self.steps) else fingerprint
-
-    def in_place_of(self, filed: int) -> int:
-        """Any other file was changed since, and counts as it does where nothing was ever applied."""
-        return self.fingerprint if filed in self.supersedes else filed

@@ -9,9 +9,10 @@ from typing import Annotated
 
 import typer
 
+from hopsight.base.controls import Applied
 from hopsight.base.inputs import BadInput
 from hopsight.cli.gear import PANEL
-from hopsight.cli.queries import LOCAL_CONFIG, Apis, ConfigFile
+from hopsight.cli.queries import LOCAL_CONFIG, Apis, ConfigFile, connect
 from hopsight.cli.topology import apply_file
 
 app = typer.Typer()
@@ -59,7 +60,7 @@ def import_netbox(
         raise BadInput("--allow-removals: is for one import that a person has looked at, not with --every")
     mirror = Mirror.model_validate({"erspan": erspan, "egress": egress.value})
     selection, told = Selection(site, switch_role, loopback, mirror), set[str]()
-    is_due = apply
+    is_due, last = apply, None
     while True:
         try:
             described, notes = netbox.import_netbox(url, token, selection)
@@ -69,9 +70,10 @@ def import_netbox(
             if replace_topology(out, described, allow_removals):
                 print(f"{out}: now has {len(described.switches)} switches and {len(described.hosts)} hosts", flush=True)
                 is_due = apply
-            if is_due:  # until it has succeeded
+            if is_due or (last and _was_taken_back(last, apis, config_file)):  # until it has succeeded
                 report, is_due = apply_file(out, None, "from NetBox", allow_removals, apis, config_file), False
-                print(f"{out}: applied, as number {report.applied and report.applied.number}", flush=True)
+                last = report.applied
+                print(f"{out}: applied, as number {last and last.number}", flush=True)
         except BadInput as error:
             if not every:
                 raise
@@ -82,3 +84,10 @@ def import_netbox(
         if not every:
             return
         time.sleep(every)
+
+
+def _was_taken_back(applied: Applied, apis: list[str] | None, config_file: Path) -> bool:
+    """By a restore of the ledger. What somebody has applied since stands until NetBox changes."""
+    with connect(apis, config_file) as client:
+        present = client.topology().applied
+    return not present or present.is_before(applied.number, applied.at)

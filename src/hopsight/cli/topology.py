@@ -67,5 +67,4 @@ def _show(report: "TopologyReport") -> None:
         when = f"{display.day_and_time(last.at)}, {last.signature}"
         display.say(f"Last applied: {last.fingerprint}, as number {last.number}, on {when}.")
         if last.fingerprint != report.fingerprint:
-            is_pending = report.fingerprint in last.supersedes
-            display.say("The nodes are changing to it." if is_pending else "The machines' files were changed since.")
+            display.say("The nodes are changing to it. One that cannot logs `keeping the old topology`, and why.")

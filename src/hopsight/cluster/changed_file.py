@@ -1,77 +1,96 @@
-"""The first prober applies a topology file that has changed on the machines, so that nodes take it in as they run.
+"""A node that has seen its topology file change applies it, if the other machines have that file too."""
 
-Any change that they cannot take in is left to restart them, and so is one that comes with a changed configuration.
-"""
-
+import math
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
 
 import structlog
 
 from hopsight.base.config import Config
 from hopsight.base.controls import Applied, Signed
-from hopsight.base.inputs import BadInput
 from hopsight.cluster import topology_cache
-from hopsight.cluster.running_topology import RunningTopology
-from hopsight.ledger import applied
-from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.topology.fabric import Fabric
+from hopsight.cluster.file_history import FileHistory
+from hopsight.cluster.messages import ANALYZER, PROBER
+from hopsight.ledger import applied, topologies
+from hopsight.ledger.client import Ledger
+from hopsight.topology.reload import Contents
 from hopsight.topology.steps import is_small_step
 
-RETRY_S = 1.0  # chosen: longer than a node takes to read what was applied
+AGREED_S = 3.0  # chosen: after its start or a pause, ample time for a node to hear one that has another file
+PROBERS_LEAD_S = 2.0  # chosen: so that a large fleet's other nodes need not all do the same work
+OUTVOTED_S = 3.0  # chosen: two nodes whose files change at one moment have long heard of each other's by then
+LONGEST_STEP_S = 1.0  # chosen: any more between two looks was a pause, in which it heard nobody
 
 log = structlog.get_logger()
 
 
-class Loaded(NamedTuple):
-    fabric: Fabric
-    is_small_step: bool
-
-
 class ChangedFile:
-    """Its work is done on a thread of its own."""
+    def __init__(self, config: Config, ledger: Ledger, role: str, name: str) -> None:
+        self._config, self._ledger, self._name, self._settings = config, ledger, name, _read_settings(config)
+        self._label, self._needed_s = f"{role}/{name}", AGREED_S + PROBERS_LEAD_S * (role != PROBER)
+        self._place = config.state_dir / name / f"{role}-topology-file.json"
+        self._history: FileHistory | None = None
+        with suppress(OSError, ValueError):  # then it has seen no change
+            self._history = FileHistory.model_validate_json(self._place.read_bytes())
+        self._agreed_s = self._outvoted_s = 0.0
+        self._looked_at = math.inf
+        self.filed = 0  # as `FileHistory.agrees_to`
 
-    def __init__(self, config: Config, ledger: Ledger, topology: RunningTopology, name: str) -> None:
-        self._config, self._ledger, self._topology, self._name = config, ledger, topology, name
-        self._settings, self._thread = self._read_settings(), ThreadPoolExecutor(1, "changed-file")
-        self._work: Future[None] | None = None
-        self._loaded: Loaded | None = None
+    def look(self, record: Applied, file: Contents, files: Callable[[], dict[str, int]], now: float) -> None:
+        """Call it often. It may take seconds. `files` is as in `Transport`. Raises LedgerUnavailable or BadInput."""
+        history = self._history.after(record, file) if self._history else FileHistory.begun(record, file)
+        step_s, self._looked_at = min(max(now - self._looked_at, 0), LONGEST_STEP_S), now
+        if history != self._history:
+            self._keep(history)
+            self._agreed_s = self._outvoted_s = step_s = 0.0
+        self.filed = history.agrees_to(record)
+        awaited = self._lacking(files(), file.fingerprint) if history.is_asking else None
+        self._agreed_s = self._agreed_s + step_s if awaited == [] else 0.0
+        self._outvoted_s += step_s * bool(awaited)
+        if self._outvoted_s >= OUTVOTED_S and awaited:
+            log.info("keeping the old topology until more nodes have the new file", waiting_for=awaited)
+            self._keep(history.outvoted())
+        elif self._agreed_s >= self._needed_s:
+            self._apply(record, file.fingerprint)
 
-    def needs_restart(self, running: Fabric, may_apply: bool) -> bool:
-        """Call it often, while the topology has an `unapplied` file. It is False until that has been looked at."""
-        topology, loaded, file = self._topology, self._loaded, self._topology.unapplied
-        if self._work and self._work.done():
-            self._work = self._work.result()
-        if not loaded or loaded.fabric.fingerprint != file:
-            self._work = self._work or self._thread.submit(self._load, file, running)
-            return False
-        if topology.outdated and not loaded.is_small_step:
-            return True
-        if may_apply and not self._work:
-            self._work = self._thread.submit(self._apply, loaded, topology.applied, topology.newest)
-        return False
+    def _lacking(self, others: dict[str, int], filed: int) -> list[str] | None:
+        return lacking(others | {self._label: filed}, filed, len(self._config.analyzers))
 
-    def _read_settings(self) -> bytes | None:
-        with suppress(OSError):
-            return self._config.path.read_bytes()
-        return None
+    def _keep(self, history: FileHistory) -> None:
+        self._history = history
+        try:
+            self._place.unlink(missing_ok=True)  # on a full disk, no history is better than an outdated one
+            self._place.parent.mkdir(parents=True, exist_ok=True)
+            self._place.write_text(history.model_dump_json())
+        except OSError as error:
+            log.warning("a change of the topology file will go unseen if this node is down", reason=str(error))
 
-    def _load(self, fingerprint: int, running: Fabric) -> None:
-        with suppress(BadInput):  # it has changed again
-            if (fabric := topology_cache.load(self._config)).fingerprint == fingerprint:
-                is_small = is_small_step(running, fabric, self._config.probing.cell_size)
-                self._loaded = Loaded(fabric, is_small and self._read_settings() == self._settings)
-                return
-        time.sleep(RETRY_S)
-
-    def _apply(self, loaded: Loaded, known: Applied | None, newest: int) -> None:
-        """Unless somebody has applied another since the one that is `known`."""
+    def _apply(self, record: Applied, fingerprint: int) -> None:
+        """Unless somebody has applied another since. Together with a changed configuration, it restarts the nodes."""
+        config, ledger = self._config, self._ledger
+        new, old = topology_cache.load(config), topologies.from_ledger(ledger.etcd, record.fingerprint)
+        is_small = bool(old and is_small_step(old, new, config.probing.cell_size))
+        after = record.fingerprint * (is_small and _read_settings(config) == self._settings)
         signed = Signed(by=self._name, note="the machines' files were changed since the one before", at=time.time())
-        with suppress(LedgerUnavailable):
-            since, after = self._ledger.revision_at(self._ledger.revision()), newest * loaded.is_small_step
-            if self._ledger.read_applied() == known:
-                log.info("applying the changed topology file", fingerprint=loaded.fabric.fingerprint)
-                applied.apply(self._ledger.etcd, loaded.fabric, signed, [newest], since, after, from_files=True)
-        time.sleep(RETRY_S)
+        since = ledger.revision_at(ledger.revision())
+        if new.fingerprint == fingerprint and ledger.read_applied() == record:
+            log.info("applying the changed topology file", fingerprint=fingerprint)
+            applied.apply(ledger.etcd, new, signed, [], since, after, from_files=True)
+
+
+def lacking(files: dict[str, int], filed: int, all_analyzers: int) -> list[str] | None:
+    """Of the running nodes, those that keep a file from being applied: any prober that lacks it, and the analyzers that
+    do if they are over half. None while under half of all analyzers run, or a node has yet to say what it has."""
+    analyzers = [label for label in files if label.startswith(ANALYZER)]
+    if 2 * len(analyzers) < all_analyzers or not all(files.values()):
+        return None
+    behind = [label for label in analyzers if files[label] != filed]
+    probers = [label for label in files if label.startswith(PROBER) and files[label] != filed]
+    return sorted(probers + behind * (2 * len(behind) > len(analyzers)))
+
+
+def _read_settings(config: Config) -> bytes | None:
+    with suppress(OSError):
+        return config.path.read_bytes()
+    return None

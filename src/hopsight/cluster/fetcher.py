@@ -10,15 +10,15 @@ from hopsight.cluster.versions import Version
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.topology.fabric import Fabric
 
-RETRY_S = 0.5
+RETRY_S, AFTER_ERROR_S = 0.5, 5.0
 UNCLAIMED_S = 60.0  # chosen: a version that nobody has asked for again in so long is no longer needed
 
 log = structlog.get_logger()
 
 
 class Fetcher:
-    def __init__(self, read: Callable[[int], Fabric | None], build: Callable[[Fabric], Version]) -> None:
-        """`read` may raise LedgerUnavailable."""
+    def __init__(self, read: Callable[[int], Fabric | None], build: Callable[[Fabric], Version | None]) -> None:
+        """`read` may raise LedgerUnavailable. `build` gives None for one that this node cannot take in."""
         self._read, self._build, self._thread = read, build, ThreadPoolExecutor(1, "topology-fetcher")
         self._asked: dict[int, tuple[Future[Version | None], float]] = {}
 
@@ -37,11 +37,16 @@ class Fetcher:
         began, why = time.monotonic(), "the ledger does not have it"
         try:
             if fabric := self._read(fingerprint):
-                version = self._build(fabric)
-                log.info("prepared a topology", fingerprint=fingerprint, seconds=round(time.monotonic() - began, 2))
-                return version
+                why = "this node must start over for it"
+                if version := self._build(fabric):
+                    log.info("prepared a topology", fingerprint=fingerprint, seconds=round(time.monotonic() - began, 2))
+                    return version
         except LedgerUnavailable as error:
             why = str(error)
+        except Exception:  # every node would meet it, so it must end none
+            log.exception("keeping the old topology", fingerprint=fingerprint)
+            time.sleep(AFTER_ERROR_S)
+            return None
         log.warning("cannot fetch a topology", fingerprint=fingerprint, reason=why)
         time.sleep(RETRY_S)
         return None

@@ -16,21 +16,20 @@ import structlog
 import zmq
 
 from hopsight.base.config import Config
-from hopsight.cluster.changed_file import ChangedFile
 from hopsight.cluster.fetcher import Fetcher
-from hopsight.cluster.following import Following
 from hopsight.cluster.liveness import LedgerContact
 from hopsight.cluster.messages import PROBER
 from hopsight.cluster.rollout import Rollout
 from hopsight.cluster.running_topology import RunningTopology
 from hopsight.cluster.split import Split
 from hopsight.cluster.transport import Transport
-from hopsight.cluster.versions import Versions
+from hopsight.cluster.versions import Version, Versions
 from hopsight.ledger import epochs
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.reload import start_over
+from hopsight.topology.steps import Division, has_same_frame
 
 log = structlog.get_logger()
 
@@ -90,26 +89,18 @@ class ThreadLedgerClient:
 
 
 class Node:
-    _must_return = False  # from the topology of some probers to its own, which as many now run
-
     def __init__(self, config: Config, role: str, name: str) -> None:
         self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
-        self._config, self._role, self.topology = config, role, RunningTopology(config, self._ledger)
+        self._config, self._role, self.topology = config, role, RunningTopology(config, self._ledger, role, name)
         self._secret = config.secret()
         self.site = site = self._site_of(self.topology.fabric)  # as it was at the start
         self.versions = Versions(site, self.topology.base)
         at_base = self.topology.base ^ site.settings
         self.transport, self.running = Transport(config, role, name, at_base, self.topology.dated), True
-        fetcher = Fetcher(self.topology.read, lambda fabric: self.versions.build(self._site_of(fabric)))
-        self._rollout = Rollout(self.versions, self.transport, role, fetcher)
-        self._changed_file = ChangedFile(config, self._ledger, self.topology, name)
+        self._rollout = Rollout(self.versions, self.transport, role, Fetcher(self.topology.read, self._prepare))
         self.transport.fabric = site.fabric.fingerprint
-        self._following = Following(self.transport.probers_elsewhere, len(config.probers), self.topology.dated)
         self._ledger_clients: list[ThreadLedgerClient] = []
-        self._awaited: list[str] = []  # the nodes that a change of topology waits for
         self._registrar, self._members_at = self.ledger_client(), 0.0
-        # Its calls need no quorum, so they say nothing of whether this node is in touch with the ledger.
-        self._lookout = ThreadLedgerClient(self._ledger, self._wake, LedgerContact())
         self._served, self._split = False, Split(config, self.transport, self._registrar)
         self._poller = zmq.Poller()
         self._poller.register(self.transport.inbox, zmq.POLLIN)
@@ -119,6 +110,14 @@ class Node:
 
     def _site_of(self, fabric: Fabric) -> Site:
         return Site.of(fabric, self._config.promise, self._config.probing, self._secret, self._config.alerting)
+
+    def _prepare(self, fabric: Fabric) -> Version | None:
+        """None if this node must start over for it. Whoever applied it may have judged that by other settings."""
+        site = self._site_of(fabric)
+        if has_same_frame(*(Division.of(each.fabric, each.graph, each.cells) for each in (self.site, site))):
+            return self.versions.build(site)
+        self.topology.too_different.add(fabric.fingerprint)
+        return None
 
     def topologies_in_use(self) -> list[Fabric]:
         """Those that other nodes may have to fetch because of this one. Any thread may ask."""
@@ -131,17 +130,8 @@ class Node:
         return self.transport.is_astray or self.transport.ledger.is_outnumbered
 
     def is_change_due(self) -> bool:
-        """Whether a prober should start over for its new file now. Until then it goes on under the old topology."""
-        if not ((unapplied := self.topology.unapplied) or self.topology.outdated):
-            return False
-        awaited = self.transport.lacking(self.topology.filed)
-        if awaited and awaited != self._awaited:
-            log.info("keeping the old topology until more nodes have the new file", waiting_for=awaited)
-        self._awaited = awaited
-        if not unapplied or self.transport.is_astray:
-            return self.topology.outdated and not awaited
-        may_apply = not awaited and self.transport.live(PROBER)[:1] == [self.transport.name]
-        return self._changed_file.needs_restart(self.versions.current.site.fabric, may_apply) and not awaited
+        """Whether a prober should finish its batches, and start over on another topology."""
+        return self.topology.outdated
 
     def ledger_client(self) -> ThreadLedgerClient:
         self._ledger_clients.append(
@@ -165,6 +155,7 @@ class Node:
         self.transport.counters = counters
         if not self._served:
             gc.freeze()  # or each full collection would walk the topology's millions of objects
+            self.topology.watch(self.transport.files)
         self._served = True
         log.info("started", node=self.transport.label)
         due = 0.0
@@ -178,10 +169,8 @@ class Node:
 
     def _may_leave(self, finished: Callable[[], bool] | None) -> bool:
         """There is no way back to the old topology, so it is not enough that its probers seem gone for a moment."""
-        if self._must_return:
-            return True
         has_finished = finished() if finished else not self.transport.live(PROBER)
-        return has_finished and (self.is_change_due() if self._role == PROBER else not self.transport.awaits(PROBER))
+        return has_finished and (self._role == PROBER or not self.transport.awaits(PROBER))
 
     def _wind_up(self) -> None:
         """Ledger calls are made in order, so the last seals and alerts are written once one more has returned."""
@@ -191,21 +180,12 @@ class Node:
             ledger_client.ask("members", then=answers.append)
         while len(answers) < len(self._ledger_clients) and time.monotonic() < deadline:
             self._wait(deadline, True)
-        self.topology.hand_over()
 
     def _look_at_topology(self, received: list[tuple[str, tuple]]) -> None:
-        self._lookout.deliver()
-        self.topology.poll(self._lookout, time.monotonic())
         if self.topology.began_wrongly:
             start_over(self._config)
         self._rollout.tick(received, self.topology.next_step, time.monotonic())
         self.transport.fabric = self.versions.current.fingerprint
-        if self._role != PROBER:
-            probers, topology = len(self.transport.live(PROBER)), self.topology
-            topology.follow(self._following.to_follow(probers, time.monotonic()))
-            is_away = topology.is_following and not topology.next_step
-            self._must_return = is_away and self._following.should_return(probers, topology.wanted)
-            self.versions.is_settled &= not is_away  # the probers may have come back with an old file
 
     def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:
         until = min(until, time.monotonic() + LONGEST_SLEEP_S)

@@ -57,6 +57,8 @@ class Rollout:
             self._choose(applied, now)
         elif first and first.wanted != self.wanted:
             self.wanted, self._chosen_at = first.wanted, now
+        elif not live and applied:  # the probers may have started over for it, which it learns only by preparing it
+            self.wanted = applied
         is_left_behind = 2 * sum(said.current not in versions.held for said in probers) >= max(len(probers), 1)
         self._hold([*(said.current for said in probers), self.wanted], is_left_behind, now)
         versions.is_settled = len(probers) == len(live) and all(said.current in versions.held for said in probers)

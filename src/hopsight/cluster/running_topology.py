@@ -1,142 +1,166 @@
-"""Which topology a prober, an analyzer or a localizer runs, and which it should change to.
+"""Which topology a prober, an analyzer or a localizer runs: the one that the ledger names, whatever its own file holds.
 
-It wants its own file's, unless one that was applied supersedes that. Where that would leave the fleet blind, an
-analyzer or a localizer follows the probers instead, with their topology from the ledger: see journal/held-topology.md.
-It is `outdated` only if it must start over for that. Smaller changes it takes in while it runs: see rollout.py.
+It is `outdated` if it must start over for that one. Smaller changes it takes in while it runs: see rollout.py.
+journal/held-topology.md has the reasons.
 """
 
-import math
-import os
+import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from typing import NoReturn
 
-from hopsight.base.config import Config
+import structlog
+
+from hopsight.base.config import Config, load_config
 from hopsight.base.controls import Applied
 from hopsight.base.inputs import BadInput
-from hopsight.cluster import topology_cache
-from hopsight.cluster.messages import LedgerClient
+from hopsight.cluster.changed_file import ChangedFile
+from hopsight.cluster.messages import PROBER
 from hopsight.cluster.topology_cache import CachedTopology
-from hopsight.ledger import topologies
+from hopsight.cluster.versions import Version
+from hopsight.ledger import applied, topologies
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.plan.site import Site
 from hopsight.topology.fabric import Fabric
+from hopsight.topology.outline import check_prober
 
-POLL_S = 0.5
-MEETING_S = 3.0  # chosen: after its start, ample time for a node that follows the probers to hear one
-FOLLOWED_VARIABLE = "HOPSIGHT_FOLLOWED"  # how a process tells the one that replaces it which topology to follow
+POLL_S, RETRY_S = 0.5, 10.0
+ADMISSION_S = 60.0  # chosen: ample time for the other nodes to start, and to apply a file that has a new prober
+
+log = structlog.get_logger()
 
 
-class RunningTopology(CachedTopology):
-    def __init__(self, config: Config, ledger: Ledger) -> None:
-        self._ledger, self._poll_at = ledger, 0.0
+class RunningTopology:
+    def __init__(self, config: Config, ledger: Ledger, role: str, name: str) -> None:
+        """Without the ledger it starts on its own file, and may turn out to have begun wrongly."""
+        self._config, self._ledger, self._role, self._name = config, ledger, role, name
+        self._file, self._changed_file = CachedTopology(config), ChangedFile(config, ledger, role, name)
+        self.fabric, self.dated = self._file.fabric, self._file.dated  # as at the start
+        self.base = self.fabric.fingerprint
         self.applied: Applied | None = None
-        self._probers_run = self._stored = 0  # a topology to follow; the last such that the ledger was seen to have
-        self.began_wrongly = False  # without the ledger, on a file that turned out to be superseded
+        self.too_different = set[int]()  # versions of its base that this node found it cannot take in while it runs
         self._is_confirmed = False
-        super().__init__(config)
-        self.base = self._base_of(self.fabric.fingerprint)
-        self._started_at = time.monotonic()
-
-    def _load(self) -> tuple[Fabric, float]:
-        own, dated = super()._load()
-        self._file, followed, held = own.fingerprint, int(os.environ.pop(FOLLOWED_VARIABLE, 0)), None
+        self._unstored: int | None = None  # as `topologies.store_unstored`, once that has been done
+        self._can_start_on, self._tried = 0, (0, 0.0)  # fingerprints; and when it last tried the second
         with suppress(LedgerUnavailable):
-            self.applied = self._ledger.read_applied()
-            if (wanted := followed or self._wanted(self._file)) != self._file:
-                held = topologies.from_ledger(self._ledger.etcd, wanted)
-        self.is_following = bool(held and followed)
-        if held and (last := self.applied) and last.fingerprint == held.fingerprint:
-            dated = last.at
-        return held or own, dated
+            self._start_on_applied()
 
-    def _wanted(self, file: int) -> int:
-        return last.in_place_of(file) if (last := self.applied) else file
+    def _start_on_applied(self) -> None:
+        """A prober that only its own file suits waits a while for that to be applied."""
+        deadline, fabric, known = time.monotonic() + ADMISSION_S, None, None
+        while (record := self._read_record()) and time.monotonic() < deadline:
+            if record != known:
+                known, fabric = record, self.read(record.fingerprint)
+                if not fabric or not (misfit := self._misfit(fabric)) or self._misfit(self._file.fabric):
+                    break
+                log.error("waiting for a topology that suits this prober: use `hopsight topology apply`", reason=misfit)
+            time.sleep(POLL_S)
+        if known and fabric:
+            self.fabric, self.dated, self.base = fabric, known.at, known.base_of(known.fingerprint)
+            self.applied, self._is_confirmed = known, True
+            if fabric.fingerprint != self._file.fabric.fingerprint:
+                log.info("running the cluster's topology, which is not that of this machine's file")
 
-    def _base_of(self, fingerprint: int) -> int:
-        return last.base_of(fingerprint) if (last := self.applied) else fingerprint
+    def _misfit(self, fabric: Fabric) -> str | None:
+        try:
+            if self._role == PROBER:
+                check_prober(self._config, self._name, fabric)
+        except BadInput as error:
+            return str(error)
+        return None
 
-    @property
-    def next_step(self) -> int:
-        """The topology that it wants, if it can change to that while it runs; or 0."""
-        return wanted if self._base_of(wanted := self.wanted) == self.base else 0
+    def _read_record(self) -> Applied | None:
+        record = self._ledger.applied_topology(self.applied) if self.applied else self._ledger.read_applied()
+        if record and record.is_binding:
+            return record
+        if self._unstored is None:
+            self._unstored = topologies.store_unstored(self._ledger.etcd, self._config.topology)
+        own = self._file.fabric
+        if self._unstored and self._unstored != own.fingerprint:  # the same file, of which more is now probed
+            return applied.settle(self._ledger, self._name, own, self._unstored)
+        return applied.settle(self._ledger, self._name, own if self._role == PROBER else None)
 
     def read(self, fingerprint: int) -> Fabric | None:
-        """After a restore, the ledger may lack the topology of the machines' own files. Raises LedgerUnavailable."""
-        if not (found := topologies.from_ledger(self._ledger.etcd, fingerprint)) and fingerprint == self._file_now:
-            with suppress(BadInput):  # it has changed again
-                found = topology_cache.load(self._config)
+        """Raises LedgerUnavailable."""
+        own = self._file.fabric
+        found = own if fingerprint == own.fingerprint else topologies.from_ledger(self._ledger.etcd, fingerprint)
         return found if found and found.fingerprint == fingerprint else None
 
     @property
-    def _file_now(self) -> int:
-        """If it is not valid now: as it was at the start, or when it was last applied or superseded."""
-        found = self._found
-        return found if found and found != self._file and self._stamp() == self._checked else self._file
-
-    @property
-    def wanted(self) -> int:
-        return self._wanted(self._file_now)
-
-    @property
     def filed(self) -> int:
-        """The topology that this machine asks the others for. Once the files have taken the cluster to one, they can
-        take it back to any: no single old file counts, but enough of them do."""
-        return self._file_now if self.applied and self.applied.from_files else self.wanted
+        """The topology to which this machine would let the files take the cluster."""
+        return self._changed_file.filed
 
     @property
-    def newest(self) -> int:
-        """Of the topologies that it can change between while it runs."""
-        last = self.applied
-        return last.fingerprint if last and last.base_of(last.fingerprint) == self.base else self.base
-
-    @property
-    def unapplied(self) -> int:
-        """Its own file's, if it asks for that and the cluster has yet to be given it; or 0."""
-        file, known = self._file_now, (self.newest, self.applied and self.applied.fingerprint)
-        return file if file not in known and file == self.filed else 0
+    def next_step(self) -> int:
+        """The cluster's topology, if this node can change to that while it runs; or 0."""
+        if not (last := self.applied) or last.fingerprint in self.too_different:
+            return 0
+        return last.fingerprint * (last.base_of(last.fingerprint) == self.base)
 
     @property
     def outdated(self) -> bool:
-        if self.is_following and time.monotonic() < self._started_at + MEETING_S:
-            return False
-        return bool(self._followed) or not self.next_step
+        """It must start over, and has checked that it can."""
+        return bool((last := self.applied) and last.fingerprint == self._can_start_on and self._must_start_over(last))
+
+    @property
+    def began_wrongly(self) -> bool:
+        """It has written nothing, and need wait for nobody before it starts over."""
+        return self.outdated and not self._is_confirmed
+
+    def _must_start_over(self, record: Applied) -> bool:
+        if self._is_confirmed:
+            return not self.next_step
+        return (record.fingerprint, record.base_of(record.fingerprint)) != (self.fabric.fingerprint, self.base)
 
     def confirm(self) -> None:
-        """Before any other call to the ledger, so that a superseded file writes nothing. Raises LedgerUnavailable."""
+        """Before any other call to the ledger, so that a stale file writes nothing. Raises LedgerUnavailable."""
         if not self._is_confirmed:
-            self.applied = last = self._ledger.read_applied()
-            is_superseded = bool(last and self.fabric.fingerprint == self._file and self._file in last.supersedes)
-            self.began_wrongly = is_superseded and not self.is_following
-            if self.began_wrongly:
+            if (record := self._read_record()) and self._must_start_over(record):
                 raise LedgerUnavailable("this node started on a topology that has been replaced")
             self._is_confirmed = True
 
-    def follow(self, fingerprint: int) -> None:
-        """0 for none."""
-        self._probers_run = fingerprint
+    def watch(self, files: Callable[[], dict[str, int]]) -> None:
+        """Follows the ledger and the file, on a thread of its own. `files` is as in `Transport`."""
+        threading.Thread(target=self._watch, args=[files], name="applied-topology", daemon=True).start()
 
-    @property
-    def _followed(self) -> int:
-        return run if (run := self._probers_run) == self._stored else 0
+    def _watch(self, files: Callable[[], dict[str, int]]) -> NoReturn:
+        while True:
+            try:
+                self.look(files, time.monotonic())
+            except (
+                LedgerUnavailable,
+                BadInput,
+            ):  # the node's other calls tell of the first, and the check of the other
+                pass
+            except Exception:  # every node would meet it, so it must end none
+                log.exception("keeping the old topology")
+                time.sleep(RETRY_S)
+            time.sleep(POLL_S)
 
-    def hand_over(self) -> None:
-        """To the process that is about to replace this one."""
-        os.environ[FOLLOWED_VARIABLE] = str(self._followed)
+    def look(self, files: Callable[[], dict[str, int]], now: float) -> None:
+        self.applied = record = self._read_record()
+        if not record:
+            return
+        wanted, (tried, tried_at) = record.fingerprint, self._tried
+        if not self._must_start_over(record):
+            self._can_start_on, self._tried = 0, (0, now)
+        elif wanted != self._can_start_on and (wanted != tried or now > tried_at + RETRY_S):
+            self._can_start_on, self._tried = wanted * self._could_start_on(self.read(wanted)), (wanted, now)
+        if file := self._file.contents:
+            self._changed_file.look(record, file, files, now)
 
-    def poll(self, ledger_client: LedgerClient, now: float) -> None:
-        """Call it often."""
-        if now >= self._poll_at:
-            self._poll_at = math.inf
-            if (run := self._probers_run) not in (0, self._stored):
-                ledger_client.ask("has_topology", run, then=partial(self._note_stored, run))
-            ledger_client.ask("applied_topology", self.applied, then=partial(self._note_applied, now))
-
-    def _note_stored(self, fingerprint: int, is_stored: bool | Exception) -> None:
-        self._stored = fingerprint * (is_stored is True)
-
-    def _note_applied(self, asked_at: float, applied: Applied | Exception | None) -> None:
-        self._poll_at = asked_at + POLL_S
-        if not isinstance(applied, Exception):
-            self.applied = applied
-            if applied and applied.in_place_of(file := self._file_now) == applied.fingerprint and self._is_confirmed:
-                self._file = file
+    def _could_start_on(self, fabric: Fabric | None) -> bool:
+        """With the configuration as it is now. A prober that the topology no longer has is meant to end."""
+        try:
+            if not fabric:
+                raise BadInput("the ledger does not have the new one: apply it again")
+            config = load_config(self._config.path)
+            Version(Site.of(fabric, config.promise, config.probing, config.secret(), config.alerting), 0).foldings()
+            if self._role == PROBER and self._name in fabric.prober_names:
+                check_prober(config, self._name, fabric)
+        except Exception as error:
+            log.error("keeping the old topology", reason=str(error), exc_info=not isinstance(error, BadInput))
+            return False
+        return True

@@ -68,7 +68,6 @@ class Heard(NamedTuple):
     dated: float
     at: float
     filed: int = 0
-    fabric: int = 0
 
 
 class Rank(NamedTuple):
@@ -90,9 +89,9 @@ def _rank(topology: int, heard: dict[str, Heard]) -> Rank:
 class Transport:
     def __init__(self, config: Config, role: str, name: str, topology: int = 0, dated: float = 0) -> None:
         """Messages name switches and classes by number, so they pass only between nodes with the same `topology`.
-        `dated` is when its file was written."""
+        `dated` is when that was applied."""
         self.name, self.label, self._topology, self._dated = name, f"{role}/{name}", topology, dated
-        self.filed = 0  # the fingerprint of the topology in this node's file, which may be newer
+        self.filed = 0  # the fingerprint of the topology to which this node would let the files take the cluster
         self.fabric = 0  # the fingerprint of the topology that it runs. `topology` also covers some settings
         self.counters: Counter[str] = Counter()
         self._liveness, self._interpreter = Liveness(self.label), Interpreter(DIALECT)
@@ -165,31 +164,11 @@ class Transport:
         ours = ranks.pop(self._topology)
         return any(theirs.is_at_work and (theirs > ours or not self.live(PROBER)) for theirs in ranks.values())
 
-    def probers_elsewhere(self, dated_after: float, least: int | None = None) -> int:
-        """The other topology that most probers run, if it is dated after then; or 0. They must be at `least` so many:
-        by default half of all, since fewer may be strays."""
-        probers = [label for label in self._peers if label.startswith(f"{PROBER}/")]
-        heard = (
-            each for label in probers if (each := self._heard.get(label)) and self._collected_at - each.at < LIVE_S
-        )
-        apart = (each for each in heard if each.fabric != self.fabric and each.topology != self._topology)
-        counts = Counter(each.fabric for each in apart if each.dated > dated_after)
-        count, fabric = max(((count, fabric) for fabric, count in counts.items()), default=(0, 0))
-        return fabric * (count >= (len(probers) / 2 if least is None else least))
-
-    def lacking(self, filed: int) -> list[str]:
-        """The nodes for which a prober waits before it changes to that file: the probers that it works with, and at
-        least half of the analyzers and of the localizers. Those follow the probers at once, and any others stand aside.
-        """
-        heard = {label: each for label, each in self._heard.items() if self._collected_at - each.at < LIVE_S}
-        behind = sorted(label for label, each in heard.items() if each.filed != filed)
-        fellows = [] if self.is_astray else [f"{PROBER}/{name}" for name in self.live(PROBER)]
-        awaited = [label for label in behind if label in fellows]
-        for role in (ANALYZER, LOCALIZER):
-            known, without = ([label for label in labels if label.startswith(role)] for labels in (heard, behind))
-            if not known or 2 * len(without) > len(known):
-                awaited += without or [f"any {role}"]
-        return awaited
+    def files(self) -> dict[str, int]:
+        """The `filed` of each other running node, by label, whichever topology it runs. Any thread may ask."""
+        return {
+            label: each.filed for label, each in self._heard.copy().items() if self._collected_at - each.at < LIVE_S
+        }
 
     def send(self, role: str, name: str, message: tuple) -> None:
         """A role reads the clock once, after `collect`, and the process may have been paused since."""
@@ -230,13 +209,13 @@ class Transport:
         if version != WIRE_VERSION:
             self.counters["letters_of_another_version"] += 1
             return None
-        dialect, learnt, described, topology, dated, filed, fields, *newer = listed
+        dialect, learnt, described, topology, dated, filed, fields, *_ = listed
         header, rest, now = Header(*fields[: len(Header._fields)]), memoryview(letter)[end:], time.monotonic()
         readers, body = self._interpreter.hear(header.label, dialect, learnt, rest[:described]), rest[described:]
         if header.label not in self._peers and header.label not in self._strangers:
             self._strangers, self.stranger_at = self._strangers | {header.label}, now
         if header.label in self._peers and not header.stranded:
-            self._heard[header.label] = Heard(int(topology), float(dated), now, int(filed), *newer[:1])
+            self._heard[header.label] = Heard(int(topology), float(dated), now, int(filed))
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
             self._foreign_at = now

@@ -1,13 +1,15 @@
-"""Applying a topology to the cluster: storing it, and noting which of the machines' own files it stands in for."""
+"""The record of which topology the cluster runs. Nothing else decides that: see journal/held-topology.md."""
 
+import time
 from collections.abc import Sequence
 
 from hopsight.base.controls import Applied, Signed
 from hopsight.ledger import codec, keys, topologies
+from hopsight.ledger.client import Ledger
 from hopsight.ledger.etcd.calls import Etcd, get, holds, put, unchanged_since
 from hopsight.topology.fabric import Fabric
 
-MOST_SUPERSEDED = 1000  # chosen: the file of the api node that applies is always among the newest
+MOST_SUPERSEDED = 1000  # chosen: no copy of a file takes so many changes to reach the machines
 STEPS_KEPT = 64  # chosen: the probers may be half a minute behind, with two changes a second
 
 
@@ -31,9 +33,9 @@ def apply(
         supersedes = tuple(dict.fromkeys(each for each in reversed(older) if each != fingerprint))[:MOST_SUPERSEDED][
             ::-1
         ]
-        if last and (last.fingerprint, {*last.supersedes}, last.from_files) == (fingerprint, {*supersedes}, from_files):
+        if last and (last.fingerprint, last.from_files, last.is_binding) == (fingerprint, from_files, True):
             return last
-        if stored and stored[0].mod_revision > since:
+        if last and last.number and stored[0].mod_revision > since:
             return None
         number = last.number + 1 if last else 1
         base, steps = _descent(last, after, replaced)
@@ -44,15 +46,54 @@ def apply(
             base=base,
             steps=steps,
             from_files=from_files,
+            is_binding=True,
             **dict(signed),
         )
-        # It is listed again, or an archiver that has just taken it for old could still drop it.
-        key = keys.numbered(keys.TOPOLOGY, fingerprint)
-        if listed := etcd.read(get(key))[0]:
-            unchanged = [unchanged_since(keys.APPLIED, since), holds(key, listed[0].value)]
-            writes = [put(key, listed[0].value), put(keys.APPLIED, codec.encode_model(applied)), etcd.deadline()]
-            if etcd.txn(unchanged, writes).succeeded:
-                return applied
+        if _write(etcd, applied, stored[0].mod_revision if stored else 0):
+            return applied
+
+
+def settle(ledger: Ledger, by: str, own: Fabric | None, outdated: int = 0) -> Applied | None:
+    """The record, made binding if it was not. Where there is none, or 0.2.0 left it behind, it comes to name the
+    topology that was last watched, unless that is the `outdated` one; failing that, the node's `own`. None if there is
+    neither. Raises LedgerUnavailable."""
+    while True:
+        since, last = ledger.revision_at(ledger.revision()), ledger.read_applied()
+        if last and last.is_binding:
+            return last
+        view = ledger.read_first_view()[0].view
+        watched = view.topology if view and view.topology != outdated and ledger.has_topology(view.topology) else 0
+        if last and watched in (0, last.fingerprint, *last.supersedes):
+            if not ledger.has_topology(last.fingerprint):
+                return last
+            record = last.model_copy(update={"is_binding": True})
+        else:
+            if own and not watched:
+                topologies.store(ledger.etcd, watched := own.fingerprint, topologies.encode(own))
+            if not watched:
+                return None
+            record = Applied(
+                by=by,
+                note="the machines' files had it",
+                at=time.time(),
+                number=last.number + 1 if last else 0,
+                fingerprint=watched,
+                supersedes=(*last.supersedes, last.fingerprint) if last else (),
+                from_files=True,
+                is_binding=True,
+            )
+        if _write(ledger.etcd, record, since):
+            return record
+
+
+def _write(etcd: Etcd, record: Applied, since: int) -> bool:
+    """Its topology is listed again, or an archiver that has just taken it for old could still drop it."""
+    key = keys.numbered(keys.TOPOLOGY, record.fingerprint)
+    if not (listed := etcd.read(get(key))[0]):
+        return False
+    unchanged = [unchanged_since(keys.APPLIED, since), holds(key, listed[0].value)]
+    writes = [put(key, listed[0].value), put(keys.APPLIED, codec.encode_model(record)), etcd.deadline()]
+    return bool(etcd.txn(unchanged, writes).succeeded)
 
 
 def _descent(last: Applied | None, after: int, in_use: Sequence[int]) -> tuple[int, tuple[int, ...]]:

@@ -13,13 +13,14 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import fields
 from functools import partial
+from pathlib import Path
 from typing import Any, NoReturn
 
 import numpy as np
 
 from hopsight.base.controls import Applied
 from hopsight.ledger import codec, differences, keys
-from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
+from hopsight.ledger.archive.files import Archive
 from hopsight.ledger.archive.index import ArchiveIndex, as_read
 from hopsight.ledger.differences import Columns
 from hopsight.ledger.etcd.calls import (
@@ -36,6 +37,7 @@ from hopsight.ledger.etcd.calls import (
     written,
 )
 from hopsight.topology.fabric import Fabric
+from hopsight.topology.unstored import load_unstored
 
 PART_BYTES = 256 << 10  # well under etcd's default limit on a request
 LONGEST_DIFFERENCE = 16 << 10  # derived: the least is stored in all, if each change adds 60 bytes and a whole is 2.3 MB
@@ -43,7 +45,10 @@ EXPIRED_AT_ONCE = 10_000  # chosen: several times what an hour of changes retire
 KEPT_IN_LEDGER = 3  # so that an api node can follow a change, or its rollback, without the archive
 LATE_SEALS = 10_000  # chosen: far more than can be open, and so be sealed after their topology has left
 RECHECK_S, RETRY_S = 5.0, 0.5  # a restore may take it out of the ledger again
-NOT_STORED = "planned under an earlier topology that hopsight has no copy of, as for a change made before an upgrade"
+NOT_STORED = (
+    "planned under an earlier topology that hopsight has no copy of, as for a change made before an upgrade,"
+    " or a damaged file in the archive's topologies/"
+)
 
 _last_whole: dict[int, Columns] = {}  # by its fingerprint. The next difference is nearly always from the same one
 
@@ -111,6 +116,15 @@ def from_archive(archive: Archive, fingerprint: int) -> Fabric | None:
     return _fabric(fingerprint, partial(_read_file, archive))
 
 
+def store_unstored(etcd: Etcd, path: Path) -> int:
+    """So that the plans of a release that stored no topology no longer depend on the file. A new ledger has none.
+    Returns its fingerprint, or 0."""
+    if times_written(etcd.read(get(keys.SEAL_COUNTER))[0]) and (fabric := load_unstored(path)):
+        store(etcd, fabric.fingerprint, encode(fabric))
+        return fabric.fingerprint
+    return 0
+
+
 def _fabric(fingerprint: int, read: Callable[[int], bytes | None]) -> Fabric | None:
     if not (stored := read(fingerprint)):
         return None
@@ -134,10 +148,9 @@ def _columns_of(whole: int, read: Callable[[int], bytes | None]) -> Columns | No
 
 
 def _read_file(archive: Archive, fingerprint: int) -> bytes | None:
+    """None also if it is damaged, so that only the probes of its time go without."""
     stored = archive.read_file(_file_of(fingerprint))
-    if stored is not None and not codec.is_intact(stored):
-        raise ArchiveUnavailable(f"topologies/{fingerprint} in the archive at {archive.location} is damaged")
-    return stored
+    return stored if stored and codec.is_intact(stored) else None
 
 
 def _file_of(fingerprint: int) -> str:

@@ -3,6 +3,7 @@
 import gc
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -11,7 +12,7 @@ from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric, addresses_of
 from hopsight.topology.order import in_order
 from hopsight.topology.rules import levels_of, mistakes_in
-from hopsight.topology.schema import TopologyFile
+from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import watchable
 
 
@@ -53,18 +54,31 @@ def fabric_of(described: TopologyFile) -> Fabric:
     part = watchable(described)
     described, level = part.clos, levels_of(part.clos)
     switches = in_order(described, level)
-    peers = {switch.name: (TO_SWITCH, number) for number, switch in enumerate(switches)}
-    peers |= {name: (TO_PROBER, number) for number, name in enumerate(described.probers)}
-    ports: list[tuple[int, int]] = []
-    nics: list[tuple[str, str, int]] = []
     addresses = _addresses_by_switch(described)
+    return replace(
+        tables_of(switches, level, described.probers, [each for s in switches for each in addresses[s.name]]),
+        left_out=part.left_out,
+        with_unprobed_hosts=part.with_unprobed_hosts,
+        untested=part.untested,
+        upper_hosts=[nic.host for nic in part.upper_nics],
+        upper_addresses=[nic.address for nic in part.upper_nics],
+        upper_switches=[nic.switch for nic in part.upper_nics],
+    )
+
+
+def tables_of(switches: list[Switch], level: dict[str, int], probers: dict[str, str], addresses: list[str]) -> Fabric:
+    """Numbers the switches and their ports in the order given. `addresses` are of the NICs on those ports."""
+    peers = {switch.name: (TO_SWITCH, number) for number, switch in enumerate(switches)}
+    peers |= {name: (TO_PROBER, number) for number, name in enumerate(probers)}
+    ports: list[tuple[int, int]] = []
+    nics: list[tuple[str, int]] = []
     for number, switch in enumerate(switches):
         for peer in switch.ports:
             if peer in peers:
                 ports.append(peers[peer])
             else:
                 ports.append((TO_NIC, len(nics)))
-                nics.append((peer, next(addresses[switch.name]), number))
+                nics.append((peer, number))
     return Fabric(
         names=[s.name for s in switches],
         tiers=[s.tier or f"level {level[s.name]}" for s in switches],
@@ -79,17 +93,14 @@ def fabric_of(described: TopologyFile) -> Fabric:
         port_peer=np.array([peer for _, peer in ports], np.int32),
         port_chip=np.array([chip for s in switches for chip in s.chips or [0] * len(s.ports)], np.int8),
         port_name=[name for s in switches for name in s.interfaces or [""] * len(s.ports)],
-        nic_address=addresses_of(address for _, address, _ in nics),
-        nic_switch=np.array([switch for _, _, switch in nics], np.int32),
-        nic_host=[host for host, _, _ in nics],
-        prober_names=list(described.probers),
-        prober_address=addresses_of(described.probers.values()),
-        left_out=part.left_out,
-        with_unprobed_hosts=part.with_unprobed_hosts,
-        untested=part.untested,
-        upper_hosts=[nic.host for nic in part.upper_nics],
-        upper_addresses=[nic.address for nic in part.upper_nics],
-        upper_switches=[nic.switch for nic in part.upper_nics],
+        nic_address=addresses_of(addresses),
+        nic_switch=np.array([switch for _, switch in nics], np.int32),
+        nic_host=[host for host, _ in nics],
+        prober_names=list(probers),
+        prober_address=addresses_of(probers.values()),
+        left_out=[],
+        with_unprobed_hosts=[],
+        untested=[],
     )
 
 

@@ -1,16 +1,16 @@
-"""Taking up a new topology file while running.
+"""Keeping an eye on a machine's topology file, and starting a process over.
 
-Every array and message is numbered by the topology, so a process changes over as a whole: it replaces itself
-with a fresh one, as after a crash. It does so only for a file that `hopsight check` has accepted.
-An api node keeps running instead: see `api/tracker.py`.
+A changed file counts only once `hopsight check` has accepted it. `cluster/changed_file.py` says what then follows.
 """
 
+import hashlib
 import os
 import subprocess
 import sys
 import threading
 import time
-from typing import NoReturn
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
 
 import structlog
 
@@ -21,8 +21,20 @@ from hopsight.topology.outline import Outline
 
 POLL_S, RETRY_S = 1.0, 10.0
 LONGEST_CHECK_S = 30.0  # chosen: five times what a file of 12,000 switches takes
+HUNG_S = 4 * LONGEST_CHECK_S  # chosen: a check runs at a low priority, so on a busy machine it is slow
 
 log = structlog.get_logger()
+
+
+class Contents(NamedTuple):
+    """Of a valid topology file."""
+
+    fingerprint: int
+    digest: str  # of its bytes
+
+    def is_same(self, other: "Contents") -> bool:
+        """A new release may build the same bytes differently, and a new comment builds the same."""
+        return self.fingerprint == other.fingerprint or self.digest == other.digest
 
 
 class TopologyWatch:
@@ -31,8 +43,9 @@ class TopologyWatch:
     def __init__(self, config: Config) -> None:
         self._config = config
         self._checked = self._stamp()  # before loading, so that no change slips in between
-        self._found: int | None = None  # the fingerprint that the last check gave, if the files passed it
+        digest = self._digest()
         self.fabric, self.dated = self._load()
+        self._found: Contents | None = Contents(self.fabric.fingerprint, digest)  # if the files passed the last check
         threading.Thread(target=self._watch, name="topology", daemon=True).start()
 
     def _load(self) -> tuple[Fabric, float]:
@@ -46,8 +59,17 @@ class TopologyWatch:
     @property
     def filed(self) -> int:
         """The fingerprint of the topology in the files as they are now, or of the loaded one if they are not valid."""
-        found, loaded = self._found, self.fabric.fingerprint
-        return found if found and found != loaded and self._stamp() == self._checked else loaded
+        return found.fingerprint if (found := self.contents) else self.fabric.fingerprint
+
+    @property
+    def contents(self) -> Contents | None:
+        """Of the file as it is now. None if it is not valid, or has yet to be checked."""
+        return self._found if self._stamp() == self._checked else None
+
+    def _digest(self) -> str:
+        with suppress(OSError):  # whoever loads it tells of that
+            return hashlib.sha256(self._config.topology.read_bytes()).hexdigest()
+        return ""
 
     def await_check(self) -> None:
         """Until `filed` tells of a file that has only just changed."""
@@ -70,16 +92,18 @@ class TopologyWatch:
                 self._found = None
                 try:
                     self._check(stamp)
-                except (OSError, ValueError) as error:  # or this node would keep the old topology for good
+                except (OSError, ValueError, subprocess.TimeoutExpired) as error:  # or it would never look again
                     log.error("keeping the old topology", reason=f"the check failed: {error}")
                     time.sleep(RETRY_S)
 
     def _check(self, stamp: list[tuple[int, int, int]]) -> None:
         """In a process of its own: parsing a large file would hold up this one's packets for seconds."""
         command = [sys.executable, "-m", "hopsight", "check", "--json", "--running", "--config", str(self._config.path)]
-        check = subprocess.run(["nice", *command], capture_output=True, text=True)
+        digest = self._digest()
+        check = subprocess.run(["nice", *command], capture_output=True, text=True, timeout=HUNG_S)
         if check.returncode == 0:
-            self._found, self._checked = Outline.model_validate_json(check.stdout).fingerprint, stamp
+            self._found = Contents(Outline.model_validate_json(check.stdout).fingerprint, digest)
+            self._checked = stamp
         else:
             log.error("keeping the old topology", reason=check.stderr.strip().rpartition("\n")[2])
             if check.returncode == 2:

@@ -17,6 +17,11 @@ REMEMBERED = 16  # chosen: more than are applied before an api node sees the fir
 class Division(NamedTuple):
     cells: Cells
     ways_in: list[list]  # all that a prober's sockets were set up by
+    levels: int
+
+    @classmethod
+    def of(cls, fabric: Fabric, graph: Graph, cells: Cells) -> "Division":
+        return cls(cells, _ways_in(fabric, graph), fabric.levels)
 
 
 _divisions: dict[tuple[int, int | None], Division] = {}  # replaced as a whole, so any thread may read it
@@ -24,13 +29,15 @@ _divisions: dict[tuple[int, int | None], Division] = {}  # replaced as a whole, 
 
 def is_small_step(old: Fabric, new: Fabric, cell_size: int | None) -> bool:
     """The probers and their links stay, as do the number of levels and of cells, and most switches' order."""
-    (old_cells, old_ways), (new_cells, new_ways) = divided(old, cell_size), divided(new, cell_size)
     found = np.array([new.number.get(name, NONE) for name in old.names])
-    return (
-        old_ways == new_ways
-        and (old.levels, old_cells.uppers, len(old_cells)) == (new.levels, new_cells.uppers, len(new_cells))
-        and len(_out_of_order(found)) <= MOST_REORDERED * len(old)
-    )
+    is_in_order = len(_out_of_order(found)) <= MOST_REORDERED * len(old)
+    return has_same_frame(divided(old, cell_size), divided(new, cell_size)) and is_in_order
+
+
+def has_same_frame(old: Division, new: Division) -> bool:
+    """Whether all is equal that a node sets up only at its start."""
+    one, other = ((it.ways_in, it.levels, it.cells.uppers, len(it.cells)) for it in (old, new))
+    return one == other
 
 
 def keeping_order(change: Renumbering) -> Renumbering:
@@ -66,7 +73,7 @@ def divided(fabric: Fabric, cell_size: int | None) -> Division:
     global _divisions
     if not (found := _divisions.get(key := (fabric.fingerprint, cell_size))):
         graph = build_graph(fabric)[0]
-        found = Division(divide(fabric, graph, cell_size), _ways_in(fabric, graph))
+        found = Division.of(fabric, graph, divide(fabric, graph, cell_size))
         _divisions = dict([*_divisions.items(), (key, found)][-REMEMBERED:])
     return found
 

@@ -2,7 +2,8 @@
 
     PYTHONPATH=CHECKOUT/src python make_sample.py NAME.tar.xz
 
-The imports are those of commits 89bdff4 and 5743450. A sample is never made again: it stands for users' disks.
+It is written for commit 37749f4b; that commit has the script for the earlier ones. A sample is never made again: it
+stands for users' disks.
 """
 
 import base64
@@ -22,12 +23,13 @@ import httpx
 import pyarrow as pa
 import pyarrow.compute as pc
 import yaml
-from hopsight.config import load_config
-from hopsight.lab.cluster import Cluster
-from hopsight.lab.scenario import HostTrouble, Scenario, SwitchFault
-from hopsight.records import Maintenance
 
+from hopsight.base.config import load_config
+from hopsight.base.repairs import Work
 from hopsight.ledger.client import Ledger
+from hopsight.ledger.repairs.works import change_works, read_works
+from hopsight_lab.cluster.local import Cluster
+from hopsight_lab.scenario.schema import HostTrouble, Scenario, SwitchFault
 
 SCENARIO = {
     "duration": 1,
@@ -65,6 +67,18 @@ def until(holds: Callable[[], object]) -> None:
         time.sleep(0.2)
 
 
+def operate(cluster: Cluster, hopsight: Callable[..., str]) -> str:
+    """Leaves labels, rules, an applied topology and a verification, whose ID it returns."""
+    hopsight("labels", "set", "team=storage", "host-0-1-[0-3]")
+    verified = json.loads(hopsight("verify", "leaf-0-1:tor-0-0", "--json"))
+    hopsight("probing", "exclude", "--host", "host-0-0-1", "--note", "fragile")
+    hopsight("probing", "limit", "100", "--host", "host-0-0-2")
+    renamed = cluster.config.topology.read_text().replace('"host-0-1-7"', '"renamed"')
+    applied = cluster.client.apply_topology(renamed.encode(), True, "Ada", "a new name").applied
+    until(lambda: cluster.client.topology().fingerprint == applied.fingerprint)
+    return verified["id"]
+
+
 def play(cluster: Cluster) -> None:
     """One alert that ends, one that is acknowledged, and one of which the webhook has not heard."""
 
@@ -78,15 +92,17 @@ def play(cluster: Cluster) -> None:
     fault("leaf-0-0", "resolved", **{"for": 8})
     fault("tor-0-1", "firing")
     cluster.client.ack("tor-0-1", "Zoë", "ticket 4711")
-    work = Maintenance(switch="tor-1-1", by="Ada", note="new optics", at=time.time(), for_s=CENTURY_S)
-    Ledger(cluster.config).start_maintenance(work)  # the API would allow only a week
+    signed = {"by": "Ada", "note": "new optics", "at": time.time(), "for_s": CENTURY_S}  # the API allows only a week
+    works = [Work(switch="tor-1-1", **signed), Work(switch="spine-1-1", peer="leaf-1-1", since=signed["at"], **signed)]
+    etcd = Ledger(cluster.config).etcd
+    assert change_works(etcd, read_works(etcd, time.time()), etcd.deadline(), works, [])
     until(lambda: len(accepted) == len(list(cluster.client.read_alerts())))
     is_down.set()
     fault("tor-1-0", "firing")
     time.sleep(4)
 
 
-def answers(cluster: Cluster, hopsight: Callable[..., str]) -> dict:
+def answers(cluster: Cluster, hopsight: Callable[..., str], verification: str, began_at: float) -> dict:
     def get(path: str) -> object:
         return httpx.get(f"http://{cluster.addresses[0]}{path}", trust_env=False, timeout=60).raise_for_status().json()
 
@@ -101,6 +117,12 @@ def answers(cluster: Cluster, hopsight: Callable[..., str]) -> dict:
         "feed": feed,
         "open": get("/alerts"),
         "maintenance": get("/maintenance"),
+        "labels": get("/labels"),
+        "probing": get("/probing"),
+        "topology": get("/topology"),
+        "verification": get(f"/verifications/{verification}"),
+        "span": (span := f"since={began_at:.0f}&until={time.time() - 1:.0f}"),
+        "timeline": get(f"/timeline?{span}"),
         "pages": pages,
         "probes": [get(f"/probes/{probe}") for probe in listed + unanswered[:: len(unanswered) // 30]],
         "queries": {sql: [*map(json.loads, hopsight("query", "--json", sql).splitlines())] for sql in QUERIES},
@@ -133,6 +155,7 @@ def main(sample: Path, folder: Path) -> None:
     configure(file_seconds=10)
     with cluster:
         cluster.wait_until_ready()
+        began_at, verification = time.time(), operate(cluster, hopsight)
         play(cluster)
         configure(file_seconds=3600)  # so the last seals stay in the ledger
         cluster.nodes.restart("api-0")
@@ -140,7 +163,7 @@ def main(sample: Path, folder: Path) -> None:
         cluster.nodes.kill("prober-0", "analyzer-0")  # and their last batches stay open
         cluster.nodes.restart("api-0")
         until(lambda: _answers_now(cluster))
-        (folder / "answers.json").write_text(json.dumps(answers(cluster, hopsight), indent=1))
+        (folder / "answers.json").write_text(json.dumps(answers(cluster, hopsight, verification, began_at), indent=1))
         hopsight("backup-ledger", folder / "ledger.backup")
     with tarfile.open(sample, "w:xz") as archive:
         kept = "answers.json ledger.backup archive hopsight.yaml topology.json secret webhook-secret"

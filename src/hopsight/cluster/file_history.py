@@ -1,0 +1,61 @@
+"""Whether an operator has asked for a topology by changing a machine's file. It has no I/O and no clock.
+
+A file that merely differs from the cluster's topology asks for nothing. It must have been seen to change, and since the
+last topology was applied. journal/held-topology.md has the reasons.
+"""
+
+from pydantic import BaseModel
+
+from hopsight.base.controls import Applied
+from hopsight.topology.reload import Contents
+
+
+class FileHistory(BaseModel, frozen=True):
+    """What one node has seen of its file. It keeps this on its own disk, so an old disk brings the matching one."""
+
+    number: int  # these three are of the ledger's record
+    fingerprint: int
+    at: float
+    settled: Contents  # the file as it was when this node learnt of that record
+    since: tuple[Contents, ...] = ()  # what it has held since then, the present last
+    is_asking: bool = False  # for the present one to be applied
+
+    @classmethod
+    def begun(cls, record: Applied, file: Contents) -> "FileHistory":
+        return cls(number=record.number, fingerprint=record.fingerprint, at=record.at, settled=file)
+
+    @property
+    def file(self) -> Contents:
+        return self.since[-1] if self.since else self.settled
+
+    def is_of(self, record: Applied) -> bool:
+        return (self.number, self.fingerprint, self.at) == (record.number, record.fingerprint, record.at)
+
+    def after(self, record: Applied, file: Contents) -> "FileHistory":
+        """The file must have been looked at after the record was read. If both have changed, their order is unknown,
+        and the record stands: unless it is just what this file held before."""
+        if self.is_of(record):
+            return self._with_file(record, file)
+        if record.is_before(self.number, self.at) and file.fingerprint == self.fingerprint:
+            # A restore took back what this file asked for, and nobody has withdrawn that.
+            return self.begun(record, Contents(record.fingerprint, ""))._with_file(record, file)
+        granted = (each for each in self.since if each.fingerprint == record.fingerprint)
+        is_next = record.from_files and record.number == self.number + 1
+        return self.begun(record, next(granted, file) if is_next else file)._with_file(record, file)
+
+    def _with_file(self, record: Applied, file: Contents) -> "FileHistory":
+        if file.is_same(self.file):
+            return self
+        is_replaced = not record.from_files and file.fingerprint in record.supersedes  # a copy that came late
+        is_asking = file.fingerprint != record.fingerprint and not is_replaced and not file.is_same(self.settled)
+        return self.model_copy(update={"since": (*self.since[-1:], file), "is_asking": is_asking})
+
+    def outvoted(self) -> "FileHistory":
+        """Other machines lack the file. The last of them to get it will ask for it; the loss of one must not."""
+        return self.model_copy(update={"is_asking": False})
+
+    def agrees_to(self, record: Applied) -> int:
+        """The topology to which this machine would let the files take the cluster. After `topology apply` nobody need
+        keep the files up to date, so then one that has not changed says nothing."""
+        counts = self.is_of(record) and (record.from_files or self.since)
+        return self.file.fingerprint if counts else record.fingerprint
