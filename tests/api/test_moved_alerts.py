@@ -20,12 +20,13 @@ from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts import reader
 from hopsight.ledger.alerts.deliveries import Deliveries
 from hopsight.ledger.alerts.mover import AlertMover
+from hopsight.ledger.alerts.packed import EVENTS_PER_PACK
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.alerts.summaries import PAGE
 from hopsight.ledger.archive.alert_files import AlertFiles
 from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.ledger.etcd.calls import get, get_under, put
+from hopsight.ledger.etcd.calls import delete_under, get, get_under, put
 from hopsight.ledger.history import History
 
 pytestmark = pytest.mark.cluster
@@ -81,9 +82,12 @@ def feed(running_desk) -> list[AlertEvent]:
 
 
 @contextmanager
-def without(desk, path: Path) -> Iterator[None]:
-    """The api nodes start afresh, so they have read nothing of it."""
+def without(desk, path: Path, has_copy: bool = False) -> Iterator[None]:
+    """The api nodes start afresh, so they have read nothing of it. Unless it `has_copy`, the ledger is as release 0.2.0
+    left it, and the archive alone had those events."""
     desk.supervisor.kill("api-0", "api-1")
+    if not has_copy:
+        desk.ledger.etcd.write(delete_under(keys.ALERTS_PACK))
     aside = path.rename(path.with_name("aside"))
     try:
         desk.await_ready()
@@ -129,6 +133,16 @@ def test_without_the_archive_a_node_starts_and_has_every_open_alert(desk, client
         assert httpx.get(f"http://{desk.addresses[0]}/console/alert?switch=tor-1-1&seq=1").status_code == 503
         with pytest.raises(ApiUnavailable):
             client.alert_page("600")
+
+
+def test_pages_that_the_last_release_moved_are_copied_back_and_then_outlast_the_archive(desk, client, feed):
+    with without(desk, desk.config_file.with_name("archive")):
+        command = "backup-ledger", desk.config_file.with_name("backup"), "--config", desk.config_file
+        result = subprocess.run([sys.executable, "-m", "hopsight", *command], capture_output=True, text=True)
+        assert f"lacks {MOVED:,} old alert events" in result.stderr
+    desk.until(lambda: len(*desk.ledger.etcd.read(get_under(keys.ALERTS_PACK))) == MOVED // EVENTS_PER_PACK, 30)
+    with without(desk, desk.config_file.with_name("archive"), has_copy=True):
+        assert list(client.read_alerts()) == feed
 
 
 def test_a_lost_file_is_a_hole_that_readers_are_told_of_and_can_pass(desk, client, feed):

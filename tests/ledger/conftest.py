@@ -81,9 +81,9 @@ class Stores:
         self.await_serving()
         self.ledger = self.connect()
 
-    def connect(self, only: str | None = None) -> Ledger:
+    def connect(self, only: str | None = None, node: str = "") -> Ledger:
         config = self.config.model_copy(update={"stores": {only: self.config.stores[only]}} if only else {})
-        return self._stack.enter_context(closing(Ledger(config)))
+        return self._stack.enter_context(closing(Ledger(config, node=node)))
 
     def history(self) -> History:
         """As a new api node would have it."""

@@ -42,19 +42,20 @@ def test_alerts_do_not_stop_probing_but_a_backlog_beside_them_does(start_stores)
 
 
 @pytest.mark.cluster
-def test_before_probing_stops_seals_keep_only_the_networks_losses(start_stores, monkeypatch):
-    monkeypatch.setattr(ledger_room, "WHOLE_BYTES", 2 << 20)
+def test_before_probing_stops_probers_send_less_and_every_outcome_stays_true(start_stores, monkeypatch):
+    monkeypatch.setattr(ledger_room, "FULL_RATE_BYTES", 2 << 20)
     stores = start_stores(how_many=1, backlog_mb=4)
     lost, outcomes = np.array([3, 5], np.uint32), np.array([Outcome.host_timeout, Outcome.network_timeout], np.uint8)
     intents = [replace(seal.intent, plan=b"with its rounds") for seal in stores.open_batches(2)]
     whole, later = (Seal(intent, Outcome.answered, lost, outcomes, b"paths") for intent in intents)
-    assert stores.ledger.seal(whole)
+    assert stores.ledger.seal(whole) and not stores.ledger.is_short_of_room()
     for number in range(80):  # 2.5 MB in small values, since etcd counts a value twice while its page is rewritten
         stores.ledger.etcd.write(put(keys.numbered(keys.SEAL, number), secrets.token_bytes(1 << 15)))
-    assert "insufficient_evidence" in stores.eventually(lambda: stores.ledger.room().shortage)
+    assert "fewer probes" in stores.eventually(lambda: stores.ledger.room().shortage)
+    assert stores.connect().is_short_of_room()
     assert stores.connect().seal(later) and not stores.ledger.room().refusal
     read = [stores.history().find_seal(intent.batch) for intent in intents]
     assert [(seal.usual.name, seal.exceptions.tolist(), seal.intent.plan) for seal in read] == [
         ("answered", [3, 5], b"with its rounds"),
-        ("insufficient_evidence", [5], b"plan"),
+        ("answered", [3, 5], b"with its rounds"),
     ]

@@ -76,7 +76,7 @@ def run(config: Config, name: str) -> None:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # each reader takes one, and the soft limit is 1,024
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with ExitStack() as stack:
-        ledger = stack.enter_context(closing(Ledger(config)))
+        ledger = stack.enter_context(closing(Ledger(config, node=name)))
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology))
         repairs, notify = RepairKeeper(config, ledger, tracker), config.notify

@@ -19,7 +19,8 @@ from hopsight.api.targets import SQL_TYPE, Targets
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import AlertEvent
-from hopsight.ledger.archive.files import Hole
+from hopsight.ledger.alerts.forgotten import unlisted_events
+from hopsight.ledger.archive.files import ArchiveUnavailable, Hole
 from hopsight.ledger.archive.parquet import SCHEMA
 from hopsight.ledger.archive.scan import Scan
 from hopsight.ledger.client import LedgerUnavailable
@@ -47,7 +48,15 @@ class Query:
         """The feed is read only if the query names it, so outcomes can be read while the cluster is down.
         One that `is_confined` can read the views, and nothing else of this machine."""
         self._config, self._sql, self._is_confined = config, sql, is_confined
-        self._events = list(alert_feed) if _NAMES_ALERTS.search(sql) else []
+        self._events, self._forgotten = list[AlertEvent](), list[AlertEvent]()
+        self._damaged_alert_files: list[str] = []
+        self._alerts_caveat: str | None = None
+        if _NAMES_ALERTS.search(sql):
+            self._events += alert_feed
+            try:
+                self._forgotten += unlisted_events(config, self._damaged_alert_files)
+            except ArchiveUnavailable as error:
+                self._alerts_caveat = f"alerts that a restore took out of the feed are left out, since {error}"
         self._scan: Scan | None = None
         self._targets = Targets(config)
 
@@ -55,7 +64,9 @@ class Query:
         try:
             with ExitStack() as stack:
                 self._scan = Scan(self._config, stack) if _NAMES_OUTCOMES.search(self._sql) else None
-                database = stack.enter_context(_open(self._targets, self._events, self._scan))
+                database = stack.enter_context(
+                    _open(self._targets, feed_table(self._events, self._forgotten), self._scan)
+                )
                 if self._is_confined:
                     _confine(database, self._sql)
                 result = database.sql(self._sql)  # None for a statement that has no rows to give
@@ -80,12 +91,14 @@ class Query:
     def incomplete(self) -> list[str]:
         """All that the rows lack, in sentences."""
         folders = [f"the archive's folder {folder} cannot be read from its disk" for folder in self.damaged_folders]
+        files = [f"the archive's file {name} is damaged" for name in self._damaged_alert_files]
         lacking = f"{self.without_targets:,} of the outcomes that were read have no prober, host, tor or marked"
-        return [*map(str, self.holes), *folders, *[f"{lacking}: they were {NOT_STORED}"] * bool(self.without_targets)]
+        targets = [f"{lacking}: they were {NOT_STORED}"] * bool(self.without_targets)
+        return [*map(str, self.holes), *folders, *files, *targets]
 
     @property
     def caveat(self) -> str | None:
-        return self._scan.caveat if self._scan else None
+        return "; ".join(filter(None, [self._scan.caveat if self._scan else None, self._alerts_caveat])) or None
 
 
 def _in_seconds(value: Any) -> Any:
@@ -114,13 +127,13 @@ def _confine(database: duckdb.DuckDBPyConnection, sql: str) -> None:
         raise ValueError("through the API, give one SELECT or DESCRIBE")
 
 
-def _open(targets: Targets, events: list[AlertEvent], scan: Scan | None) -> duckdb.DuckDBPyConnection:
+def _open(targets: Targets, feed: pa.Table, scan: Scan | None) -> duckdb.DuckDBPyConnection:
     def target(plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
         return targets.of(plans, indexes)
 
     database = duckdb.connect(config={"autoinstall_known_extensions": False})
     database.register("_seals", scan.table if scan else SCHEMA.empty_table())
-    database.register("_feed", feed_table(events))
+    database.register("_feed", feed)
     database.create_function("_target", target, ["BLOB", "BIGINT"], SQL_TYPE, type=PythonUDFType.ARROW)
     database.execute(files(__package__).joinpath("views.sql").read_text())
     return database

@@ -60,16 +60,17 @@ SELECT to_timestamp((event ->> 'at')::DOUBLE) AS "time", event ->> 'switch' AS s
             loss: (part ->> '$.loss.estimate')::DOUBLE, servers_affected: (part ->> 'servers_affected')::INT
         }
     ) AS parts,
-    summary, is_raised, is_worst
+    summary, is_raised, is_worst, alert, event
 FROM _feed;
 
-CREATE VIEW alert_events AS SELECT * EXCLUDE (is_raised, is_worst) FROM _events;
+CREATE VIEW alert_events AS SELECT * EXCLUDE (is_raised, is_worst, alert, event) FROM _events;
 
--- `alert_seq` is the alert's firing event.
+-- `alert_seq` is the alert's firing event. After a restore, two alerts of one switch can have the same.
 CREATE VIEW _steps AS
 SELECT *, state IN ('firing', 'updated') AS claims,
-    max(seq) FILTER (state = 'firing') OVER (PARTITION BY switch ORDER BY seq) AS alert_seq
-FROM _events;
+    max(seq) FILTER (state = 'firing') OVER (PARTITION BY alert) AS alert_seq
+FROM _events
+WHERE alert IS NOT NULL;
 
 -- An alert is what it last claimed, and then what it claimed at its worst. An acknowledgement stands until it grows.
 CREATE VIEW alerts AS
@@ -90,10 +91,10 @@ SELECT switch, alert_seq AS seq,
     max(kind) FILTER (is_worst) AS worst_kind, max(servers_affected) FILTER (is_worst) AS worst_servers_affected,
     max(summary) FILTER (is_worst) AS worst, max("time") FILTER (is_worst) AS worst_at
 FROM (
-    SELECT *, state = 'acknowledged' AND seq > max(seq) FILTER (is_raised) OVER (PARTITION BY switch, alert_seq) AS stands
+    SELECT *, state = 'acknowledged' AND seq > max(seq) FILTER (is_raised) OVER (PARTITION BY alert) AS stands
     FROM _steps
 ) AS step
-GROUP BY switch, alert_seq;
+GROUP BY switch, alert_seq, alert;
 
 -- `seq` is the alert's, as in `alerts`. `event_seq` is the first of its events to list the probe.
 CREATE VIEW evidence AS
@@ -101,10 +102,9 @@ SELECT switch, alert_seq AS seq, min(listed.seq) AS event_seq, (probe ->> 'probe
     probe ->> 'leg' AS leg, probe ->> 'last_seen' AS last_seen, probe ->> 'next' AS next,
     (probe -> 'link')::VARCHAR[] AS link
 FROM (
-    SELECT event ->> 'switch' AS switch, (event ->> 'seq')::INT AS seq,
+    SELECT switch, seq, alert_seq,
         unnest(list_concat((event -> '$.evidence[*]'), (event -> '$.parts[*].evidence[*]'))) AS probe
-    FROM _feed
+    FROM _steps
+    WHERE claims
 ) AS listed
-JOIN _steps USING (switch, seq)
-WHERE claims
 GROUP BY ALL;

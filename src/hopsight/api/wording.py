@@ -110,7 +110,8 @@ def describe_rule(rule: Rule) -> str:
 
 def describe_change(change: Change) -> str:
     places = ", ".join(f"{place.scope} {place.name}" for place in change.places)
-    return " ".join(filter(None, [change.action, str(change.limit or ""), places])) + f", {change.signature}"
+    asked = " ".join(filter(None, [change.action, str(change.limit or ""), places]))
+    return f"{asked}, {change.signature}" + "; made again after the ledger had lost it" * change.made_again
 
 
 def percent(share: float) -> str:

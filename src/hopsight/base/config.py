@@ -5,7 +5,7 @@ import os
 import re
 from pathlib import Path
 from typing import Annotated, Self
-from urllib.parse import urlsplit
+from urllib.parse import parse_qs, urlsplit
 
 from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_validator
 
@@ -16,6 +16,12 @@ HOME_VARIABLE = "HOPSIGHT_STARTED_IN"  # how a process that starts over for a ne
 NODES = "probers", "analyzers", "stores", "apis"
 HOST = re.compile(r"[\w.:*\[\]-]*", re.ASCII)
 NODE_NAME = re.compile(r"[^./,=\0][^/,=\0]{0,49}")  # it names a folder, heads each message, and is in etcd's options
+ARCHIVE_SCHEMES = "s3", "gs", "gcs", "abfs", "abfss", "hdfs", "viewfs", "file"  # those that Arrow can open
+S3_OPTIONS = {
+    *("region", "scheme", "endpoint_override", "smart_defaults"),
+    *("allow_bucket_creation", "allow_bucket_deletion", "allow_delayed_open"),
+    *("tls_ca_file_path", "tls_ca_dir_path", "tls_verify_certificates"),
+}
 MOST_RATE = 20_000_000  # derived: twice what a prober's batches can hold. It sets memory aside for 5 s of `max_rate`
 
 
@@ -199,6 +205,16 @@ class Archive(Strict):
             raise ValueError("give the access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, not in the URL")
         return url
 
+    @field_validator("url")
+    @classmethod
+    def _names_a_bucket(cls, url: str | None) -> str | None:
+        parts = urlsplit(url or "")
+        if url and (parts.scheme not in ARCHIVE_SCHEMES or not (parts.netloc or parts.scheme == "file")):
+            raise ValueError("expected s3://BUCKET/FOLDER, with ?endpoint_override=HOST:PORT for a store of your own")
+        if parts.scheme == "s3" and (unknown := sorted(parse_qs(parts.query, True).keys() - S3_OPTIONS)):
+            raise ValueError(f"has no option {unknown[0]}, only {', '.join(sorted(S3_OPTIONS))}")
+        return url
+
 
 class Https(Strict):
     """PEM files. Every machine keeps its own certificate and key under the same paths."""
@@ -368,6 +384,14 @@ class Config(Strict):
             needed = {"apis": "https", "stores": "tls", "etcd": "tls"}.get(section)  # transports always use CURVE
             if needed and not (getattr(self.security, needed) or self.security.trusted_network):
                 raise ValueError(f"security.{needed}: is needed, since {field} is not on loopback (or trusted_network)")
+        return self
+
+    @model_validator(mode="after")
+    def _one_archive_for_all(self) -> Self:
+        """The default is a folder on each machine's own disk, and nothing is archived until two nodes share one."""
+        hosts = {split_address(api.http.reach)[0] for api in self.apis.values() if not is_loopback(api.http.reach)}
+        if len(hosts) == len(self.apis) > 1 and not (self.archive.url or "path" in self.archive.model_fields_set):
+            raise ValueError("archive: the api nodes are on different machines, so give a `url`, or a shared `path`")
         return self
 
     def services(self) -> dict[str, Service]:

@@ -46,6 +46,7 @@ class Change(Signed, frozen=True):
     action: str = Field(description="pause, resume, exclude, limit, only or lift")
     places: tuple[Place, ...] = ()
     limit: int | None = None
+    made_again: bool = Field(False, description="by a node that remembered it, after the ledger had lost it")
 
     def bears_on(self, other: "Change") -> bool:
         """Whether the order of the two matters."""
@@ -71,10 +72,11 @@ class Controls(BaseModel, frozen=True):
         for place in places:
             if (old := rules.get((place, change.action))) is None or old.limit != change.limit:
                 rules[place, change.action] = Rule(kind=change.action, limit=change.limit, **dict(place), **signed)
-        if sum(rule.scope == "host" for rule in rules.values()) > MOST_HOST_RULES:
-            raise TooManyRules(f"at most {MOST_HOST_RULES} rules can name hosts: name their racks or pods instead")
-        if len(rules) > MOST_RULES:
-            raise TooManyRules(f"there can be at most {MOST_RULES} rules: name pods instead")
+        if len(rules) > len(self.rules) and not change.made_again:  # what was confirmed comes back even past a limit
+            if sum(rule.scope == "host" for rule in rules.values()) > MOST_HOST_RULES:
+                raise TooManyRules(f"at most {MOST_HOST_RULES} rules can name hosts: name their racks or pods instead")
+            if len(rules) > MOST_RULES:
+                raise TooManyRules(f"there can be at most {MOST_RULES} rules: name pods instead")
         return self.model_copy(update={"rules": tuple(rules.values())})
 
 

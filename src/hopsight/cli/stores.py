@@ -3,11 +3,16 @@
 import signal
 import threading
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from hopsight.base.config import Config, load_config
+from hopsight.base.controls import Applied, Controls
+from hopsight.base.inputs import BadInput
+
+if TYPE_CHECKING:
+    from hopsight.ledger.store.backup_contents import BackupContents
 
 app = typer.Typer()
 
@@ -37,6 +42,7 @@ def backup_ledger(file: Annotated[Path, typer.Argument(help="Where to write it."
     """Save every alert and acknowledgement, the archive's index, and the outcomes that are not archived yet."""
     from hopsight.ledger.etcd.calls import LedgerUnavailable
     from hopsight.ledger.store.backup import back_up
+    from hopsight.ledger.store.backup_contents import contents_of
 
     try:
         back_up(load_config(config_file), file)
@@ -44,6 +50,7 @@ def backup_ledger(file: Annotated[Path, typer.Argument(help="Where to write it."
         typer.echo(f"no backup was made: {error}", err=True)
         raise typer.Exit(1) from error
     typer.echo(f"{file}: {file.stat().st_size:,} bytes")
+    _tell_what_it_lacks(contents_of(file))
 
 
 @app.command(rich_help_panel=PANEL)
@@ -57,15 +64,24 @@ def restore_ledger(
 
     What the stores' disks still hold is kept, in folders named `former-*`.
     """
+    from hopsight.ledger.etcd.calls import LedgerUnavailable
     from hopsight.ledger.store.backup import refuse_unless_probe_id, restore
+    from hopsight.ledger.store.backup_contents import contents_of
+    from hopsight.ledger.store.database import Unreadable
 
     refuse_unless_probe_id(after_probe)
     config = load_config(config_file)
     archived = _last_archived_probe(config)
+    try:
+        contents = contents_of(file)
+    except (Unreadable, LedgerUnavailable) as error:
+        raise BadInput(f"{file}: is not a sound backup: {error}") from error
     epoch = restore(config, name, file, max(after_probe, archived or 0))
     if archived is None:
         typer.echo("this machine can read no file of the archive, which would have shown the last probe IDs", err=True)
     typer.echo(f"{name} will serve the backup once all the stores are running; probe IDs go on from epoch {epoch}")
+    _tell_what_comes_back(contents.controls, contents.applied)
+    _tell_what_it_lacks(contents)
 
 
 @app.command(rich_help_panel=PANEL)
@@ -85,11 +101,13 @@ def note_restore(config_file: ConfigFile) -> None:
     archived = epoch_of(_last_archived_probe(config) or 0)
     with closing(Ledger(config)) as ledger:
         try:
+            controls, applied = ledger.read_controls(), ledger.read_applied()
             last = note_loss(ledger.etcd, LostWrites(text=RESTORED, by_operator=True), archived)
         except LedgerUnavailable as error:
             typer.echo(str(error), err=True)
             raise typer.Exit(1) from error
     typer.echo(f"readers and receivers will be told that the ledger went back; probe IDs go on from epoch {last + 1}")
+    _tell_what_comes_back(controls, applied)
 
 
 @app.command(rich_help_panel=PANEL)
@@ -128,6 +146,32 @@ def give_up_archive(
             typer.echo(str(error), err=True)
             raise typer.Exit(1) from error
     typer.echo("the api nodes will adopt the place that they share")
+
+
+def _tell_what_comes_back(controls: Controls, applied: Applied | None) -> None:
+    from hopsight.api.wording import describe_rule
+    from hopsight.cli.display import day_and_time, say
+
+    if applied and applied.number:
+        say(f"it brings back the topology that was applied on {day_and_time(applied.at)}, {applied.signature}")
+    else:
+        say("it brings back no applied topology")
+    say("  any topology that was applied after the backup must be applied again")
+    say("it brings back " + ("these" if controls.paused or controls.rules else "no pause and no") + " rules on probing")
+    if paused := controls.paused:
+        say(f"  Probing is paused since {day_and_time(paused.at)}, {paused.signature}")
+    for rule in controls.rules:
+        say(f"  {describe_rule(rule)}")
+    say("  later changes that a prober or an api node remembers are made again: see `hopsight probing show`")
+
+
+def _tell_what_it_lacks(contents: "BackupContents") -> None:
+    if contents.missing_events:
+        typer.echo(
+            f"the backup lacks {contents.missing_events:,} old alert events, which release 0.2.0 moved to the archive "
+            "and no api node has read back from there yet: keep the archive's alerts/ with it",
+            err=True,
+        )
 
 
 def _last_archived_probe(config: Config) -> int | None:

@@ -90,7 +90,7 @@ class ThreadLedgerClient:
 
 class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
-        self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
+        self._ledger, self._wake = Ledger(config, epochs.by_calendar, name), os.eventfd(0, os.EFD_NONBLOCK)
         self._config, self._role, self.topology = config, role, RunningTopology(config, self._ledger, role, name)
         self._secret = config.secret()
         self.site = site = self._site_of(self.topology.fabric)  # as it was at the start

@@ -53,7 +53,7 @@ from hopsight.ledger.owners import write_as
 from hopsight.ledger.remembered import Memory, MemoryWrites, memory_name, read_memories
 from hopsight.ledger.repairs import delays, verifications
 from hopsight.ledger.rollback import Rollbacks, in_generation
-from hopsight.ledger.room import Room, in_brief, measure_room
+from hopsight.ledger.room import Room, measure_room
 
 __all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
 
@@ -81,11 +81,11 @@ class _Latest:
 class Ledger:
     """Blocking and thread-safe. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, config: Config, least_epoch: Callable[[], int] = int) -> None:
-        """A prober's `least_epoch` is `epochs.by_calendar`."""
+    def __init__(self, config: Config, least_epoch: Callable[[], int] = int, node: str = "") -> None:
+        """A prober's `least_epoch` is `epochs.by_calendar`. A `node` gives its name, to be a `controls.Witness`."""
         self.etcd = Etcd(config.etcd_endpoints, credentials(config.security.tls))
         self.rollbacks = Rollbacks(self.etcd)
-        self.controls = controls.ControlStore(self.etcd)
+        self.controls = controls.ControlStore(self.etcd, controls.Witness.of(config, node))
         self._archive = config.archive
         self._least_epoch, self._last_epoch = least_epoch, 0  # the last that was given to this client
         self._room = Room(0, 0, 0, None)
@@ -128,11 +128,11 @@ class Ledger:
             return False
         fence, batch = keys.numbered(keys.FENCE, epoch_of(intent.batch)), keys.digits(intent.batch)
         key, value = keys.numbered(keys.OPEN, intent.batch), codec.encode_intent(intent)
-        when = [holds_less_than(fence, batch), controls.unchanged(stamp)]
-        reply = self.etcd.txn(when, [put(fence, batch), put(key, value)], [get(key), get(keys.CONTROLS)])
+        when = [holds_less_than(fence, batch), *self.controls.allowing(stamp)]
+        reply = self.etcd.txn(when, [put(fence, batch), put(key, value)], [get(key)])
         if reply.succeeded or any(stored.value == value for stored in found(reply)[0]):
             return True
-        return present if (present := controls.decode(found(reply)[1])).stamp != stamp else False
+        return present if (present := self.controls.read()).stamp != stamp else False
 
     def read_controls(self) -> Controls:
         return self.controls.read()
@@ -182,8 +182,6 @@ class Ledger:
 
     def seal(self, seal: Seal) -> bool:
         """Whether this seal is the batch's. Sealing uses up the intent, so the first writer wins for ever."""
-        if self._recent_room().shortage and (intent := self.read_intent(seal.intent.batch)):
-            seal = in_brief(seal, intent.plan)
         batch, value = seal.intent.batch, codec.encode_seal(seal)
         intent_key, key = keys.numbered(keys.OPEN, batch), keys.numbered(keys.SEAL, batch)
         while True:
@@ -351,6 +349,10 @@ class Ledger:
     def room(self) -> Room:
         """How full the ledger is, and if intents are being refused, why."""
         return measure_room(self.etcd, self._archive)
+
+    def is_short_of_room(self) -> bool:
+        """Whether probers are to send less, so that the ledger has room for their outcomes for longer."""
+        return bool(self._recent_room().shortage)
 
     def _recent_room(self) -> Room:
         if time.monotonic() - self._room_checked_at > ROOM_CHECK_S:

@@ -2,16 +2,59 @@
 
 A prober commits each batch on condition that the controls are still those by which it planned. So it learns of a change
 at its next commit, and one that is cut off has nothing left to send after SEND_WITHIN_S: see journal/controls.md.
+
+Probers and api nodes are witnesses. Each keeps the controls on its own disk, and makes again the changes that a ledger
+which has gone back lacks. After such a loss no batch is committed until every witness has done so, or had time to.
 """
 
+import hashlib
+import math
 import secrets
+import threading
+import time
 from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
 
+import structlog
+
+from hopsight.base.config import Config
 from hopsight.base.controls import Change, Controls
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd.calls import Etcd, Message, get, get_under, holds, put, written
+from hopsight.ledger.etcd.calls import (
+    GIVE_UP_S,
+    Etcd,
+    LedgerUnavailable,
+    Message,
+    delete_under,
+    end_of,
+    found,
+    get,
+    get_under,
+    holds,
+    put,
+    unchanged_since,
+    written,
+)
+from hopsight.ledger.known_controls import KnownControls
 
 CHANGES_SHOWN = 50
+MADE_AGAIN_AT_ONCE = 100  # derived: they fit one transaction, and are more than the last changes that a witness keeps
+MOST_STEPS = 30  # derived: twice as many as it takes to make the most rules again
+WITNESS_WAIT_S = 3.0  # derived: a node that can reach the ledger looks twice a second, and gives up a call after 2 s
+
+log = structlog.get_logger()
+
+
+class Witness(NamedTuple):
+    name: str
+    file: Path
+    everyone: frozenset[str]
+
+    @classmethod
+    def of(cls, config: Config, node: str) -> "Witness | None":
+        everyone = frozenset([*config.probers, *config.apis])
+        return cls(node, config.state_dir / node / "probing-rules", everyone) if node in everyone else None
 
 
 def unchanged(stamp: str) -> Message:
@@ -25,40 +68,122 @@ def decode(stored: Sequence[Message]) -> Controls:
 class ControlStore:
     """Thread-safe. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, etcd: Etcd) -> None:
-        self._etcd, self._last = etcd, Controls()
+    def __init__(self, etcd: Etcd, witness: Witness | None = None) -> None:
+        self._etcd, self._witness, self._lock = etcd, witness, threading.Lock()
+        self._known = KnownControls.load(witness.file) if witness else KnownControls()
+        self._doubt = b"", 0.0  # the last that this node has seen, and since when
 
     def read(self) -> Controls:
         """The same object for as long as nothing changes."""
-        known = self._last
-        if not (reply := self._etcd.txn([unchanged(known.stamp)], (), [get(keys.CONTROLS)])).succeeded:
-            self._last = known = decode(reply.responses[0].response_range.kvs)
-        return known
+        for _ in range(MOST_STEPS):
+            known = self._known.controls
+            reply = self._etcd.txn([unchanged(known.stamp)], [get_under(keys.RULES_IN_DOUBT)])
+            if reply.succeeded:
+                self._vouch(found(reply)[0])
+                return known
+            if not self._lock.acquire(timeout=GIVE_UP_S):
+                raise LedgerUnavailable("the rules on probing are still being read")
+            try:
+                self._catch_up()
+            finally:
+                self._lock.release()
+        raise LedgerUnavailable("the rules on probing keep changing, or a store has damaged them")
+
+    def allowing(self, stamp: str) -> list[Message]:
+        """The conditions for committing a batch that was planned by the controls with that stamp."""
+        if not self._witness:
+            return [unchanged(stamp)]
+        return [unchanged(stamp), unchanged(self._known.controls.stamp), written(keys.RULES_IN_DOUBT, 0)]
 
     def last_changes(self, controls: Controls) -> list[Change]:
         """Those that led to these controls, the newest first."""
-        first, end = (keys.numbered(keys.CONTROLS_LOG, max(0, controls.changes + 1 - n)) for n in (CHANGES_SHOWN, 0))
-        return [codec.decode_model(Change, entry.value) for entry in self._etcd.read(get(first, range_end=end))[0]][
-            ::-1
-        ]
+        return _changes_in(*self._etcd.read(_log_before(controls)))[::-1]
 
     def change(self, change: Change, since: int) -> Controls | None:
-        """None if one that bears on it was made after the revision `since`. That stands: this request may have waited
-        at a paused node, while its client went on at another."""
+        """None if one that bears on it was asked for after the revision `since`. That stands: this request may have
+        waited at a paused node, while its client went on at another. Raises TooManyRules."""
         deadline = self._etcd.deadline()
         while True:
-            stored, later = self._etcd.read(
-                get(keys.CONTROLS), get_under(keys.CONTROLS_LOG, min_mod_revision=since + 1)
-            )
-            if (after := (before := decode(stored)).after(change)) == before:
-                return before
-            if any(change.bears_on(codec.decode_model(Change, entry.value)) for entry in later):
+            before, logs = self.read(), (keys.CONTROLS_LOG, keys.CONTROLS_REPEAT)
+            reply = self._etcd.txn((), [get_under(prefix, min_mod_revision=since + 1) for prefix in logs])
+            is_overtaken = any(change.bears_on(later) for stored in found(reply) for later in _changes_in(stored))
+            after, none_repeated = before.after(change), unchanged_since(keys.CONTROLS_REPEAT, reply.header.revision)
+            none_repeated.range_end = end_of(keys.CONTROLS_REPEAT)
+            if after == before:  # it is recorded all the same, so that an earlier request cannot come later and undo it
+                writes = [] if is_overtaken else [put(_repeat_key(change), codec.encode_model(change))]
+            elif is_overtaken:
                 return None
-            after = after.model_copy(update={"changes": before.changes + 1, "stamp": secrets.token_hex(8)})
-            writes = [
-                put(keys.CONTROLS, codec.encode_model(after)),
-                put(keys.CONTROLS_STAMP, keys.with_checksum(after.stamp.encode())),
-                put(keys.numbered(keys.CONTROLS_LOG, after.changes), codec.encode_model(change)),
-            ]
-            if self._etcd.txn([unchanged(before.stamp)], [*writes, deadline]).succeeded:
+            else:
+                after, writes = _writing(before, [change])
+            if self._etcd.txn([unchanged(before.stamp), none_repeated], [*writes, deadline]).succeeded:
+                self.read()  # so that this node has it on its disk before it confirms
                 return after
+
+    def _catch_up(self) -> None:
+        """One step towards knowing the ledger's controls: it makes lost changes again, or else takes those over."""
+        known = self._known
+        stored, lineage, logged = self._etcd.read(
+            get(keys.CONTROLS), get_under(keys.LINEAGE), _log_before(known.controls)
+        )
+        present, has_gone_back = decode(stored), tuple(_changes_in(logged)) != known.last_changes
+        if present.stamp == known.controls.stamp:  # another thread was first
+            return
+        if self._witness and has_gone_back and (lost := self._lost(lineage)):
+            writes = _writing(present, lost[: len(lost) % MADE_AGAIN_AT_ONCE or MADE_AGAIN_AT_ONCE])[1]
+            if self._etcd.txn([unchanged(present.stamp)], writes).succeeded:
+                log.warning("the ledger had lost changes to the rules on probing, so they were made again")
+        elif (reply := self._etcd.txn([unchanged(present.stamp)], [_log_before(present)])).succeeded:
+            last, generations = _changes_in(*found(reply)), (keys.number_in(entry.key) for entry in lineage)
+            known = KnownControls(controls=present, last_changes=tuple(last), generations=tuple(generations))
+            if self._witness:
+                known.save(self._witness.file)
+            self._known = known
+
+    def _lost(self, lineage: Sequence[Message]) -> list[Change]:
+        unheard_of = [each.mod_revision for each in lineage if keys.number_in(each.key) not in self._known.generations]
+        logged, repeats = self._etcd.read(get_under(keys.CONTROLS_LOG), get_under(keys.CONTROLS_REPEAT))
+        since = [entry for entry in (*logged, *repeats) if entry.mod_revision > min(unheard_of, default=math.inf)]
+        return self._known.to_make_again(_changes_in(logged), _changes_in(since))
+
+    def _vouch(self, doubt: Sequence[Message]) -> None:
+        """Says that the ledger has all that this node knows of. The last witness to do so ends the doubt."""
+        if not (self._witness and doubt):
+            return
+        if self._doubt[0] != doubt[0].value:
+            self._doubt = doubt[0].value, time.monotonic()
+        own, vouched = self._witness.name, {keys.name_in(keys.RULES_IN_DOUBT, entry.key) for entry in doubt}
+        same_doubt = [holds(keys.RULES_IN_DOUBT, doubt[0].value)]
+        if self._witness.everyone <= {own, *vouched} or time.monotonic() > self._doubt[1] + WITNESS_WAIT_S:
+            self._etcd.txn(same_doubt, [delete_under(keys.RULES_IN_DOUBT)])
+        elif own not in vouched:
+            self._etcd.txn(same_doubt, [put(keys.named(keys.RULES_IN_DOUBT, own))])
+
+
+def doubting() -> list[Message]:
+    """The writes by which a ledger that has lost some makes probers wait for the witnesses."""
+    vouched = delete_under(keys.RULES_IN_DOUBT, keys.RULES_IN_DOUBT + b"\0")
+    return [vouched, put(keys.RULES_IN_DOUBT, secrets.token_hex(8).encode())]
+
+
+def _writing(before: Controls, changes: Sequence[Change]) -> tuple[Controls, list[Message]]:
+    after, writes = before, []
+    for number, change in enumerate(changes, before.changes + 1):
+        after = after.after(change).model_copy(update={"changes": number, "stamp": secrets.token_hex(8)})
+        writes.append(put(keys.numbered(keys.CONTROLS_LOG, number), codec.encode_model(change)))
+    stamp = keys.with_checksum(after.stamp.encode())
+    return after, [*writes, put(keys.CONTROLS, codec.encode_model(after)), put(keys.CONTROLS_STAMP, stamp)]
+
+
+def _log_before(controls: Controls) -> Message:
+    first, end = (keys.numbered(keys.CONTROLS_LOG, max(0, controls.changes + 1 - n)) for n in (CHANGES_SHOWN, 0))
+    return get(first, range_end=end)
+
+
+def _changes_in(stored: Sequence[Message]) -> list[Change]:
+    return [codec.decode_model(Change, entry.value) for entry in stored]
+
+
+def _repeat_key(change: Change) -> bytes:
+    """The same for all that ask the same, so a timer that repeats its request takes no more room."""
+    asked = change.model_dump_json(include={"action", "places"})
+    return keys.named(keys.CONTROLS_REPEAT, hashlib.sha256(asked.encode()).hexdigest()[:16])

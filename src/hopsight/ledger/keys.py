@@ -35,6 +35,7 @@ PAGED = b"hopsight/paged"  # Paged: see alerts/paged.py
 ALERTS_OPEN = b"hopsight/alerts-open/"  # a page's last position -> the alerts open then: see alert_summaries.py
 ALERTS_INDEX = b"hopsight/alerts-index/"  # the same -> its events, by switch and by probe
 ALERTS_FILE = b"hopsight/alerts-file/"  # the same -> the name of its file in the archive
+ALERTS_PACK = b"hopsight/alerts-pack/"  # last position -> some events of such a file: see alerts/packed.py
 ALERTS_MOVED = CHECKED + b"alerts-moved"  # the position up to which only the alerts that were then open are in etcd
 CURVE = b"hopsight/curve/"  # switch -> its last alert's loss over time
 
@@ -58,6 +59,8 @@ DELAY = b"hopsight/delay/"  # prober -> its last DelayReport
 
 CONTROLS = b"hopsight/controls"  # Controls: see controls.py
 CONTROLS_LOG = CONTROLS + b"-log/"  # number -> Change
+CONTROLS_REPEAT = CONTROLS + b"-repeat/"  # a digest -> the last Change that asked for what held already
+RULES_IN_DOUBT = b"hopsight/rules-in-doubt/"  # itself put at a loss; node -> nothing, once it has looked for lost rules
 CONTROLS_STAMP = CHECKED + b"controls-stamp"  # that of the present Controls
 
 MEMBER = b"hopsight/member/"  # name -> transport address

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import structlog
 
 from hopsight.base.records import LostWrites
-from hopsight.ledger import codec, epochs, keys
+from hopsight.ledger import codec, controls, epochs, keys
 from hopsight.ledger.etcd.calls import (
     Etcd,
     LedgerUnavailable,
@@ -66,6 +66,7 @@ def _try_to_note(
         delete_under(keys.FENCE),
         delete(keys.COVERAGE),
         delete_under(keys.CELL_COVERAGE),
+        *controls.doubting(),
         put(keys.LOST, codec.to_json(loss.model_copy(update={"at": time.time()}))),
     ]
     return last if _begin(etcd, current, known, changes, lost=True, after=after) else None

@@ -1,25 +1,23 @@
-"""Back-pressure. While the archive is away, seals are first cut down, so that probing and alerts go on for hours.
+"""Back-pressure. While the archive is away, probers first send less, so that probing and alerts go on for longer.
 Then intents are refused, long before etcd is full, so that seals and alerts always have room. See journal/age.md.
 """
 
 import contextlib
 import random
 import time
-from dataclasses import dataclass, replace
-
-import numpy as np
+from dataclasses import dataclass
 
 from hopsight.base.config import Archive
-from hopsight.base.records import Outcome, Seal
 from hopsight.ledger import keys
+from hopsight.ledger.alerts.packed import EVENTS_PER_PACK
 from hopsight.ledger.etcd.calls import Etcd, get, rpc, times_written
 from hopsight.ledger.etcd.channels import CallFailed
 
 MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
-WHOLE_BYTES = 2**30  # chosen: seals are whole while the backlog is smaller
-BRIEF_BYTES = 2 * 2**30  # derived: of `backlog_mb`, for brief seals; twice what four hours take at 12,000 switches
-BRIEF_LOSSES = 128  # chosen: as many as a whole seal keeps paths for in a round
+FULL_RATE_BYTES = 2**30  # chosen: probers send at their full rate while the backlog is smaller
+SPARING_BYTES = 2 * 2**30  # chosen: the last part of `backlog_mb`, which they fill at a lower rate
 ALERTS_SAMPLED = 32
+PAGE_BYTES = 4096
 ENTRY_BYTES = 100  # that etcd adds to a value: its key, revisions and place in a page
 HISTORY_S, COMPACT_S = 10.0, 1.0  # our own stores keep old revisions for as long
 COMPACT_FROM_BYTES = 256 * 2**20  # chosen: an eighth of etcd's default quota
@@ -46,9 +44,10 @@ def measure_room(etcd: Etcd, limits: Archive) -> Room:
     unarchived = times_written(counter) - keys.number_held(trimmed)
     backlog_bytes = used_bytes = etcd.call("Maintenance/Status", rpc.StatusRequest()).dbSizeInUse
     if used_bytes > (limits.backlog_mb << 20) / 10:  # below that it is not worth a read
-        backlog_bytes = max(
-            0, used_bytes - _bytes_of_alerts(etcd, range(keys.number_held(moved), times_written(alerts)))
-        )
+        singly = range(keys.number_held(moved) + 1, times_written(alerts) + 1)
+        packs = range(EVENTS_PER_PACK, singly.start, EVENTS_PER_PACK)
+        of_alerts = _bytes_of(etcd, keys.ALERT, singly, 2) + _bytes_of(etcd, keys.ALERTS_PACK, packs, 1, PAGE_BYTES)
+        backlog_bytes = max(0, used_bytes - of_alerts)
     refusal = None
     if disk_full:
         refusal = f"probing is stopped: {disk_full[0].value.decode()}"
@@ -60,20 +59,12 @@ def measure_room(etcd: Etcd, limits: Archive) -> Room:
     elif used_bytes >= MOST_BYTES:
         refusal = f"probing is stopped: with its alerts the ledger holds {used_bytes >> 20} MB, which is near its quota"
     shortage = None
-    if backlog_bytes >= max(WHOLE_BYTES, (limits.backlog_mb << 20) - BRIEF_BYTES):
+    if backlog_bytes >= max(FULL_RATE_BYTES, (limits.backlog_mb << 20) - SPARING_BYTES):
         shortage = (
-            f"most outcomes are being saved as insufficient_evidence, to keep probing: the ledger holds "
+            f"fewer probes are being sent, so slight loss is alerted late or not at all: the ledger holds "
             f"{used_bytes >> 20} MB; check that an api node is running and can write to {limits.url or limits.path}"
         )
     return Room(used_bytes, backlog_bytes, unarchived, refusal, shortage)
-
-
-def in_brief(seal: Seal, plan: bytes) -> Seal:
-    """It tells only of the first probes that the network lost. `plan` is the intent's, with no follow-up round."""
-    lost = np.flatnonzero(seal.outcomes == Outcome.network_timeout)[:BRIEF_LOSSES]
-    return Seal(
-        replace(seal.intent, plan=plan), Outcome.insufficient_evidence, seal.exceptions[lost], seal.outcomes[lost]
-    )
 
 
 class Compactor:
@@ -96,9 +87,10 @@ class Compactor:
                     return
 
 
-def _bytes_of_alerts(etcd: Etcd, kept: range) -> int:
-    """At most, by a sample. A page of the database may be half empty."""
-    count = len(kept)
-    positions = [1 + at for at in random.Random(0).sample(kept, min(count, ALERTS_SAMPLED))]
-    sample = etcd.read(*(get(keys.numbered(keys.ALERT, position)) for position in positions)) if count else []
-    return 2 * count * sum(len(keys.value_held(event)) + ENTRY_BYTES for event in sample) // max(len(sample), 1)
+def _bytes_of(etcd: Etcd, prefix: bytes, numbers: range, times: int, beside: int = ENTRY_BYTES) -> int:
+    """What those records take at most, by a sample, if each takes `times` its value and what lies `beside` that.
+    A page of the database that small ones share may be half empty, and so may the last page of a large one."""
+    count = len(numbers)
+    sampled = random.Random(0).sample(numbers, min(count, ALERTS_SAMPLED))
+    sample = etcd.read(*(get(keys.numbered(prefix, number)) for number in sampled)) if count else []
+    return times * count * sum(len(keys.value_held(record)) + beside for record in sample) // max(len(sample), 1)

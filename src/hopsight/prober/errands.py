@@ -1,4 +1,4 @@
-"""A prober's calls on the ledger besides its batches: verifications, and its round trips."""
+"""A prober's calls on the ledger besides its batches: verifications, its round trips, and the room that is left."""
 
 import secrets
 from functools import partial
@@ -24,6 +24,7 @@ class Errands:
         if now >= self._reported_at + DELAY_REPORT_S and (report := prober.delay_report(self._reported_at)):
             self._ledger_client.ask("publish_delays", self._name, report, then=lambda _: None)
             self._reported_at = now
+        self._ledger_client.ask("is_short_of_room", then=partial(_take_room, prober))
         self._asked_at, self._is_asking, counts = now, True, prober.verifier.counts()
         self._ledger_client.ask("exchange_verifications", self._sender, counts, then=partial(self._follow, prober))
 
@@ -31,3 +32,8 @@ class Errands:
         self._is_asking = False
         if not isinstance(wanted, Exception):
             prober.verifier.follow(wanted, self._now)
+
+
+def _take_room(prober: Prober, is_short: bool | Exception) -> None:
+    if isinstance(is_short, bool):
+        prober.is_sparing = is_short

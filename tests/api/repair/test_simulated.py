@@ -54,8 +54,10 @@ class Night:
         monkeypatch.setattr(Simulation, "_length_s", lambda run: run.scenario.duration)
         self.simulation.run(self._watch)
 
-    def ask(self, method: str, sender: str, told, then) -> None:
-        if method == "publish_delays":
+    def ask(self, method: str, sender: str = "", told=None, *, then) -> None:
+        if method == "is_short_of_room":
+            then(False)
+        elif method == "publish_delays":
             self.delays[sender] = told
             self.queues |= {(queue.switch, queue.peer, queue.traffic_class) for queue in told.queues}
         else:

@@ -1,36 +1,72 @@
 """Moves old pages of the alert feed from etcd to the archive, oldest first. Any number of movers may run at once.
 
 1. Write the whole page as a file, and read it back.
-2. List the file in the ledger.
+2. Keep a compressed copy in the ledger, for its backups, and list the file there.
 3. Delete the events of the alerts that had ended by the page's end, from this page and from earlier ones.
 
 So an open alert never leaves etcd, and neither a page nor a node's start ever waits for the archive.
 """
 
+import random
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import chain, groupby
 
 from hopsight.ledger import codec, keys
+from hopsight.ledger.alerts import packed
 from hopsight.ledger.alerts.summaries import PAGE, between, decode_open
-from hopsight.ledger.archive.alert_files import AlertFiles
-from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Etcd, Message, delete_range, get, holds, put, times_written, written
+from hopsight.ledger.archive.alert_files import AlertFiles, AlertHole
+from hopsight.ledger.etcd.calls import (
+    MAX_TXN_OPS,
+    Etcd,
+    Message,
+    delete_range,
+    get,
+    get_under,
+    holds,
+    put,
+    times_written,
+    written,
+)
 from hopsight.ledger.rollback import in_generation
 
 KEPT_S = 86_400.0  # chosen: far longer than any receiver is reminded of an alert that has ended
 KEPT_PAGES = 2  # derived: a node that starts reads the last full page, and the open alerts at its start
+LOOK_S = 60.0  # chosen: between two looks for pages of which the ledger has no copy
 WORK_S = 2.0  # chosen: at a time, so that outcomes are archived in between
 
 
 class AlertMover:
     def __init__(self, etcd: Etcd, files: AlertFiles) -> None:
-        self._etcd, self._files = etcd, files
+        self._etcd, self._files, self._look_at = etcd, files, 0.0
 
     def step(self) -> None:
         """Raises LedgerUnavailable."""
         stop_at = time.monotonic() + WORK_S
         while self._move_page() and time.monotonic() < stop_at:
             pass
+        if time.monotonic() >= self._look_at:
+            self._pack_filed_pages(time.monotonic() + WORK_S)
+
+    def _pack_filed_pages(self, stop_at: float) -> None:
+        """Release 0.2.0 kept no copy of the pages that it moved."""
+        generation, listed, packs = self._etcd.read(
+            get(keys.GENERATION), get_under(keys.ALERTS_FILE), get_under(keys.ALERTS_PACK, keys_only=True)
+        )
+        listings = {keys.number_in(entry.key): entry for entry in listed}
+        ends = packed.pages_without_packs(entry.key for entry in (*listed, *packs))
+        for end in random.sample(ends, len(ends)):  # or lost files could take all the time at every step
+            if time.monotonic() > stop_at:
+                return
+            with suppress(AlertHole):
+                lines = self._files.read(codec.unpack(listings[end].value)["name"])
+                unchanged = [in_generation(keys.number_held(generation)), holds(listings[end].key, listings[end].value)]
+                self._write_each(unchanged, packed.writes_of(end - PAGE, lines))
+        self._look_at = time.monotonic() + LOOK_S
+
+    def _write_each(self, unchanged: list[Message], writes: list[Message]) -> bool:
+        return all(self._etcd.txn(unchanged, [write]).succeeded for write in writes)
 
     def _move_page(self) -> bool:
         """False if none is due, or another mover was first."""
@@ -54,9 +90,9 @@ class AlertMover:
         # The event after the page fences a late write: it goes with the next page, and changes if the ledger goes back.
         unchanged = [in_generation(keys.number_held(generation)), holds(later_key, later[0].value)]
         if len(events) == PAGE:
-            name = self._files.write(start + 1, [codec.json_of(event.value) for event in events])
+            name = self._files.write(start + 1, lines := [codec.json_of(event.value) for event in events])
             listing = put(keys.numbered(keys.ALERTS_FILE, end), codec.pack(name=name))
-            if not self._etcd.txn(unchanged, [listing]).succeeded:
+            if not self._write_each(unchanged, [*packed.writes_of(start, lines), listing]):
                 return False
         elif not listed:
             return False

@@ -16,6 +16,7 @@ import numpy as np
 
 from hopsight.base.records import AlertEvent
 from hopsight.ledger import codec, keys
+from hopsight.ledger.alerts import packed
 from hopsight.ledger.alerts.backwards import Positions, open_before
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.alert_files import AlertFiles, AlertHole
@@ -106,8 +107,11 @@ class AlertSummaries:
         )
 
     def _moved(self, positions: Sequence[int]) -> list[AlertEvent]:
-        """They are all in one page."""
-        (listed,) = self._read(get(keys.numbered(keys.ALERTS_FILE, end_of_page(positions[0]))))
+        """They are all in one page, in order. Its file is read only if the ledger has no copy."""
+        listing = get(keys.numbered(keys.ALERTS_FILE, end_of_page(positions[0])))
+        packs, listed = self._read(packed.read_of(positions[0], positions[-1]), listing)
+        if (kept := packed.lines_in(packs)).keys() >= set(positions):
+            return [codec.alert_from_json(kept[at]) for at in positions]
         if not (listed and self._files):
             raise LedgerUnavailable(
                 f"the ledger lacks some of the alert events at positions {positions[0]} to {positions[-1]}"

@@ -5,15 +5,17 @@ same positions with other events, overwrites nothing.
 """
 
 import hashlib
+import re
 
 import zstandard
 
-from hopsight.ledger.archive.files import ArchiveUnavailable, Hole
+from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole
 from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.ledger.archive.timed_reads import TimedReads
 
 CACHED_FILES = 16  # chosen: one switch's last alerts lie in up to eleven, of about 1.5 MB each
 ZSTD_LEVEL = 9  # chosen: they are written once, and kept for ever
+_NAME = re.compile(r"alerts/(\d+)-\d+-[0-9a-f]+\.jsonl\.zst")
 
 
 class AlertHole(Hole):
@@ -55,9 +57,19 @@ class AlertFiles:
         return lines
 
     def _intact(self, name: str) -> list[bytes]:
-        """Empty if the file is missing or damaged."""
-        try:
-            text = zstandard.decompress(self._index.archive.read_file(name) or b"")
-        except (zstandard.ZstdError, MemoryError):
-            return []
-        return text.split(b"\n")[:-1] if f"-{_digest(text)}." in name else []
+        return intact_lines(self._index.archive, name)
+
+
+def names_in(archive: Archive) -> list[str]:
+    """Of the files that are there, by their first position."""
+    found = filter(None, map(_NAME.fullmatch, archive.files_in("alerts")))
+    return [name[0] for name in sorted(found, key=lambda name: (int(name[1]), name[0]))]
+
+
+def intact_lines(archive: Archive, name: str) -> list[bytes]:
+    """Empty if the file is missing or damaged."""
+    try:
+        text = zstandard.decompress(archive.read_file(name) or b"")
+    except (zstandard.ZstdError, MemoryError):
+        return []
+    return text.split(b"\n")[:-1] if f"-{_digest(text)}." in name else []

@@ -209,6 +209,10 @@ class Archive:
         return None
 
     @_as_archive_trouble
+    def files_in(self, folder: str) -> list[str]:
+        return [f"{folder}/{path.name}" for path in self._list(folder)]
+
+    @_as_archive_trouble
     def remove_file(self, name: str) -> None:
         self._delete(name)
 

@@ -14,6 +14,7 @@ KEYS_PER_READ = 250
 MOST_READS = 32  # for each, etcd walks all the keys that follow, whatever the limit
 WITH_CHECKSUM = (
     *(keys.ALERT, keys.LATEST_ALERT, keys.ALERTS_OPEN, keys.ALERTS_INDEX, keys.ALERTS_FILE, keys.CURVE),
+    keys.ALERTS_PACK,
     *(keys.OPEN, keys.SEAL, keys.COVERAGE, keys.MEMORY, keys.TOPOLOGY, keys.APPLIED, keys.CONTROLS),
 )
 
