@@ -5,7 +5,7 @@ its answer says whether it is `stale`. Every route that only reads takes a turn:
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -53,21 +53,31 @@ from hopsight.api.schema import (
 from hopsight.api.trace import trace
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
+from hopsight.base.logs import end_process
 from hopsight.base.records import AlertEvent
 from hopsight.base.versions import NewerRecord
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import Hole
 from hopsight.ledger.client import Ledger, LedgerUnavailable, Overtaken
+from hopsight.ledger.etcd.calls import RequestTooLarge
 from hopsight.ledger.history import History, NotOpen
 from hopsight.ledger.lineage import CURSOR_PATTERN, BadCursor, Lineage, WentBack
 from hopsight.ledger.outcomes import Selection
 from hopsight.security.tokens import Roster
 from hopsight.topology.fabric import Fabric
 
-_STATUS_CODES = {LedgerUnavailable: 503, NewerRecord: 503, NotOpen: 409, Overtaken: 409, BadCursor: 410, Hole: 410}
+_STATUS_CODES = {
+    RequestTooLarge: 400,
+    LedgerUnavailable: 503,
+    NewerRecord: 503,
+    NotOpen: 409,
+    Overtaken: 409,
+    BadCursor: 410,
+    Hole: 410,
+}
 _MEANINGS = {
-    400: "A sample, a partition, a time or a pattern makes no sense.",
+    400: "A sample, a partition, a time or a pattern makes no sense; or the request asks for too much.",
     401: "The token is missing, unknown or revoked.",
     403: "The token is a viewer's, and this needs an operator's.",
     404: "There is no such switch, link or host; or the probe has no outcome yet or is past its retention.",
@@ -151,10 +161,17 @@ def served(app: FastAPI, node: ApiNode) -> ASGIApp:
 @asynccontextmanager
 async def _lifespan(app: FastAPI) -> AsyncIterator[None]:
     node = app.state.node
-    tasks = [asyncio.create_task(task) for task in (node.alert_feed.follow(), node.late_requests.tick())]
+    tasks = [asyncio.create_task(_or_end(work)) for work in (node.alert_feed.follow, node.late_requests.tick)]
     yield
     for task in tasks:
         task.cancel()
+
+
+async def _or_end(work: Callable[[], Awaitable[None]]) -> None:
+    try:
+        await work()
+    except Exception as error:
+        end_process(work.__name__, error)
 
 
 async def _explain(_: Request, error: Exception) -> Response:

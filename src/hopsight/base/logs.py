@@ -1,12 +1,16 @@
 """How a node's process logs, and how it ends."""
 
 import logging
+import os
 import signal
 import sys
+import threading
+from typing import NoReturn
 
 
 def prepare_process(node: str) -> None:
-    """Logs go to stderr, one line each. SIGTERM and SIGINT raise SystemExit, so that `finally` blocks run."""
+    """Logs go to stderr, one line each. SIGTERM and SIGINT raise SystemExit, so that `finally` blocks run.
+    An exception that ends any thread ends the process."""
     import structlog
 
     structlog.configure(
@@ -23,3 +27,17 @@ def prepare_process(node: str) -> None:
     )
     for stop in (signal.SIGTERM, signal.SIGINT):
         signal.signal(stop, lambda *_: sys.exit(0))
+    threading.excepthook = lambda failed: end_process(failed.thread.name if failed.thread else "", failed.exc_value)
+
+
+def end_process(part: str, error: BaseException | None) -> NoReturn:
+    """For a node whose thread or task has failed. Without that part it would seem to work, and not do so.
+
+    It ends at once, since the main thread may be waiting for that part. Every role may be killed at any moment.
+    """
+    import structlog
+
+    try:
+        structlog.get_logger().critical("a part of this node has failed, so the node ends", part=part, exc_info=error)
+    finally:
+        os._exit(1)

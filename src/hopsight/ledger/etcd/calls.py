@@ -12,7 +12,7 @@ from typing import Any
 
 from aetcd.rpc import rpc_pb2
 
-from hopsight.ledger.etcd.channels import CallFailed, CallRefused, CallTimedOut, Connection, Credentials
+from hopsight.ledger.etcd.channels import CallFailed, CallRefused, CallTimedOut, CallTooLarge, Connection, Credentials
 
 # The generated module builds its classes at import, so a type checker cannot see them.
 rpc: Any = rpc_pb2
@@ -37,6 +37,10 @@ GENERATION_KEY = CHECKED + b"generation"
 
 class LedgerUnavailable(Exception):
     """No quorum answered in time. A write may or may not have applied."""
+
+
+class RequestTooLarge(LedgerUnavailable):
+    """etcd refused it for its size. Nothing was written, and asking again does not help."""
 
 
 @dataclass
@@ -167,6 +171,8 @@ class Etcd:
             error = (
                 ended.error if ended else CallTimedOut(f"{self.members[index].address}: no answer in {wait_s:.2g} s")
             )
+            if isinstance(error, CallTooLarge):
+                raise RequestTooLarge(f"that is too large for the ledger, so ask for less at a time ({error})")
             if error and not isinstance(error, CallFailed):
                 raise error
             if not (problem and wait_s == left_s):  # a last try that is cut short would hide the true reason

@@ -29,6 +29,7 @@ _ENDS_AT_A_CUT = (
     ("grpc.keepalive_timeout_ms", UNACKNOWLEDGED_MS),  # gRPC makes this the socket's TCP_USER_TIMEOUT,
     ("grpc.keepalive_time_ms", 2**31 - 2),  # but only if its pings are on. So they are, 25 days apart
 )
+_TOO_LARGE = "etcdserver: request is too large", "etcdserver: too many operations", "message larger than max"
 _HEADERS = (("hasleader", "true"),)  # an etcd member without a leader then refuses at once, instead of queueing
 
 
@@ -42,6 +43,10 @@ class CallTimedOut(CallFailed):
 
 class CallRefused(CallFailed):
     """etcd itself answered, with an error. So the connection works."""
+
+
+class CallTooLarge(CallRefused):
+    """Every member would refuse it, every time."""
 
 
 def credentials(files: Tls | None) -> Credentials:
@@ -88,6 +93,8 @@ class Connection:
         except grpc.RpcError as error:
             if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
                 raise CallTimedOut(f"{self._address}: no answer in {timeout_s:.2g} s") from error
+            if any(words in (error.details() or "") for words in _TOO_LARGE):
+                raise CallTooLarge(error.details()) from error
             failure = CallRefused if (error.details() or "").startswith("etcdserver:") else CallFailed
             raise failure(f"{self._address}: {error.details()}") from error
         except ValueError as error:  # it was closed
