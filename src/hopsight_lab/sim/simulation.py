@@ -95,7 +95,7 @@ class Simulation:
         if name in self._network.probers:
             node, number = process(PROBER), self._network.probers.index(name)
             prober = Prober(site, number, SimulatedWire(ports, name), node, ledger_client(node), versions=versions)
-            serve(node, versions, prober.tick)
+            serve(node, versions, self._tick_of(prober, name))
         else:
             node = process(ANALYZER)
             analyzer = Analyzer(site, partial(ports.receive, name), node, ledger_client(node), versions=versions)
@@ -105,6 +105,10 @@ class Simulation:
                 cells = LocalizerNode(site, node, ledger_client(node), ledger_client(node), versions=versions)
                 self.localizers[node.name] = cells
                 serve(node, versions, with_clock(cells.tick))
+
+    def _tick_of(self, prober: Prober, name: str) -> Tick:
+        """A subclass may give it its errands too."""
+        return prober.tick
 
     def change_topology(self, at: float, *edits: Edit) -> None:
         """From then on the system's topology has these edits, and no others. The scenario needs a `topology_churn`."""

@@ -34,6 +34,7 @@ class Scene:
         self.ages_s: dict[
             str, float
         ] = {}  # of the last traffic on a link or a port; by default 0, unless it has a notice
+        self.in_maintenance: list[str] = []
         self.labelled: dict[str, list[str]] = {}
 
     def alert(self, switch: str, state: str = "firing", at: float = 0, **fields: object) -> AlertEvent:
@@ -59,6 +60,7 @@ class Scene:
         reasons = np.array([self.reasons.get(name, Reason.watched) for name in self.fabric.names], np.uint8)
         floors = np.full(len(self.fabric), 0.0005, np.float32)
         shown = np.where(np.isin(self.fabric.names, [*self.alerts.open]), Reason.alert_open, reasons).astype(np.uint8)
+        shown[np.isin(self.fabric.names, self.in_maintenance) & (shown != Reason.alert_open)] = Reason.maintenance
         view = Coverage(shown, floors, [*self.notices], port_floors=8 * floors, own_reasons=reasons)
         dead = {name: np.inf for name in self.alerts.open if self.alerts.last[name].claim.kind == "down"}
         view = with_traffic(view, self.wiring, dead | self.ages_s)

@@ -191,3 +191,18 @@ def test_a_standing_queue_is_named_by_its_port_and_class_and_shows_in_the_racks_
     p50_s, p99_s = (np.concatenate([getattr(night.delays[n], name) for n in "01"]) for name in ("p50_s", "p99_s"))
     assert p99_s[:2, 0].max() < 0.001 and 0.003 <= p99_s[:2, 1].min() <= p99_s[:2, 1].max() < 0.004
     assert 0.02 < p50_s[3].min() <= p50_s[3].max() < 0.035 and p99_s[2, 1] < 0.001
+
+
+def test_a_leaf_that_still_joins_its_racks_is_not_mitigated(monkeypatch):
+    events = [{"at": 0, "kind": "loss", "switch": "leaf-0-0", "rate": 0.02}]
+    events += [{"at": 4, "kind": "link_down", "switch": "leaf-0-0", "peer": f"spine-0-{n}"} for n in (0, 1)]
+    night = Night(monkeypatch, [], duration=20, events=events)
+    assert night.alerts.last.keys() == night.alerts.open == {"leaf-0-0"} and not any(night.mitigated.values())
+
+
+def test_twice_the_loss_that_it_allows_fails_a_link_in_the_usual_time(monkeypatch):
+    links = [(f"leaf-{pod}-{rack}", f"tor-{pod}-{rack}") for pod in (0, 1) for rack in (0, 1)]
+    events = [{"at": 0, "kind": "loss", "rate": 0.0005, "switch": leaf, "peer": tor} for leaf, tor in links]
+    night = Night(monkeypatch, [(3, {"part": ":".join(link)}) for link in links], duration=18, events=events)
+    verdicts = [*night.verdicts.values()]
+    assert verdicts.count("failed") >= 3 and "passed" not in verdicts, [result.answer for result in night.results]

@@ -64,3 +64,25 @@ def test_one_cable_of_a_bond_is_not_failed_for_what_the_other_may_have_lost(scen
     counts = np.array([[[10_000, 100 if leg.name else 0, 0]] for leg in asked.legs])
     doubts = doubts_about(asked, scene.wiring, seen, picture, scene.alerts, 14)
     assert judge(asked, [counts], ["default"], doubts).verdict == "unknown"
+
+
+def test_maintenance_does_not_hide_that_an_end_is_unseen(scene):
+    scene.in_maintenance.append("tor-0-1")
+    assert verify(scene).verdict == "passed"
+    scene.reasons["tor-0-1"] = Reason.mirror_silent
+    assert verify(scene).verdict == "unknown"
+
+
+def test_a_pass_says_which_sizes_went_each_way(scene):
+    assert "1,440 bytes towards tor-0-1, 1,420 bytes from tor-0-1" in (found := verify(scene)).answer
+    assert "packets of more than 1,420 bytes from tor-0-1" in found.untested
+
+
+def test_it_does_not_pass_for_traffic_that_its_alert_is_about_and_that_it_did_not_send(scene):
+    def verdict(host: str | None, **fields: object) -> str:
+        lost = {"probe_id": "1", "leg": "probe", "last_seen": "leaf-0-0", "next": "tor-0-1", "host": host}
+        scene.alert("tor-0-1", "updated" if scene.alerts.open else "firing", peer="leaf-0-0", evidence=[lost], **fields)
+        return verify(scene).verdict
+
+    assert verdict("host-0-1-0", large_packets=True) == verdict(None, direction="across") == "unknown"
+    assert verdict(None, large_packets=True) == "passed"

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Iterable
+from functools import partial
 from typing import Annotated
 
 from anyio.to_thread import run_sync
@@ -13,7 +14,7 @@ from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import CLIENT_GONE, LISTS, QUESTIONS
 from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
-from hopsight.api.repair.drains import check_drain
+from hopsight.api.repair.drains import check_drain, settled
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import BadQuestion, NotFound, Place
 from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
@@ -41,15 +42,11 @@ async def drain_check(node: Node, parts: Named, request: Request) -> DrainReport
 
 
 async def _await_evidence(node: ApiNode, parts: list[str], request: Request, asked_at: float) -> DrainReport:
-    """It waits only while older evidence says `safe`, and holds no turn meanwhile."""
+    """It holds no turn while it waits."""
 
     def look() -> DrainReport | None:
         places, works = _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values()
-        report = _check(node, places, works, asked_at)
-        if report.verdict != "unknown":
-            return report
-        lately = _check(node, places, works)
-        return lately if lately.verdict != "safe" else report if time.monotonic() > asked_at + EVIDENCE_S else None
+        return settled(partial(_check, node, places, works), asked_at, time.monotonic())
 
     while True:
         viewed_at = max(node.tracker.picture().made_after, asked_at)

@@ -4,11 +4,11 @@ As in CorrOpt, a rack must keep a share of its paths to the top of the fabric. A
 in use, and one that is not seen to carry traffic is no path. See journal/drains.md.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 import numpy as np
 
-from hopsight.api.repair.drain_schema import Absence, DrainReport, RackPaths
+from hopsight.api.repair.drain_schema import EVIDENCE_S, Absence, DrainReport, RackPaths
 from hopsight.api.repair.happenings import HEALTHY_ON_LINKS
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.parts import LATELY_S, Parts
@@ -35,6 +35,14 @@ def check_drain(
     """With `since`, by the monotonic clock, it relies only on what later probes have shown."""
     reports = (_Drain(labels, parts, tiers, absent, asked, least, since).report() for tiers in tiers_of(labels.wiring))
     return min(reports, key=lambda report: (VERDICTS.index(report.verdict), not report.racks))
+
+
+def settled(check: Callable[[float], DrainReport], asked_at: float, now: float) -> DrainReport | None:
+    """The answer; or None, to wait, while only probes from before the question say `safe`. `check` takes `since`."""
+    if (lately := check(-np.inf)).verdict != "safe":
+        return lately
+    report = check(asked_at)
+    return report if report.verdict == "safe" or now > asked_at + EVIDENCE_S else None
 
 
 class _Drain:
@@ -84,6 +92,9 @@ class _Drain:
         is_fit[first_tor:] = picture.floors()[1][first_tor:] < 1
         is_so = parts.carrying(self._since)
         is_so[: len(is_fit)] &= is_fit & parts.is_in_sight
+        # No alert can say which uplink of a ToR in maintenance loses probes.
+        may_be_lossy = (picture.reasons == Reason.maintenance) & (picture.own_reasons == Reason.loss_not_located)
+        is_so[parts.links] &= ~may_be_lossy[self._wiring.lower]
         return is_so
 
     def report(self) -> DrainReport:
@@ -175,7 +186,7 @@ class _Drain:
         # A rack with no seen path may be left with any one of its ways up, so each of them must do.
         is_end = (self._seen.paths > 0) | (self._sound.uplinks == 0)
         others = np.flatnonzero(self._sound.above(self._racks_with_paths(), is_end)[0] & is_end)
-        if pair := self._seen.parted(self._sound, self._racks, others):
+        if pair := self._seen.parted(self._before, self._racks, others):
             dark = np.flatnonzero(self._is_rack & ~is_end) if not self._is_rack[pair[1]] else np.array(pair[1:])
             return f"{self._fabric.names[pair[0]]} is not seen to keep a path to {listed(self._parts_at(dark))}"
         return None

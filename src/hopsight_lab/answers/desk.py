@@ -1,0 +1,122 @@
+"""Stands in for an api node beside a simulation: the same answers from the same code, with no threads or etcd."""
+
+from collections.abc import Callable
+from functools import partial
+from types import SimpleNamespace
+from typing import Any, cast
+
+import numpy as np
+
+from hopsight.api.coverage import Picture
+from hopsight.api.repair import between, drains, happenings, verify_doubts
+from hopsight.api.repair.absences import absences, mitigations
+from hopsight.api.repair.drain_schema import DrainReport
+from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.parts import Parts
+from hopsight.api.repair.paths import Paths
+from hopsight.api.repair.recorder import Recorder, Seen
+from hopsight.api.repair.schema import BetweenReport
+from hopsight.api.repair.verify_plan import plan
+from hopsight.api.repair.verify_results import LAST_COUNTS_S
+from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
+from hopsight.api.repair.verify_verdict import judge
+from hopsight.api.repair.wiring import NotFound, Wiring
+from hopsight.base.repairs import Verification, Work
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.repairs.stretch import SWITCH
+from hopsight.ledger.repairs.timeline import TimelineStore
+from hopsight.prober.errands import Errands
+from hopsight.prober.prober import Prober
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.nodes import Letters
+from hopsight_lab.sim.simulation import ZERO, Simulation
+from hopsight_lab.sim.topologies import Tick
+
+
+class Desk(Simulation):
+    """Call `look` before each moment's questions. They raise NotFound for a part that has left the topology."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        super().__init__(scenario)
+        self.reserved: list[Work] = []  # links; the ledger has the switches
+        self._running: list[Verification] = []
+        self._counts: dict[tuple[str, str], np.ndarray] = {}  # by verification and sender
+        self._alerts, self._labels = AlertState(), Labels(Wiring(self.site.fabric), {})
+        self._recorder = Recorder(cast(TimelineStore, SimpleNamespace(stretches=lambda *_: [])))
+
+    def look(self, at: float, picture: Picture) -> None:
+        self._now, self._picture = ZERO + at, picture
+        self._alerts = self._alerts.followed_by([event for _, event in self.ledger.alerts[self._alerts.cursor :]])
+        if self._labels.wiring.fabric is not picture.fabric:
+            self._labels = Labels(Wiring(picture.fabric), {})
+        self._wiring = self._labels.wiring
+        self._recorder.note(picture, self._wiring, AlertState(), self._besides_alerts, self._now)
+
+    @property
+    def works(self) -> list[Work]:
+        return self.reserved + [Work(**dict(work)) for work in self.ledger.works]
+
+    def drain(self, parts: list[str], asked_at: float) -> DrainReport | None:
+        """None while it waits for evidence."""
+        known, places = Parts(self._picture, self._wiring, self._alerts), self._wiring.named(parts)
+        check = partial(drains.check_drain, self._labels, known, absences(known, self.works), places, 0.5)
+        return drains.settled(check, ZERO + asked_at, self._now)
+
+    def reserve(self, links: list[str]) -> None:
+        self.reserved += [Work(**place._asdict(), by="lab", at=self._now) for place in self._wiring.named(links)]
+
+    def between(self, terms: list[str]) -> BetweenReport:
+        if not len((chosen := self._labels.select(terms)).hosts):
+            raise NotFound(terms)
+        paths, others = Paths(self._wiring, chosen.hosts, chosen.uppers), self._besides_alerts(self._now)
+        seen = Seen.at_present(self._picture, self._wiring, self._alerts, others, paths.meets, self._now)
+        return between.answer(self._labels, chosen, paths, seen, None, self._picture.blind)
+
+    def mitigated(self) -> dict[str, str | None]:
+        """For each open alert."""
+        return dict.fromkeys(sorted(self._alerts.open)) | mitigations(self._picture, self._wiring, self._alerts)
+
+    def verify(self, part: str) -> None:
+        asked = VerifyRequest(part=part, by="lab", seconds=10, under=0.005)
+        if not self._picture.blind:
+            self._running.append(
+                plan(asked, self._wiring, self._alerts, self.site.promise, self.site.probing, self._now)
+            )
+
+    def results(self) -> list[VerifyReport]:
+        """Of the verifications that have just ended."""
+        results, wiring, now = [], self._wiring, self._now
+        for due in [each for each in self._running if now > each.at + each.seconds + LAST_COUNTS_S]:
+            seen, stretches = (
+                Seen(np.zeros(len(wiring.fabric), SWITCH)),
+                self._recorder.stretches(wiring, due.at, now, now),
+            )
+            seen.add(stretches, np.zeros(0, int), due.at, now, verify_doubts.matters)
+            doubts = verify_doubts.doubts_about(due, wiring, seen, self._picture, self._alerts, now)
+            tables = [table for (name, _), table in self._counts.items() if name == due.id]
+            results.append(judge(due, tables, [*self.site.probing.classes], doubts))
+            self._running.remove(due)
+        return results
+
+    def ask(self, method: str, *args: Any, then: Callable[[Any], None], by: float = np.inf) -> None:
+        """The ledger's part in the probers' errands."""
+        if method == "exchange_verifications":
+            sender, counts = args
+            self._counts |= {(name, sender): table for name, table in counts.items()}
+        then([*self._running])
+
+    def _besides_alerts(self, since: float) -> Any:
+        return happenings.of_picture(self._picture, self.works, since, self._now)
+
+    def _length_s(self) -> float:
+        return self.scenario.duration
+
+    def _tick_of(self, prober: Prober, name: str) -> Tick:
+        errands = Errands(name, self)
+
+        def tick(received: Letters) -> float:
+            due_at = prober.tick(received)
+            errands.tick(prober, self._agenda.now)
+            return due_at
+
+        return tick

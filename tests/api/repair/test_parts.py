@@ -1,0 +1,112 @@
+"""A part that is neither seen to carry traffic nor seen to be out reassures nobody."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hopsight.api.coverage import Picture, Reading
+from hopsight.api.repair.drain_schema import EVIDENCE_S
+from hopsight.api.repair.drains import settled
+from hopsight.api.repair.parts import Parts
+from hopsight.api.restricted import Restricted
+from hopsight.base.controls import Change, Controls
+from hopsight.base.records import Coverage, Reason
+from hopsight.cluster.translation import view_in
+from hopsight.ledger import codec
+from tests.api.repair.test_between import ONE_POD, now
+from tests.api.repair.test_drains import check
+
+LAST, OTHER = "leaf-0-0:tor-0-1", "leaf-0-1:tor-0-1"
+
+
+def unknown_in(scene, view: Coverage) -> set[str]:
+    picture = Picture(scene.fabric, Reading(codec.decode_coverage(codec.encode_coverage(view)), 0), (), 0)
+    is_carrying = Parts(picture, scene.wiring, scene.alerts).carrying()
+    return {str(scene.wiring.place_at(at)) for at in np.flatnonzero(~is_carrying).tolist()}
+
+
+def test_a_link_with_no_traffic_and_no_notice_is_no_path(scene):
+    scene.ages_s[OTHER] = 14
+    assert ((found := check(scene, LAST)).verdict, found.unseen) == ("unknown", [OTHER])
+    assert (found := now(scene, ONE_POD)).verdict == "unknown" and OTHER in found.answer
+    assert check(scene, OTHER).verdict == "safe"
+
+
+def test_nor_is_a_port_that_has_not_lately_answered(scene_of):
+    scene = scene_of("two-nics-two-ips.yaml")
+    scene.ages_s["leaf1:srv1-1"] = np.inf
+    assert [check(scene, tor).verdict for tor in ("leaf1", "leaf2")] == ["safe", "unknown"]
+    assert [now(scene, host).verdict for host in ("srv1-1", "srv1-2")] == ["unknown", "clear"]
+
+
+@pytest.mark.parametrize(("kind", "verdict"), [("hosts_silent", "unsafe"), ("hosts_off", "safe")])
+def test_a_silent_server_is_protected_unless_its_port_is_seen_to_be_down(scene, kind, verdict):
+    for number in range(3):
+        scene.notice(kind, "tor-1-2", host=f"host-1-2-{number}")
+    assert check(scene, "tor-1-2").verdict == verdict
+
+
+def test_a_dead_tor_that_carries_traffic_again_is_in_use_though_its_alert_is_open(scene):
+    scene.alert("tor-1-2", kind="down")
+    assert check(scene, "tor-1-2").verdict == "safe"
+    scene.ages_s["tor-1-2"] = 0
+    assert check(scene, "tor-1-2").verdict == "unsafe"
+
+
+def test_an_alert_does_not_hide_that_a_tor_is_out_of_sight(scene):
+    scene.alert("tor-0-1", peer="host-0-1-2")
+    assert check(scene, LAST).verdict == "safe"
+    scene.reasons["tor-0-1"] = Reason.mirror_silent
+    assert check(scene, LAST).verdict == "unknown"
+
+
+@pytest.mark.parametrize("reason", [Reason.mirror_silent, Reason.loss_not_located])
+def test_nor_does_maintenance_hide_that_or_its_loss(scene, reason):
+    scene.in_maintenance.append("tor-0-1")
+    assert check(scene, LAST, beside="tor-0-1").verdict == "safe"
+    scene.reasons["tor-0-1"] = reason
+    assert check(scene, LAST, beside="tor-0-1").verdict == "unknown"
+
+
+def test_a_rack_that_is_out_of_sight_may_have_any_one_of_its_uplinks_left(scene_of):
+    scene = scene_of(levels=2)
+    scene.reasons["tor-0-1"] = Reason.mirror_silent
+    assert (found := check(scene, "border-0:tor-0-0")).verdict == "unknown" and "a path to tor-0-1" in found.answer
+
+
+def test_safe_waits_for_a_probe_that_was_sent_after_the_question(scene):
+    def answer(waited_s: float):
+        return settled(lambda since: check(scene, LAST, since=since), -2, waited_s - 2)
+
+    scene.ages_s[OTHER] = 3
+    assert answer(2) is None and answer(EVIDENCE_S + 1).verdict == "unknown"
+    scene.ages_s[OTHER] = 1
+    assert answer(2).verdict == "safe"
+
+
+def test_safe_says_that_a_bundles_cables_are_not_known(scene, scene_of):
+    assert ["bundle" in check(each, LAST).answer for each in (scene, scene_of(parallel_links=2))] == [False, True]
+
+
+def test_a_view_of_an_older_release_vouches_for_no_part(scene):
+    view, nothing = scene.picture._view, np.zeros(0, object)
+    assert not unknown_in(scene, view)
+    assert {LAST, "tor-0-1:host-0-1-0"} < unknown_in(
+        scene, replace(view, link_sightings=nothing, port_sightings=nothing)
+    )
+
+
+def test_a_view_of_another_topology_vouches_only_for_what_is_wired_alike(scene, scene_of):
+    grown = scene_of(hosts_per_tor=4)
+    view = view_in(scene.picture._view, scene.fabric.names, grown.fabric.names, grown.fabric.fingerprint)
+    assert unknown_in(grown, view) == {*map(str, grown.wiring.named(["tor-*:host-*"]))}
+
+
+def test_a_pause_that_has_just_ended_outlasts_a_change_of_topology(scene, scene_of):
+    paused = Controls().after(Change(action="pause", by="ada", at=0)).model_copy(update={"stamp": "1"})
+    grown, restricted = scene_of(hosts_per_tor=4).fabric, None
+    for at, (fabric, controls) in enumerate([(scene.fabric, paused), (scene.fabric, Controls()), (grown, Controls())]):
+        restricted = Restricted.following(restricted, fabric, controls, at)
+    assert restricted.is_unprobed.all()
+    assert Restricted.following(restricted, grown, Controls(), 12) is None

@@ -1,0 +1,84 @@
+"""Paths and hosts follow from the wiring, wherever the probers sit."""
+
+import itertools
+
+import numpy as np
+import pytest
+import yaml
+
+from hopsight.api.repair.shortest import ways_among
+from tests.api.repair.test_between import now
+from tests.api.repair.test_drains import TOPOLOGIES, check
+
+
+def links_between(wiring, start: int, goal: int) -> set[int]:
+    """By trying every way, one link longer at a time."""
+    ends, ways = [*zip(wiring.lower.tolist(), wiring.upper.tolist(), strict=True)], [(start, frozenset[int]())]
+    while not (found := [links for here, links in ways if here == goal]):
+        ways = [(sum(own) - here, links | {n}) for here, links in ways for n, own in enumerate(ends) if here in own]
+    return set().union(*found)
+
+
+@pytest.mark.parametrize("file", sorted(file.name for file in TOPOLOGIES.glob("*.yaml")))
+def test_the_ways_among_racks_are_those_of_a_plain_search(scene_of, file):
+    wiring = scene_of(file).wiring
+    for racks in itertools.combinations(np.flatnonzero(wiring.has_hosts).tolist(), 3):
+        wanted = set().union(*(links_between(wiring, *pair) for pair in itertools.combinations(racks, 2)))
+        assert set(np.flatnonzero(ways_among(wiring, np.array(racks)).has_link).tolist()) == wanted
+
+
+def test_so_are_they_with_more_pods_than_one_search_takes(scene_of):
+    found = now(scene_of(pods=70, hosts_per_tor=1), "host-*")
+    assert (found.switches, found.links) == (70 * (3 + 2) + 4, 70 * (6 + 4))
+
+
+@pytest.mark.parametrize("file", ["prober-under-leaf.yaml", "two-probers-each-under-own-leaf.yaml"])
+def test_a_probers_leaf_is_no_way_between_two_racks(scene_of, file):
+    scene = scene_of(file)
+    assert check(scene, "spine2:leaf3", beside="spine2:leaf2").verdict == "safe"
+    assert "leaf3 and leaf2 would have no sound path" in check(scene, "spine2:leaf3", beside="spine1:leaf2").answer
+
+
+def test_a_pod_with_a_prober_keeps_its_share_of_the_spines(scene_of):
+    scene = scene_of("probers-in-racks.yaml")
+    assert check(scene, "leaf1-1:spine1 leaf1-2:spine3").verdict == "safe"
+    assert "would keep 1 sound paths of 4" in check(scene, "leaf1-1:spine* leaf1-2:spine3").answer
+
+
+def test_traffic_between_the_probers_pods_crosses_the_spines(scene_of):
+    scene = scene_of("probers-in-racks.yaml")
+    scene.alert("spine1")
+    assert [now(scene, hosts).verdict for hosts in ("srv[1-2]-2-1", "srv1-2-1", "srv1-2-*")] == [
+        "maybe",
+        "maybe",
+        "clear",
+    ]
+
+
+def test_racks_with_no_way_left_between_them_are_not_clear(scene_of):
+    scene = scene_of(levels=2)
+    scene.notice("link_shut", "border-0", "tor-0-0")
+    assert now(scene, "tor-0-[0-1]").verdict == "clear"
+    scene.notice("link_shut", "border-1", "tor-0-1")
+    assert now(scene, "tor-0-[0-1]").verdict == "unknown"
+
+
+def test_a_glob_means_the_hosts_on_a_probers_tor_too(scene_of):
+    scene = scene_of("probers-in-racks.yaml")
+    found = now(scene, "srv1-*")
+    assert (found.verdict, found.unknown_hosts) == ("unknown", [f"srv1-1-{number}" for number in range(1, 5)])
+    scene.alert("tor1-1")
+    assert now(scene, "srv1-*").verdict == "network"
+
+
+def test_a_host_with_one_port_on_a_probers_tor_or_behind_a_rack_is_not_left_out(scene_of, tmp_path):
+    described = yaml.safe_load((TOPOLOGIES / "prober-under-leaf.yaml").read_text())
+    switches = {switch["name"]: switch for switch in described["switches"]}
+    described["hosts"] |= {"both": ["10.9.0.1", "10.9.0.2"], "srv4-9": ["10.9.0.3"]}
+    for switch, peer in (("leaf1", "both"), ("leaf2", "both"), ("leaf4", "annex")):
+        switches[switch]["ports"].append(peer)
+    annex = {"name": "annex", "address": "10.9.1.1", "mac": "02:00:00:00:09:09", "ports": ["leaf4", "srv4-9"]}
+    described["switches"].append(annex | {"mirror": None})
+    (tmp_path / "t.yaml").write_text(yaml.safe_dump(described))
+    scene = scene_of(tmp_path / "t.yaml")
+    assert [now(scene, hosts).verdict for hosts in ("both", "srv4-*", "srv4-[1-4]")] == ["unknown", "unknown", "clear"]
