@@ -18,10 +18,10 @@ from hopsight.base.records import AlertEvent, Coverage, Evidence, Loss
 from hopsight.cluster.supervisor import ProcessGroup, Supervisor
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.topology.load import load_fabric
+from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
-from tests.api.traffic import with_traffic
 
 SHAPE = {"pods": 2, "tors_per_pod": 8, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 2}
 

@@ -31,8 +31,8 @@ from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import get_under
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import change_works, read_works
+from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.network.exporter import Exporter
-from tests.api.traffic import with_traffic
 
 pytestmark = pytest.mark.cluster
 LONG_S = 90

@@ -14,9 +14,9 @@ from hopsight.base.repairs import Label
 from hopsight.cli.sandbox import on_topology
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.topology.load import build_fabric
+from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
-from tests.api.traffic import with_traffic
 
 SHAPE = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 3}
 TOPOLOGIES = Path(__file__).parents[3] / "drills" / "topologies"
