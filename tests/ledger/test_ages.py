@@ -106,3 +106,11 @@ def test_marks_do_not_pile_up(node):
         node.run_for(days=1)
     assert len(node.names(keys.AGE_MARK)) <= 11
     assert ages.revision_aged(node.etcd, 7.5 * SECONDS_PER_DAY)
+
+
+def test_the_note_that_a_maintenance_was_changed_stays_for_a_week(node):
+    node.stores.ledger.end_maintenance("a")
+    node.run_for(days=6.9)
+    assert node.names(keys.MAINTENANCE_CHANGED) == ["a"]
+    node.run_for(days=0.2)
+    assert node.names(keys.MAINTENANCE_CHANGED) == []

@@ -79,7 +79,7 @@ def run(config: Config, name: str) -> None:
         ledger = stack.enter_context(closing(Ledger(config, node=name)))
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology))
-        repairs, notify = RepairKeeper(config, ledger, tracker), config.notify
+        repairs, notify = RepairKeeper(config, ledger, tracker, name), config.notify
         notifiers = notifiers_for(notify, ledger, history, tracker, repairs)
         warners = [NoticeNotifier(name, peer, notify, tracker, repairs) for name, peer in notify.alertmanagers.items()]
         in_loop = AlertFeed(history), OutcomeFeed(history), LateRequests(ledger, tracker)

@@ -7,12 +7,14 @@ import structlog
 
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
+from hopsight.base.records import LONGEST_MAINTENANCE_S
 from hopsight.ledger import ages
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable
 from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.labels import REMOVED_KEPT_S, LabelStore
 from hopsight.ledger.repairs.timeline import TimelineStore
+from hopsight.ledger.repairs.works import forget_old_works
 
 log = structlog.get_logger()
 
@@ -38,7 +40,8 @@ class Retention:
         verifications.expire(self._etcd, self._kept_s)
         self._labels.expire()
         self._tracker.curves.expire(self._etcd, self._tracker.confirmed_alerts().open, self._kept_s)
-        ages.drop_marks(self._etcd, self._kept_s + REMOVED_KEPT_S)
+        forget_old_works(self._etcd)
+        ages.drop_marks(self._etcd, max(self._kept_s + REMOVED_KEPT_S, LONGEST_MAINTENANCE_S))
 
     def _run(self) -> None:
         while not self._stopped.wait(ages.MARK_S):

@@ -242,12 +242,17 @@ class Maintenance(BaseModel):
     note: str = ""
     at: float  # the writer's wall clock
     for_s: float = MAINTENANCE_S
+    is_timed: bool = False  # the api nodes count its time, and then delete it. Those of 0.2.0 did not
 
     @computed_field  # type: ignore[prop-decorator]
     @property
     def until(self) -> float:
-        """When it expires, by each reader's wall clock."""
+        """When it expires, by its writer's wall clock."""
         return self.at + self.for_s
+
+    def is_in_force(self, now: float) -> bool:
+        """Of one that the ledger holds. `now` is the reader's wall clock."""
+        return self.is_timed or now < self.until
 
 
 class LostWrites(BaseModel):

@@ -23,6 +23,7 @@ class Work(Maintenance):
 
     peer: str | None = Field(None, description="the link's lower end: a switch or a host")
     since: float | None = Field(None, description="of a link: when it began. `at` is when it was last extended")
+    after_event: int | None = Field(None, description="of a link: how many alert events there were when it began")
 
     @property
     def part(self) -> str:

@@ -385,7 +385,7 @@ def _in_a_row(position: int, stored: Sequence[Message]) -> list[AlertEvent]:
 
 def _in_force(stored: Sequence[Message]) -> list[Maintenance]:
     works = (codec.from_json(Maintenance, work.value) for work in stored)
-    return [work for work in works if time.time() < work.until]
+    return [work for work in works if work.is_in_force(time.time())]
 
 
 def _publication(reply: Message) -> Publication:

@@ -44,8 +44,9 @@ APPLIED = b"hopsight/applied-topology"  # Applied: see applied.py
 TOPOLOGY_RETIRED = CHECKED + b"topology-retired/"  # fingerprint -> the last seal's position, as it left the ledger
 TOPOLOGY_PART = b"hopsight/topology-part/"  # fingerprint/checksum/offset -> bytes
 
-MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON; it stays after its expiry
+MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON, until it ends
 LINK_MAINTENANCE = b"hopsight/link-maintenance/"  # switch, NUL, peer -> Work, likewise
+MAINTENANCE_LEFT = b"hopsight/maintenance-left/"  # api node -> Note: see repairs/countdown.py
 MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # either name -> nothing; put at each start and end
 
 LABEL = b"hopsight/label/"  # KEY=VALUE -> Label

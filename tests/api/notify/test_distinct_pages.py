@@ -150,3 +150,28 @@ def test_a_pause_leaves_no_cell_unwatched_for_the_rule_that_pages_as_blind(desk,
         desk.until(lambda: wanted.issubset(scraped()))
     finally:
         client.change_probing(ProbingRequest(action="resume", by="ada"))
+
+
+def test_the_ledgers_order_and_no_clock_tells_whether_an_alert_came_before_its_links_maintenance(desk, tools, notify):
+    peer, url = tools.alertmanager(pager := tools.receiver()), f"http://{desk.addresses[0]}/maintenance"
+    desk.append("tor-0-5", peer="leaf-0-1", page=1, at=time.time() + 600)
+    httpx.post(url, json={"parts": ["leaf-0-1:*"], "by": "ada", "force": True}, timeout=30).raise_for_status()
+    desk.append("tor-0-6", peer="leaf-0-1", page=1, at=time.time() - 600)
+    try:
+        notify(alertmanagers={"a": {"url": peer.url}})
+        desk.until(lambda: pager.pages("tor-0-5"), PATIENCE_S)
+        assert peer.alerts().keys() == {"tor-0-5"}
+    finally:
+        httpx.delete(url, params={"parts": "leaf-0-1:*"}, timeout=30).raise_for_status()
+
+
+def test_a_restarted_peer_gets_the_all_clear_of_a_localizer_whose_clock_is_behind(desk, tools, notify):
+    peer = tools.alertmanager(pager := tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    for switch in ("tor-0-7", "tor-1-6"):  # by the second page, the peer has logged the first
+        desk.append(switch, page=1, severity="warning", at=time.time() - 600)
+        desk.until(lambda switch=switch: pager.pages(switch, "/tickets"), PATIENCE_S)
+    peer.stop()
+    desk.append("tor-0-7", "resolved", page=1, severity="warning", at=time.time() - 600)
+    peer.start()
+    desk.until(lambda: pager.pages("tor-0-7", "/tickets") == ["firing", "resolved"], PATIENCE_S)

@@ -106,7 +106,7 @@ def _start_works(node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int,
     deadline, since, give_up_at = etcd.deadline(), node.ledger.revision_at(as_of), time.monotonic() + LEASE_S
     while time.monotonic() < give_up_at:
         read = read_works(etcd, now := time.time(), since)
-        wanted = [Work(switch=place.switch, peer=place.peer, at=now, **signed) for place in places]
+        wanted = [read.begun(Work(switch=place.switch, peer=place.peer, at=now, **signed)) for place in places]
         for work in (work for work in wanted if work.peer):
             earlier = read.in_force.get((work.switch, work.peer), work)
             work.since = earlier.since or earlier.at
@@ -152,7 +152,7 @@ def start_maintenance(
     """From this answer until it expires, the switch raises no new alert. An open one stays until it is clean."""
     number_of(switch, node.fabric)
     by = caller.name if caller else asked.by
-    work = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s)
+    work = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s, is_timed=True)
     work = node.ledger.start_maintenance(work, as_of)
     report = _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values())
     return StartedMaintenance(**dict(work), warning=None if report.verdict == "safe" else report.answer)

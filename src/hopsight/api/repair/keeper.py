@@ -25,6 +25,7 @@ from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.repairs import delays
+from hopsight.ledger.repairs.countdown import TICK_S, Countdown
 from hopsight.ledger.repairs.happening import Happening, hashes_of
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH
@@ -43,7 +44,8 @@ log = structlog.get_logger()
 class RepairKeeper:
     """Thread-safe."""
 
-    def __init__(self, config: Config, ledger: Ledger, tracker: Tracker) -> None:
+    def __init__(self, config: Config, ledger: Ledger, tracker: Tracker, node: str = "") -> None:
+        self._countdown = Countdown(ledger.etcd, node)
         self._etcd, self._tracker = ledger.etcd, tracker
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
@@ -58,6 +60,7 @@ class RepairKeeper:
     def start(self) -> None:
         for chore, first_s, every_s in (
             (self._follow, 0, FOLLOW_S),
+            (self._countdown.tick, 0, TICK_S),
             (self.note, 0, NOTE_S),
             (VerifyResults(self._etcd, self._tracker, self).conclude, 0, FOLLOW_S),
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
@@ -94,7 +97,7 @@ class RepairKeeper:
     @property
     def works(self) -> list[Work]:
         """The maintenance, as last read."""
-        return [work for work in self._works[1] if time.time() < work.until]
+        return [work for work in self._works[1] if work.is_in_force(time.time())]
 
     def mitigated(self, picture: Picture, alerts: AlertState) -> dict[str, str]:
         """See `absences.mitigations`. It never waits, and callers share the answer until either argument changes."""

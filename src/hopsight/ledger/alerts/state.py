@@ -24,6 +24,7 @@ def _gravity(claim: AlertEvent) -> tuple:
 @dataclass(frozen=True)
 class Alert:
     events: tuple[AlertEvent, ...]
+    position: int = field(default=0, compare=False)  # of its firing in the feed
 
     @property
     def fired(self) -> AlertEvent:
@@ -79,7 +80,7 @@ class Alert:
         return "acknowledged" if self.acknowledgement else "firing"
 
     def followed_by(self, event: AlertEvent) -> "Alert":
-        return Alert((*self.events, event))
+        return Alert((*self.events, event), self.position)
 
 
 @dataclass(frozen=True)
@@ -100,7 +101,7 @@ class AlertState:
         if not events:
             return self
         last, earlier = dict(self.last), dict(self.earlier)
-        for event in events:
+        for position, event in enumerate(events, self.cursor + 1):
             switch = event.switch
             if event.state == "firing" and switch in last:
                 earlier[switch] = [*earlier.get(switch, ()), last.pop(switch)][-EARLIER_ALERTS:]
@@ -108,13 +109,23 @@ class AlertState:
                 earlier[switch] = [
                     alert if alert.last.state == "resolved" else alert.followed_by(event) for alert in earlier[switch]
                 ]
-            last[switch] = last.get(switch, Alert(())).followed_by(event)
+            last[switch] = last.get(switch, Alert((), position)).followed_by(event)
         still_open = frozenset(switch for switch, alert in last.items() if alert.last.state != "resolved")
         claimed = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state in CLAIMS}
         fired = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state == "firing"}
         cursor = self.cursor + len(events)
         positions = self.claimed | claimed, self.fired | fired, self.forgotten_to
         return AlertState(cursor, last, still_open, earlier, self.lineage, *positions)
+
+    def renumbered(self, positions: list[int], cursor: int) -> "AlertState":
+        """For a state that was made of only the events at those positions."""
+        claimed, fired = ({name: positions[n - 1] for name, n in of.items()} for of in (self.claimed, self.fired))
+        last = {switch: Alert(alert.events, positions[alert.position - 1]) for switch, alert in self.last.items()}
+        earlier = {
+            switch: [Alert(alert.events, positions[alert.position - 1]) for alert in alerts]
+            for switch, alerts in self.earlier.items()
+        }
+        return replace(self, cursor=cursor, claimed=claimed, fired=fired, last=last, earlier=earlier)
 
     def without_those_ended_in(self, before: "AlertState") -> "AlertState":
         """`before` is an earlier state of the same feed."""

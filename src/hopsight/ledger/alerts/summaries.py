@@ -9,7 +9,6 @@ import math
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -66,9 +65,7 @@ class AlertSummaries:
         positions = sorted(at for own in (self._open_after(start) if found is None else found).values() for at in own)
         events = [*self.events_at(positions), *self.events_between(start, position)]
         positions += range(start + 1, position + 1)
-        alerts = AlertState(lineage=self.lineage).followed_by(events)
-        claimed, fired = ({name: positions[n - 1] for name, n in of.items()} for of in (alerts.claimed, alerts.fired))
-        return replace(alerts, cursor=position, claimed=claimed, fired=fired)
+        return AlertState(lineage=self.lineage).followed_by(events).renumbered(positions, position)
 
     def summarize(self, position: int) -> None:
         """Writes the summaries that are missing up to there."""

@@ -6,9 +6,22 @@ That condition is what keeps two drains apart: each is judged with all that was 
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from hopsight.base.records import LONGEST_MAINTENANCE_S
 from hopsight.base.repairs import Work
-from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd.calls import Etcd, Message, delete, end_of, found, get_under, put, rpc, unchanged_since
+from hopsight.ledger import ages, codec, keys
+from hopsight.ledger.etcd.calls import (
+    Etcd,
+    Message,
+    delete,
+    end_of,
+    found,
+    get,
+    get_under,
+    put,
+    rpc,
+    times_written,
+    unchanged_since,
+)
 
 OPERATIONS_IN_GROUP = 100  # derived: etcd allows 128, less those of the enclosing transaction
 MOST_PARTS = 1000  # derived: at two operations each, twenty such groups
@@ -20,16 +33,27 @@ class Works(NamedTuple):
     in_force: dict[Place, Work]
     changed: set[Place]  # started or ended after the revision that the reader gave
     revision: int
+    alert_events: int  # in the feed
+
+    def begun(self, work: Work) -> Work:
+        """As it is to be stored. A link's maintenance that is only extended keeps its beginning."""
+        if not work.peer:
+            return work.model_copy(update={"is_timed": True})
+        earlier = self.in_force.get((work.switch, work.peer))
+        since, after = (earlier.since or earlier.at, earlier.after_event) if earlier else (work.at, self.alert_events)
+        return work.model_copy(update={"is_timed": True, "since": since, "after_event": after})
 
 
 def read_works(etcd: Etcd, now: float, since: int | None = None) -> Works:
     changes = [] if since is None else [get_under(keys.MAINTENANCE_CHANGED, min_mod_revision=since + 1)]
-    reply = etcd.txn((), [get_under(keys.MAINTENANCE), get_under(keys.LINK_MAINTENANCE), *changes])
-    switches, links, *changed = found(reply)
+    listings = map(get_under, (keys.MAINTENANCE, keys.LINK_MAINTENANCE))
+    reply = etcd.txn((), [*listings, get(keys.ALERT_COUNTER), *changes])
+    switches, links, counter, *changed = found(reply)
     works = (codec.from_json(Work, entry.value) for entry in (*switches, *links))
     names = (keys.name_in(keys.MAINTENANCE_CHANGED, entry.key).partition("\0") for each in changed for entry in each)
-    in_force = {(work.switch, work.peer): work for work in works if now < work.until}
-    return Works(in_force, {(switch, peer or None) for switch, _, peer in names}, reply.header.revision)
+    in_force = {(work.switch, work.peer): work for work in works if work.is_in_force(now)}
+    places = {(switch, peer or None) for switch, _, peer in names}
+    return Works(in_force, places, reply.header.revision, times_written(counter))
 
 
 def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[Work], ended: Iterable[Place]) -> bool:
@@ -44,6 +68,12 @@ def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[W
     untouched = unchanged_since(keys.MAINTENANCE_CHANGED, read.revision)
     untouched.range_end = end_of(keys.MAINTENANCE_CHANGED)
     return bool(etcd.txn([untouched], [*groups, deadline]).succeeded)
+
+
+def forget_old_works(etcd: Etcd) -> None:
+    """Drops what is left of those that must have ended. No request is held up for so long."""
+    for prefix in (keys.MAINTENANCE_CHANGED, keys.MAINTENANCE_LEFT):
+        ages.drop_unchanged(etcd, ages.records_aged(etcd, prefix, LONGEST_MAINTENANCE_S))
 
 
 def _name(switch: str, peer: str | None) -> str:

@@ -39,6 +39,13 @@ export const read = async (path, options) => (await request(path, options)).json
 
 export const withQuery = (path, query) => `${path}?${new URLSearchParams(query)}`;
 
+/** A request that undoes no later change, however long a proxy holds it. */
+export async function change(path, options) {
+  const [listing, query] = path.split("?");
+  const asOf = (await request(listing)).headers.get("Hopsight-As-Of");
+  return request(`${path}${query ? "&" : "?"}as_of=${asOf}`, options);
+}
+
 export const explain = (error) => (error instanceof Refusal ? error.message : "the API did not answer");
 
 /** For a part of a view that has a source of its own. Each call gives {data, problem}, and asks again if that is due. */

@@ -1,6 +1,6 @@
 // The steps of a repair: may these parts be drained, their maintenance, and are they mended.
 
-import { explain, follow, read, request, withQuery } from "./api.js";
+import { change, explain, follow, read, withQuery } from "./api.js";
 import { fill, h } from "./dom.js";
 import { hrefWith } from "./forms.js";
 import { mark, quiet, table, verdictMark } from "./parts.js";
@@ -16,7 +16,7 @@ export const partOf = (work) => (work.peer ? `${work.switch}:${work.peer}` : wor
 
 export const followWorks = () => follow("maintenance?links=true", 1000);
 
-export const endWorks = (parts) => request(ofParts("maintenance", parts), { method: "DELETE" });
+export const endWorks = (parts) => change(ofParts("maintenance", parts), { method: "DELETE" });
 
 const legTable = ({ legs }) => legs.length > 1 && table(["The worst links", "Class", "Lost", "Bound"], legs.slice(0, MOST_LEGS).map(({ loss, ...leg }) =>
   [h("span.name", leg.name), leg.traffic_class, loss ? `${loss.lost} of ${loss.of.toLocaleString("en")}` : "No probe", loss && percent(loss.high)]));
@@ -42,7 +42,7 @@ export function repairSteps(parts, details, occasion = "") {
       button.disabled = false;
     },
   }, label);
-  const start = (force) => async (by) => hours.reportValidity() && request("maintenance", { method: "POST", body: { parts, by, force, for_s: hours.value * 3600 } });
+  const start = (force) => async (by) => hours.reportValidity() && change("maintenance", { method: "POST", body: { parts, by, force, for_s: hours.value * 3600 } });
   const [reserve, force, end] = [action("Begin maintenance", start(false)), action("Begin it all the same", start(true)), action("End maintenance", () => endWorks(parts))];
   const lasting = h("label.by", "Hours", hours);
   const verify = action("Verify", async (by) => {

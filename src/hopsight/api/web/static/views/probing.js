@@ -1,7 +1,7 @@
 // Pausing all probes, and holding them back from pods, racks and hosts.
 
 import { nameField } from "../acknowledge.js";
-import { explain, request } from "../api.js";
+import { change, explain } from "../api.js";
 import { fill, h } from "../dom.js";
 import { choice, field } from "../forms.js";
 import { card, quiet } from "../parts.js";
@@ -28,7 +28,7 @@ export function probingView() {
     if (!by.reportValidity()) return;
     fill(status, "Asking…");
     try {
-      await request(PATH, { method: "POST", body: { ...fields, by: by.value, note: note.value } });
+      await change(PATH, { method: "POST", body: { ...fields, by: by.value, note: note.value } });
       note.value = "";
       fill(status, "Confirmed. It is in effect within 2 s.");
     } catch (error) {
