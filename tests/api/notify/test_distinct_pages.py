@@ -8,7 +8,7 @@ import pytest
 
 from hopsight.api.notify.alertmanager import REPEAT_S
 from hopsight.api.notify.pages import SENT_LATE
-from hopsight.api.notify.posted import timestamp
+from hopsight.api.notify.posted import as_resolved, timestamp
 from hopsight.api.schema import ProbingRequest
 from hopsight.base.records import AlertEvent
 
@@ -77,6 +77,22 @@ def test_an_alert_that_came_and_went_while_the_peer_was_away_pages_late_and_once
     desk.append("tor-0-2", page=1)
     desk.until(lambda: pager.pages("tor-0-2"), PATIENCE_S)
     assert pager.pages("tor-0-1") == ["firing", "resolved"]
+
+
+def test_a_late_page_that_a_node_of_the_last_release_resolves_is_not_posted_again(desk, tools, notify):
+    peer = tools.alertmanager(pager := tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.until(lambda: peer.alerts("HopsightHeartbeat"), PATIENCE_S)
+    desk.supervisor.kill(*APIS)
+    for state in ("firing", "resolved"):
+        desk.append("leaf-0-0", state, page=1)
+    desk.supervisor.start("api-0")
+    desk.until(lambda: pager.pages("leaf-0-0"), PATIENCE_S)
+    time.sleep(REPEAT_S)
+    end = as_resolved(peer.alerts()["leaf-0-0"], time.time() - 1)
+    httpx.post(f"{peer.url}/api/v2/alerts", json=[end]).raise_for_status()
+    desk.until(lambda: pager.pages("leaf-0-0") == ["firing", "resolved"], REPEAT_S)
+    assert not peer.alerts()
 
 
 def test_a_peer_that_returns_is_not_sent_what_another_has_paged(desk, tools, notify):

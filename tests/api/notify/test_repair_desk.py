@@ -307,8 +307,8 @@ def test_an_inventorys_other_devices_give_their_owner_to_no_server(run, tmp_path
 
 def test_a_page_that_is_held_back_stays_so_when_the_maintenance_is_extended(desk, run):
     run("maintenance start leaf-1-1:tor-1-7")
-    event = desk.append("tor-1-7", peer="leaf-1-1")
+    before, event = AlertState(desk.ledger.alert_news(0)[1]), desk.append("tor-1-7", peer="leaf-1-1")
     run("maintenance start leaf-1-1:tor-1-7 --hours 8")
     extended = read_works(desk.ledger.etcd, time.time()).in_force.values()
     run("maintenance end leaf-1-1:tor-1-7")
-    assert is_held_back(AlertState().followed_by([event]).last["tor-1-7"], Wiring(desk.fabric), extended)
+    assert is_held_back(before.followed_by([event]).last["tor-1-7"], Wiring(desk.fabric), extended)

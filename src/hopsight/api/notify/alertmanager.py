@@ -130,7 +130,7 @@ class AlertmanagerNotifier(Notifier):
             raise
         try:
             pages = Pages(self._settings, alerts := self._tracker.confirmed_alerts(), held)
-            due, late = self._due(pages, peer_now)
+            due, late = self._due(pages, peer_now, _start_of(held))
         except LedgerUnavailable:
             self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
             self._page_on_time()
@@ -154,7 +154,7 @@ class AlertmanagerNotifier(Notifier):
         next_at = time.monotonic() + LOOK_S if late else asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
         self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
 
-    def _due(self, pages: Pages, peer_now: float) -> tuple[list[Alert], list[Alert]]:
+    def _due(self, pages: Pages, peer_now: float, peer_start: str) -> tuple[list[Alert], list[Alert]]:
         """The alerts that the peer must have: the open ones, and the ended ones that are still owed."""
         alerts = pages.alerts
         due = [alerts.last[switch] for switch in alerts.open]
@@ -164,7 +164,7 @@ class AlertmanagerNotifier(Notifier):
             due = [alert for alert in due if not self._repairs.is_held_back(alert, alerts)]
         if not self._owed:
             return due, []
-        self._owed.note(pages, peer_now)
+        self._owed.note(pages, peer_now, peer_start)
         return due, self._owed.settle(alerts)
 
     def _settle_without_peer(self) -> None:

@@ -5,6 +5,7 @@ is owed until some peer has been seen to hold it for a while. The ledger is told
 that finds the page missing at its peer, and then still owed in the ledger, thus knows that it is not just over.
 """
 
+import math
 import time
 from collections.abc import Callable, Iterator
 from itertools import takewhile
@@ -35,12 +36,12 @@ class Owed:
         self._ledger, self._is_held_back = ledger, is_held_back
         self._paged: dict[str, int] = {}  # as last read. Within a generation they only rise
         self._generation: int | None = None
-        self._first_cursor = 0
+        self._first_cursor, self._peer_start = 0, ""
         self._seen: dict[tuple[str, int], _Seen] = {}
         self._in_time: set[tuple[str, int]] = set()  # the pages that were still open at some reading
 
-    def note(self, pages: Pages, peer_now: float) -> None:
-        """Counts a reading of the peer."""
+    def note(self, pages: Pages, peer_now: float, peer_start: str) -> None:
+        """Counts a reading of the peer. `peer_start` changes when it restarts, and is empty if that cannot be told."""
         now, seen, in_time = time.monotonic(), {}, set()
         for alert in (alert for unpaged in self._unpaged(pages.alerts) for alert in unpaged):
             if alert.state != "resolved" or _name(alert) in self._in_time:
@@ -49,7 +50,9 @@ class Owed:
                 first = _Seen(now - max(0.0, peer_now - unix_s(page["updatedAt"])), 0)
                 since, readings = self._seen.get(_name(alert), first)
                 seen[_name(alert)] = _Seen(since, readings + 1)
-        self._seen, self._in_time = seen, in_time
+            elif _name(alert) in self._seen and peer_start and peer_start == self._peer_start:
+                seen[_name(alert)] = _Seen(-math.inf, READINGS)  # another node has resolved it, and would do so again
+        self._seen, self._in_time, self._peer_start = seen, in_time, peer_start
 
     def lose_sight(self) -> None:
         """The peer has not answered, and may come back empty."""

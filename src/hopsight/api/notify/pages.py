@@ -30,10 +30,11 @@ class Pages:
     def last_of(self, alert: Alert) -> LabelSet:
         """The labels of its last page. One that 0.2.0 posted has no `alert_seq`, and counts if it began with it."""
         labels = self._labels(alert, alert.claim)
-        unnumbered = self.held.get(key_of(_without(labels, ALERT_SEQ)))
-        if unnumbered and 0 <= round(alert.raised.at - unix_s(unnumbered["startsAt"]), 3) <= ROUNDED_OFF_S:
-            return _without(labels, ALERT_SEQ)
-        return labels
+        if not (unnumbered := self.held.get(key_of(_without(labels, ALERT_SEQ)))):
+            return labels
+        start, own = unix_s(unnumbered["startsAt"]), self.alerts.alerts_of(alert.fired.switch)
+        fitting = [each for each in own if 0 <= round(each.raised.at - start, 3) <= ROUNDED_OFF_S]
+        return _without(labels, ALERT_SEQ) if fitting == [alert] else labels
 
     def held_for(self, alert: Alert) -> Posted | None:
         """Its last page, if the peer has that."""
