@@ -147,7 +147,8 @@ def test_a_plan_from_before_the_upgrade_names_the_hosts_that_were_probed_then(si
         segment(NICS, 3, 2, span=5, key=9, run=2, port=20000),
         segment(SWITCHES, 2, 1, run=2, key=5, large=True),
     ]
-    plan, none = msgpack.packb((0, Plan.of(0, rows).segments.tobytes(), 1, ((), ()), 0, 0, ())), np.zeros(0, np.uint32)
+    stored = b"".join(row.tobytes()[:40] for row in Plan.of(0, rows).segments)  # its rows ended with the key
+    plan, none = msgpack.packb((0, stored, 1, ((), ()), 0, 0, ())), np.zeros(0, np.uint32)
     seal = Seal(Intent(batch := 1 << 40, 12, plan), Outcome.answered, none, none)
     *routed, _, loopback = (describe_probe(site.fabric, seal, batch + index) for index in range(12))
     hosts = "0-1-4 0-2-0 1-0-4 1-1-3 0-1-6 0-2-0 0-0-3 0-0-3 0-0-7 0-0-7"

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.analyzer.join import PEER_HOP, last_point
+from hopsight.analyzer.join import PEER_HOP, is_planned, last_point
 from hopsight.base.jit import hot, inner, signed
 from hopsight.cluster.messages import OVERDUE, PROMPT, UNSENT, BondShares, Heard
 from hopsight.plan.rounds import REPEAT, Plan
@@ -21,8 +21,9 @@ from hopsight.wire.octets import mix
 
 BOTH = -2  # as a run's ToR
 # A way into a ToR: one uplink, or all of them. Since a probe was last copied there, `unseen` runs were copied by
-# neither ToR, less SPARED for each of the `idle` runs that the other copied.
-WAY = np.dtype([("unseen", "f4"), ("idle", "f4")])
+# neither ToR, less SPARED for each of the `idle` runs that the other copied. It `was_avoided` if routing went round it
+# when the other last copied one.
+WAY = np.dtype([("unseen", "f4"), ("idle", "f4"), ("was_avoided", "?")], align=True)
 # Fading, for each switch: the loopbacks that were sent into it, and those that vanished there; the same for the routed
 # runs into its pair; and those of them that were answered though neither ToR copied them.
 LOOPED, LOOPED_LOST, ROUTED, ROUTED_LOST, UNCOPIED = range(5)
@@ -113,14 +114,17 @@ def _note_run(pairs, tor, leaf, entered):
             way["unseen"] = min(way["unseen"] + 1.0, 2.0 * ENOUGH_UNSEEN)
         elif entered == pairs.partner[tor]:
             way["unseen"], way["idle"] = max(way["unseen"] - SPARED, 0.0), way["idle"] + 1
+            way["was_avoided"] = way["idle"] >= ENOUGH_IDLE and way["unseen"] < ENOUGH_UNSEEN
         else:
-            way["unseen"] = way["idle"] = 0
+            way["unseen"], way["idle"], way["was_avoided"] = 0, 0, False
 
 
 @inner
 def _note_loopbacks(pairs, run, states):
     """Only on links that routed probes take too: a shut one loses all its loopbacks."""
     for hop in range(1, run[0]["hops"]):
+        if not is_planned(run[0], hop):
+            break
         leaf, tor = signed(run[0]["path"][hop - 1]), signed(run[0]["path"][hop])
         for place in range(len(run) if pairs.partner[tor] != tor and _standing(pairs, tor, leaf) else 0):
             reach = hop if states[place] >= PROMPT else last_point(run[place]["seen"]) >> 1
@@ -191,6 +195,12 @@ def _standing(pairs, tor, leaf):
 
 
 @inner
+def _was_avoided(pairs, tor, leaf):
+    link, whole = pairs.ways[_way_into(pairs, tor, leaf)], pairs.ways[_way_into(pairs, tor, signed(NONE))]
+    return link["was_avoided"] or whole["was_avoided"]
+
+
+@inner
 def _share_lost(lately):
     """Of the loopbacks on their way into a ToR; 0 if that is too little to be what the routed probes meet."""
     share, of_routed = lately[LOOPED_LOST] / (lately[LOOPED] + 1), lately[ROUTED_LOST] / (lately[ROUTED] + 1)
@@ -203,6 +213,8 @@ def _likely_tor(pairs, tor, leaf, flow):
     as when the leaf is at fault, such probes are dealt out as those are."""
     one, other = min(tor, signed(pairs.partner[tor])), max(tor, signed(pairs.partner[tor]))
     ones, others, luck = _standing(pairs, one, leaf), _standing(pairs, other, leaf), (mix(flow) & 0xFFFF) / 0x10000
+    if min(ones, others) == 2 and _was_avoided(pairs, one, leaf) != _was_avoided(pairs, other, leaf):
+        return other if _was_avoided(pairs, one, leaf) else one
     if ones != others:
         return one if ones > others else other
     if ones == 2:

@@ -124,7 +124,8 @@ def _audiences(level, first_tor, cell_of, is_sampled, uppers, segments, traces):
             for index in range(start, start + row["run"]):
                 expect_trace(traces, index)
             trace, turn = traces[start], 0
-            while turn + 1 < trace["hops"] and level[trace["path"][turn + 1]] > level[trace["path"][turn]]:
+            planned = (signed(trace["hops"]) + 1) // 2 if row["routed_home"] else signed(trace["hops"])
+            while turn + 1 < planned and level[trace["path"][turn + 1]] > level[trace["path"][turn]]:
                 turn += 1
             target = trace["path"][turn if row["kind"] == SWITCHES else signed(trace["outward_hops"])]
             is_for_tor = row["kind"] != SWITCHES or row["first"] >= first_tor
@@ -145,7 +146,7 @@ def _by_cell_on_path(cell_of, cells, losses):
     is_on_path = np.zeros((cells, len(losses)), np.bool_)
     for number, loss in enumerate(losses):
         for switch in loss["path"][: loss["hops"]]:
-            is_on_path[cell_of[switch], number] = True
+            is_on_path[cell_of[switch], number] |= switch != NONE
     return [(cell, losses[is_on_path[cell]]) for cell in range(cells) if is_on_path[cell].any()]
 
 

@@ -17,7 +17,7 @@ from hopsight.plan.rounds import Plan, aim, key_of, payload_of, port_of
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
 from hopsight.topology.renumbering import Renumbering
-from hopsight.topology.routes import MAX_HOPS
+from hopsight.topology.routes import MAX_HOPS, ROUTED_HOME
 from hopsight.wire.probe import digest_as_sent, flow_check
 from hopsight.wire.streaming import expect_later
 from hopsight.wire.tokens import slot_of
@@ -34,7 +34,7 @@ TRACE = np.dtype(
         ("seen", "u4"),  # a bit for each mirror point
         ("changed", "u4"),  # where a copy had the whole packet, and it was not as sent
         ("intact", "u4"),  # where it was as sent
-        ("nic", "i4"),  # NONE for a loopback
+        ("nic", "i4"),  # NONE or ROUTED_HOME for a loopback
         ("outward_hops", "u1"),
         ("hops", "u1"),
         ("reply_beat", "u1"),  # when the latest new copy of its reply came
@@ -105,6 +105,10 @@ def _start_traces(graph, is_open, is_usable, segments, first, home, nic_address,
             if nic >= 0:
                 trace["path"][levels - 1] = trace["path"][levels] = tor_of[nic]
             target, looped = (home, layers) if nic < 0 else (signed(nic_address[nic]), 0)
+            if row["routed_home"]:
+                nic, looped = signed(ROUTED_HOME), 2 * layers - 1
+                for hop in range(layers, looped):
+                    trace["path"][hop] = NONE
             trace["seen"], trace["changed"], trace["intact"], trace["told"], trace["nic"] = 0, 0, 0, 0, nic
             trace["outward_hops"], trace["hops"], trace["spoilt"] = looped or levels, looped or 2 * levels, 0
             for place in range(row["run"]):
@@ -141,7 +145,13 @@ def join_copies(records, slots, rows, traces, level, partner, first_tor, beat, t
             continue
         switch, flags, seen = np.uint32(record["switch"]), signed(record["flags"]), trace["seen"]
         outward, path, egress = signed(trace["outward_hops"]), trace["path"], int(flags & EGRESS != 0)
-        if trace["nic"] < 0:
+        if trace["nic"] == ROUTED_HOME:
+            depth, turn = signed(level[switch]), outward >> 1
+            hop = depth if flags & LAYERS else outward - 1 - depth
+            if flags & REPLY or depth > turn or (hop <= turn and path[hop] != switch):
+                continue
+            path[np.uint64(hop)] = switch
+        elif trace["nic"] < 0:
             hop = outward - (flags & LAYERS) - egress
             if flags & REPLY or not 0 <= hop < outward or path[hop] != switch:
                 continue
@@ -195,6 +205,8 @@ def seen_now(traces):
 @step
 def is_planned(trace, hop):
     """Whether the switch at a hop is known without a copy."""
+    if trace["nic"] == ROUTED_HOME:
+        return hop <= trace["hops"] >> 1
     return trace["nic"] < 0 or trace["outward_hops"] - 1 <= hop <= trace["outward_hops"]
 
 

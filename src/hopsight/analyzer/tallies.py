@@ -26,7 +26,7 @@ from hopsight.plan.rounds import BASELINE, RUN
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
-from hopsight.topology.routes import ports_of_hop, way_of_hop
+from hopsight.topology.routes import is_pinned_at, ports_of_hop, way_of_hop
 
 UNLOOPED_S = 1.5  # chosen: three rounds of the census. What loopbacks found of a mirror before that is stale
 LEAST_CUT = 8  # derived: where a tenth of the copies come late, chance takes so many in a row once in 10^8
@@ -82,7 +82,8 @@ def count_hops(tallies, row, trace, prober, first_hop, last_hop, probes):
         if node == NONE:
             continue
         way = way_of_hop(graph, path, outward, hops, hop)
-        cell = cell_of(signed(row["traffic"]), outward == hops, row["large"] != 0 and hop < outward + (outward == hops))
+        is_large = row["large"] != 0 and hop < outward + (outward == hops)
+        cell = cell_of(signed(row["traffic"]), is_pinned_at(trace["nic"], hop, hops), is_large)
         if row["purpose"] != BASELINE:
             entry, leaving = ports_of_hop(graph, path, outward, hops, hop, node, way, prober, signed(trace["nic"]))
         if min(entry, leaving) == NONE:
@@ -103,6 +104,8 @@ def count_links(tallies, trace, prober, reach):
     """Those that a run of loopbacks got over."""
     graph, behind = tallies.graph, prober
     for hop in range((reach >> 1) + 1):
+        if not is_pinned_at(trace["nic"], hop - 1, signed(trace["hops"])):
+            break
         node = signed(trace["path"][hop]) if hop < trace["hops"] else prober
         count_passed(tallies, port_towards(graph, behind, int(graph.level[node] > graph.level[behind]), node))
         behind = node
@@ -149,7 +152,7 @@ def tally_copies(tallies, row, trace, seen, passed, sprayed, sent_at):
         size = FOR_LARGE * (row["large"] != 0 and hop < trace["outward_hops"])
         tally(tallies, switch, size + VOUCHED, vouched)
         tally(tallies, switch, size + STRAYED, strayed)
-        tally(tallies, switch, LOOPED, due * (trace["nic"] < 0 and not point & 1))
+        tally(tallies, switch, LOOPED, due * (trace["nic"] < 0 and is_planned(trace, hop) and not point & 1))
         is_cut_short = due > in_a_row > 1
         if not is_planned(trace, hop):
             if not _needs_routed_probes(tallies, switch, in_a_row * is_cut_short, sent_at):
@@ -184,7 +187,7 @@ def count_passes(tallies, row, trace, seen, prober, out, back):
     path, outward, hops, named = trace["path"], signed(trace["outward_hops"]), signed(trace["hops"]), 0
     for hop in range(1, hops - 1 if out + back else 0):
         if path[hop] == NONE and seen >> 2 * hop - 2 & 3 and seen >> 2 * hop + 2 & 3:
-            step = 1 if hop < outward else -1
+            step = 1 if hop < outward < hops else -1
             between = _only_between(tallies.graph, signed(path[hop + step]), signed(path[hop - step]))
             tally(tallies, between, UNCOPIED, int(between != NONE))
             if row["run"] >= RUN:

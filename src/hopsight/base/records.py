@@ -298,6 +298,7 @@ class Reason(IntEnum):
     excluded = 17
     resuming = 18
     newer_reason = 19
+    members_untested = 20
 
     @property
     def coverage(self) -> str:
@@ -329,6 +330,7 @@ _REASONS = {
     Reason.excluded: ("unobserved", "an operator has excluded its hosts from probing"),
     Reason.resuming: ("unobserved", "probing has only just resumed"),
     Reason.newer_reason: ("unobserved", "a newer release gives a reason that this api node has no word for"),
+    Reason.members_untested: ("partial", "no host is below it, so probes down its bundles may all take one member"),
 }
 
 

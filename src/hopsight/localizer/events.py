@@ -12,6 +12,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
+from hopsight.localizer.evidence.other_ways import may_be_partners
 from hopsight.localizer.evidence.places import (
     BY_ALL,
     BY_CHIP,
@@ -284,6 +285,7 @@ class Events:
             at_tor = routed["path"][np.arange(len(routed)), hops]
             is_own = (at_tor["node"] == fault["node"]) & (routed["at"] > now - SILENT_S)
             is_own &= (fault["port"] == NONE) | (at_tor["ports"][:, ENTERING] == fault["port"])
+            is_own &= ~may_be_partners(self._site, evidence.links.table, int(fault["node"]), routed)
             if len(latest := np.flatnonzero(is_own)[-MOST_LISTED:]) >= LEAST_EVENTS - 1:
                 return take(routed, latest), hops[latest]
         # A changed probe that was lost later on would send its reader to another switch.
@@ -375,7 +377,7 @@ class Events:
                 return "down"
             if fault["pattern"] == OUTAGE and passed_at < proof.lost_at:
                 return "loss"  # it passes nothing, and will soon be called down
-        is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
+        is_pinned, flags = proof.rows["loss"]["nic"] == NONE, proof.rows["loss"]["flags"]
         # Only loopbacks have a flow for each probe, and a short run of them may be lost whole by chance.
         # A run that was sprayed has `arrived` 1, since the others took other ways. One loss may be background.
         arrived = proof.rows["loss"]["arrived"]

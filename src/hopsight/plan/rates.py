@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopsight.base.config import Probing, Promise
+from hopsight.plan.members import bundled_upwards
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import full_visits, most_visits, short_visits
 from hopsight.wire.probe import IP_BYTES, MTU
@@ -52,6 +53,14 @@ class Rates:
     marked: float  # how much of that the localizer may order
     census_run: int
     is_busy: bool  # each prober has so much to send that it saves on system calls
+    routed_home: float  # large loopbacks of that kind, from each switch that has a bundle for an uplink
+    bundled: list[int]  # how many such switches each level has
+    switches: list[int]  # and how many in all
+
+    @property
+    def large_loopbacks(self) -> float:
+        """All of the baseline's, in the whole fleet."""
+        return sum(large for _, large in self.zigzags) + sum(self.short_zigzags) + self.routed_home * sum(self.bundled)
 
 
 def needed_rate(promise: Promise) -> float:
@@ -113,16 +122,20 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     is_busy = classes * needed * (racks + each.sum()) > BUSY_RATE * probers
     each[-1] *= _shrinkage(fabric.levels - 1)
     short_zigzags = _short_zigzags(fabric, 1, each)
-    large = min(needed, room / (racks + each.sum() + short_zigzags.sum()))
+    bundled = np.bincount(fabric.level[bundled_upwards(fabric)], minlength=fabric.levels)
+    each_home = 1.0 if is_busy else min(probing.headroom, LOOPBACK_HEADROOM)
+    all_home = each_home * int(bundled.sum())
+    large = min(needed, room / (racks + all_home + each.sum() + short_zigzags.sum()))
     large_zigzags = each * large * min(probing.headroom, LOOPBACK_HEADROOM)
     large_zigzags[-1] = max(each[-1] * large, large_zigzags[-1] / _shrinkage(fabric.levels - 1) * (not is_busy))
-    large_zigzags *= min(1.0, (room - large * (racks + short_zigzags.sum())) / large_zigzags.sum())
+    large_zigzags *= min(1.0, (room - large * (racks + all_home + short_zigzags.sum())) / large_zigzags.sum())
     short_zigzags = _short_zigzags(fabric, large, large_zigzags)
     small_zigzags, most_zigzags = (
         np.maximum(0, _zigzags(fabric, needed, headroom * needed) - large_zigzags)
         for headroom in (1, probing.headroom if is_busy else min(probing.headroom, LOOPBACK_HEADROOM))
     )
     promised = classes * (needed * racks + large_zigzags.sum() + small_zigzags.sum() + short_zigzags.sum())
+    promised += classes * large * all_home
     faster = classes * ((probing.headroom - 1) * needed * racks + (most_zigzags - small_zigzags).sum())
     marked = max(LEAST_MARKED, MARKED_PER_SWITCH * len(fabric))
 
@@ -146,7 +159,22 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
         marked=min(marked, 0.6 * follow_up),
         census_run=CENSUS_RUNS[bool(follow_up < LEAST_FOLLOW_UP)],
         is_busy=bool(is_busy),
+        routed_home=share * large * each_home,
+        bundled=bundled.tolist(),
+        switches=np.bincount(fabric.level).tolist(),
     )
+
+
+def shares_routed_home(rates: Rates) -> np.ndarray:
+    """For each level: of the baseline's large loopbacks that leave a switch upwards, the share that are routed home, if
+    the switch has a bundle there."""
+    sizes, shares, from_below = rates.switches, np.zeros(len(rates.switches)), 0.0
+    for level in reversed(range(len(sizes))):
+        long, short = rates.zigzags[level][1], rates.short_zigzags[level]
+        pinned = (from_below + long * most_visits(level) + short * short_visits(level)) / sizes[level]
+        shares[level] = (rates.routed_home + 1e-9) / (rates.routed_home + pinned + 1e-9)
+        from_below += long + short
+    return shares
 
 
 def lean_pace(rates: Rates) -> float:

@@ -33,7 +33,7 @@ RUN = 24  # measured: follow-up probes that are sent back to back; a full queue 
 
 # A segment is sent in runs of `run` probes. Run i has the key `key + i * stride`. Its item is `first + key % span`,
 # but see `rack_turn`. Its source port is `port`, or drawn from its key if that is 0. `visits` and `via` are as for
-# `routes.walk`.
+# `routes.walk`. A loopback that is `routed_home` has one visit, and no layers for its way back.
 SEGMENT = np.dtype(
     [
         ("kind", "u1"),
@@ -53,6 +53,7 @@ SEGMENT = np.dtype(
         ("via", "i4"),
         ("ordered_by", "i4"),  # a cell, or NONE. Nothing reads it from a stored plan
         ("key", "i8"),
+        ("routed_home", "u1"),
     ],
     align=True,
 )
@@ -77,10 +78,11 @@ _LISTED, _LISTED_ROW_BYTES = ("prober", "segments", "steps", "avoided", "round",
 def segment(
     kind: int, first: int, runs: float, *, span: int = 1, purpose: int = FOLLOW_UP, marked: bool = True,
     traffic: int = 0, large: bool = False, run: int = 1, visits: int = 0, via: int = NONE, port: int = 0, key: int = 0,
-    every: int = EVERY_MS,
+    every: int = EVERY_MS, routed_home: bool = False,
 ) -> tuple:  # fmt: skip
     """A row of SEGMENT. The prober fills in its `dscp`."""
-    return kind, purpose, marked, traffic, 0, large, run, 1, visits, every, port, runs, first, span, via, NONE, key
+    shape = kind, purpose, marked, traffic, 0, large, run, 1, visits, every
+    return *shape, port, runs, first, span, via, NONE, key, routed_home
 
 
 def join(tables: list[np.ndarray]) -> np.ndarray:
@@ -242,6 +244,8 @@ def _fits(graph, switches, upper_nics, segments):
             return False
         if not NONE <= row["via"] < len(graph.peer):
             return False
+        if row["routed_home"] and not (kind == SWITCHES and row["visits"] == 1):
+            return False
         elif kind == SWITCHES:
             level, visits = graph.level[first], signed(row["visits"])
             is_tor = last > switches - len(graph.rack_start)
@@ -314,9 +318,15 @@ def item_of(graph, is_usable, row, key):
 
 
 @step
+def is_pinned(row):
+    """Whether the plan names every switch on the way of the segment's probes."""
+    return row["kind"] == SWITCHES and not row["routed_home"]
+
+
+@step
 def port_of(row, key, place):
-    """`place` is the probe's in its run. Loopbacks keep their route on any flow, so each has its own."""
-    return signed(row["port"]) if row["port"] else drawn_port(key + (place << 24) * (row["kind"] == SWITCHES))
+    """`place` is the probe's in its run. Pinned loopbacks keep their route on any flow, so each has its own."""
+    return signed(row["port"]) if row["port"] else drawn_port(key + (place << 24) * is_pinned(row))
 
 
 @step
@@ -349,11 +359,12 @@ def is_counted(row):
 
 @step
 def aim(graph, is_open, is_usable, row, key, route):
-    """A run's NIC, or NONE for a loopback; and the length of its route, which is filled in."""
+    """A run's NIC, or NONE for a loopback; and the length of its route, which is filled in, as far as it is pinned."""
     item = item_of(graph, is_usable, row, key)
     if row["kind"] != SWITCHES:
         return item, 0
-    return NONE, walk(graph, is_open, openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
+    hops = walk(graph, is_open, openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
+    return NONE, (hops + 1) // 2 if row["routed_home"] else hops
 
 
 @hot

@@ -7,6 +7,7 @@ from functools import cached_property
 import numpy as np
 
 from hopsight.base.config import Alerting, Probing, Promise
+from hopsight.plan.members import bundled_upwards
 from hopsight.plan.rates import Rates, plan_rates
 from hopsight.plan.rounds import NICS, RACKS, Routing
 from hopsight.topology.cells import Cells, divide
@@ -84,6 +85,11 @@ class Site:
         by_row = np.ones(len(is_link) + 1)  # the last is for a prober's ports
         by_row[first[is_link[first]]] = members[is_link[first]]
         return np.asarray(by_row[self.listed])
+
+    @cached_property
+    def is_bundled_upwards(self) -> np.ndarray:
+        """For each node: whether one of its uplinks is a bundle."""
+        return np.append(bundled_upwards(self.fabric), np.zeros(self.nodes - len(self.fabric), bool))
 
     @cached_property
     def ways(self) -> np.ndarray:

@@ -5,7 +5,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner, signed
 from hopsight.base.memory import expect
-from hopsight.plan.rounds import RACKS, SWITCHES, aim, item_of, openness, rack_turn
+from hopsight.plan.rounds import RACKS, aim, is_pinned, item_of, openness, rack_turn
 from hopsight.topology.graph import LOWER, NONE, UPPER
 from hopsight.topology.routes import bits_of, neighbour, ports_on
 from hopsight.wire.octets import mix
@@ -20,7 +20,7 @@ def aim_runs(graph, is_open, is_usable, row, key, nics, routes, scratch):
     if row["kind"] == RACKS and row["stride"] == 1 and key < EXACT_KEYS:
         _aim_at_racks(graph.rack_start[row["first"] :], signed(row["span"]), key, nics[: len(routes)])
         return 0
-    are_zigzags = row["kind"] == SWITCHES and row["visits"] > 0 and row["via"] == NONE
+    are_zigzags = is_pinned(row) and row["visits"] > 0 and row["via"] == NONE
     level, hops = signed(graph.level[row["first"] * are_zigzags]), 0
     for run in range(len(routes) if row["stride"] else 1):
         if are_zigzags and row["stride"]:

@@ -65,7 +65,7 @@ def _probers_for_promise(site: Site) -> int:
     probing, racks = site.probing, len(site.fabric) - site.fabric.first_tor
     uncapped = probing.model_copy(update={"max_rate": 10**15, "max_gbit": 10**15, "headroom": 1})
     rates = plan_rates(site.promise, uncapped, site.fabric)
-    large = site.classes * (rates.large * racks + sum(rate for _, rate in rates.zigzags) + sum(rates.short_zigzags))
+    large = site.classes * (rates.large * racks + rates.large_loopbacks)
     probes = large + rates.census * len(site.fabric.nic_address)
     return math.ceil(max(large / large_per_second(probing), probes / ((1 - FOLLOW_UP_SHARE) * probing.max_rate)))
 

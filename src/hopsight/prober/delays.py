@@ -13,7 +13,7 @@ from hopsight.base.pages import untouched_zeros
 from hopsight.base.records import INDEX_BITS, MAX_BATCH
 from hopsight.base.repairs import DelayReport, StandingQueue
 from hopsight.cluster.messages import CHANGED, PROMPT
-from hopsight.plan.rounds import STEP_S, aim, key_of
+from hopsight.plan.rounds import STEP_S, aim, is_pinned, key_of
 from hopsight.plan.site import Site
 from hopsight.prober.flight import Flights
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, STEPS_KEPT, Round
@@ -170,7 +170,7 @@ def _time(
         if not own["due_at"] - SLICE_S < first_reply[step] < at:
             first_reply[step] = at
         is_quick, lag_s = trip_s < quick_s, at - first_reply[step]
-        if nic < 0 and quick_s and (is_quick or lag_s > QUEUE_S):
+        if is_pinned(row) and quick_s and (is_quick or lag_s > QUEUE_S):
             key = key_of(row, signed(row["runs"]) + (index - ends[number]) // signed(row["run"]))
             hops = aim(graph, is_open, is_usable, row, key, route)[1]
             _note_route(graph, route[:hops], prober, row["traffic"], at, is_quick, lag_s, ports, witnesses, totals[0])

@@ -6,7 +6,7 @@ import numpy as np
 from hopsight.base.jit import inner, signed
 from hopsight.base.memory import claim
 from hopsight.cluster.messages import OUT
-from hopsight.plan.rounds import LOWEST_PORT, payload_of
+from hopsight.plan.rounds import LOWEST_PORT, is_pinned, payload_of
 from hopsight.prober.rows import FLIGHT_BYTES, claim_rows
 from hopsight.topology.graph import NONE
 from hopsight.wire.lanes import (
@@ -103,13 +103,14 @@ def write_probes(
     run, payload, dscp = signed(row["run"]), payload_of(row, layers), signed(row["dscp"])
     fixed_port, key_stride = signed(row["port"]), signed(row["stride"])  # every write may alias the row
     length, outer, wrapped = IP_BYTES + TCP_BYTES + payload, IP_BYTES * layers, 0
+    flow_step = signed(is_pinned(row)) << 24  # as in `rounds.port_of`
     _look_up_addresses(nics, routes, layers, addresses, switches)
     for first in range(0, len(flights), LANES):
         count, numbers = min(len(flights) - first, LANES), lane_numbers() + first
         runs = numbers * ((1 << 16) // run + 1) >> 16 & is_below(numbers, len(flights))  # exact up to 256
         keys = runs * key_stride + key
         if layers:
-            nic, target, keys = spread(NONE), spread(source), keys + (numbers - runs * run << 24)
+            nic, target, keys = spread(NONE), spread(source), keys + (numbers - runs * run) * flow_step
             while wrapped * run < first + count:
                 _write_layers(
                     routes[wrapped], layers, run, length, dscp, source, data, at + wrapped * run * stride, stride

@@ -4,6 +4,9 @@ Each switch has three tests for each class, which between them meet any fault th
 ratio of the promised loss against a fifth of it. A lost probe counts against every switch that may have lost it, less
 what a proved fault explains. Only probes whose path is certain count: loopbacks, and at a ToR those to its own hosts.
 Only large ones do, since what drops small packets drops those too; but a reply is always small.
+
+Pinned loopbacks may all take one member of a bundle. So where an uplink is a bundle, each loopback that is routed home
+from its lower end stands for the pinned ones too, and its loss counts for as many.
 """
 
 import math
@@ -31,7 +34,9 @@ from hopsight.localizer.tuning import (
     SMALL_SHARE,
     WINDOW_S,
 )
+from hopsight.plan.rates import shares_routed_home
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
+from hopsight.topology.routes import ROUTED_HOME
 
 RECENT_PERIODS = 4  # chosen: the latest periods, which show what is going on now
 DISPUTED_SHARE = 1 - 1 / 3  # chosen: of the odds that no loss would give, what losses must take away
@@ -50,6 +55,8 @@ class LossBounds:
         site, self._evidence, self._period = evidence.site, evidence, int(now / RECENT_S)
         self._rates = site.promise.loss, site.promise.loss * QUIET_SHARE
         self.odds_of_a_loss = -SHARPNESS * math.log(QUIET_SHARE)  # that nothing explains
+        shares = shares_routed_home(site.rates)[site.graph.level]
+        self._stands_for = np.where(site.is_bundled_upwards, 1 / shares, 1)  # an unmarked one that is routed home
         # By period, whether marked, node, way and class. A marked run counts as one probe, since an outage takes it
         # whole.
         self._gains, self._probes = np.zeros((2, PERIODS, 2, site.nodes, WAYS, site.classes), np.float32)
@@ -61,7 +68,7 @@ class LossBounds:
     def add_losses(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
         self._allow_for_copies(rows := shortened(rows, is_steady))
         self._allow_for_dead(rows)
-        _add_gains(rows, *self._rates, 1.0, self._gains[self._period % PERIODS])
+        _add_gains(rows, self._stands_for, *self._rates, 1.0, self._gains[self._period % PERIODS])
         if len(rows := _unsettled(rows)) and self._kept < MOST_REVISED:
             self._kept += len(rows)
             self._rows.setdefault(self._period, []).append(rows)
@@ -118,17 +125,19 @@ class LossBounds:
         for period, parts in self._rows.items():
             if len(parts) > 1:
                 parts[:] = [np.concatenate([rows.view(np.uint8) for rows in parts]).view(parts[0].dtype)]
-            _add_gains(parts[0], *self._rates, -1.0, self._gains[period % PERIODS])
+            _add_gains(parts[0], self._stands_for, *self._rates, -1.0, self._gains[period % PERIODS])
             explain(self._evidence.known, parts[0])
             self._allow_for_dead(parts[0])
-            _add_gains(parts[0], *self._rates, 1.0, self._gains[period % PERIODS])
+            _add_gains(parts[0], self._stands_for, *self._rates, 1.0, self._gains[period % PERIODS])
             parts[0] = _unsettled(parts[0])
 
     def add_probes(self, unmarked: np.ndarray, marked: np.ndarray, now: float) -> None:
         """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
         probes, fabric = self._probes[self._period % PERIODS], self._evidence.site.fabric
         probes[0] += self._telling(unmarked)
-        probes[1] += marked[..., 1, LARGE, RUNS]
+        looped, is_bundled = marked[..., 1, LARGE, RUNS].copy(), self._evidence.site.is_bundled_upwards
+        looped[is_bundled, BOUNCE] = marked[is_bundled, BOUNCE, :, 0, LARGE, RUNS]
+        probes[1] += looped
         _add_runs_to_hosts(marked, self._evidence.baselines.telling, fabric.first_tor, probes[1])
         for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
             self._gains[period % PERIODS] = self._probes[period % PERIODS] = 0
@@ -158,7 +167,7 @@ class LossBounds:
                 looped = np.flatnonzero((rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED > 0))
                 is_on_route = np.arange(rows["path"].shape[1]) < rows["hops"][looped, None]
                 is_through = (np.isin(rows["path"]["node"][looped], met) & is_on_route).any(axis=1)
-                _add_gains(take(rows, looped[is_through]), *self._rates, 1.0, gains)
+                _add_gains(take(rows, looped[is_through]), self._stands_for, *self._rates, 1.0, gains)
                 lost += int(is_through.sum())
             if lost >= LEAST_EVENTS:
                 self._policed[period] = gains[0, :above].copy()
@@ -289,7 +298,7 @@ def _lossiest_by_level(levels, is_heard, shares):
 
 
 @hot
-def _add_gains(rows, promised, harmless, sign, gains):
+def _add_gains(rows, stands_for, promised, harmless, sign, gains):
     """A probe that was lost cleared nothing, so what its count took off is put back."""
     for row in rows:
         loss, others = row["loss"], row["explained"] / KNOWN_MARGIN
@@ -298,7 +307,7 @@ def _add_gains(rows, promised, harmless, sign, gains):
         for at in range(first, last + 1 if loss["flags"] < SLOW_HOST else first):
             hop, by_host = row["path"][at], row["path"][outward]["weights"][HOST]
             weight = max(weight_of(hop), by_host) if is_placed(row) else 1.0
-            if (hop["cell"] & LARGE or at > outward) and (weight or not is_marked):
+            if hop["node"] != NONE and (hop["cell"] & LARGE or at > outward) and (weight or not is_marked):
                 # An outage takes all the runs of its moment, so there are far fewer trials than runs. But harmless
                 # loss is random, and only background takes a run whole.
                 usual = min(BACKGROUND, harmless) if loss["flags"] & WHOLE_RUN and by_host < 0.5 else harmless
@@ -309,4 +318,6 @@ def _add_gains(rows, promised, harmless, sign, gains):
                     gain = math.log1p(promised * weight / (others + harmless / 2))
                 if not is_marked or at <= row["seen_at"] + 1:  # a marked one is counted only a hop beyond its last copy
                     gain += promised
+                if loss["nic"] == ROUTED_HOME and hop["way"] == BOUNCE and not is_marked:
+                    gain *= stands_for[hop["node"]]
                 gains[is_marked, hop["node"], hop["way"], hop["cell"] // SORTS] += sign * loss["runs"] * gain

@@ -223,6 +223,7 @@ class Surveyor:
         beside = [peer for node in unseen for peer in graph.peer[ports_of(graph, node)] if peer < len(fabric)]
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
+            (Reason.members_untested, evidence.links.is_hostless & self._site.is_bundled_upwards),
             (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
             (Reason.loss_not_located, self._tors_cleared_unseen(odds)),
             (Reason.loss_not_located, self._bounds.losing_tops(odds)),

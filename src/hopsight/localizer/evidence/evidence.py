@@ -17,6 +17,7 @@ from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, 
 from hopsight.localizer.evidence.members import Members
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.nearly_dead import NearlyDead
+from hopsight.localizer.evidence.other_ways import put_on_partners
 from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY, add_crossings, build_places
 from hopsight.localizer.evidence.pods import Pods
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
@@ -63,7 +64,7 @@ class Evidence:
         self._nearly_dead = NearlyDead(site, self.mirrors, self.known.is_nearly_dead, now)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
-        self.members = Members(site, self.places, self.mirrors.in_view, self.links.ancestors)
+        self.members = Members(site, self.places, self.mirrors.in_view, self.links)
         self.upper_hosts = UpperHosts(site, self.places)
         self.unplaced = Unplaced(self.places, now)
         self.cuts = Cuts(site, self.mirrors, now)
@@ -85,6 +86,9 @@ class Evidence:
         losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
         losses = self.members.name(losses, now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by, are_policed)
+        if site.fabric.has_bonds and (moved := put_on_partners(site, self.links.table, rows["loss"])) is not None:
+            losses = moved  # the rows have the leaves that only the wiring shows
+            rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by, are_policed)
         if now - sent_by > SPAN_S and (losses["nic"] >= 0).any():
             nodes = rows["path"]["node"]
             then = self.mirrors.shares_when(sent_at, sent_by, nodes)

@@ -115,6 +115,6 @@ def explain(known, rows):
             rate += unnamed_rate(known, row)  # on its way to a rack, and well short of it
         for at in range(row["hops"] - 1 if row["loss"]["nic"] < 0 else 0):
             hop = row["path"][at]
-            if at >= row["seen_at"] and hop["weights"][SHOWN] > 0.5:
+            if at >= row["seen_at"] and hop["weights"][SHOWN] > 0.5 and hop["cell"] & PINNED:
                 rate += known.links[hop["ports"][LEAVING]]["state"] >= State.blocked
         row["explained"] = min(max(row["explained"], rate), 1.0)

@@ -57,14 +57,14 @@ class State(IntEnum):
 # that the runs bound for it vanish in that switch, copy and all; once that is sure, it `is_eaten` until one passes.
 # Of the last few deaths that its switch has `shown`, some had `left` it, by their egress copies. Where none had, the
 # routed runs that had are `beyond` this link, and died on another. `unseen` of the dying runs may have gone on
-# by another link, past mirrors that were dark.
+# by another link, past mirrors that were dark, and those `by_bundle` may have taken a bundle that passes loopbacks.
 LINK = np.dtype(
     [("state", "i8")]
     + [
         (name, "f8")
         for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "shown_at", "dying", "odds", "lost")
     ]
-    + [(name, "f8") for name in ("shown", "left", "beyond", "unseen", "eaten")]
+    + [(name, "f8") for name in ("shown", "left", "beyond", "unseen", "by_bundle", "eaten")]
     + [("is_eaten", "i8")]
 )
 EATEN_ODDS = 2 * SHOWN_ODDS
@@ -201,8 +201,8 @@ def note_passed(links, ports, sent_at):
 
 @inner
 def _is_run_of_loopbacks(row):
-    """That were all lost, in one place."""
-    return row["loss"]["nic"] < 0 and is_placed(row) and not row["loss"]["flags"] & (SCATTERED | TAIL | CORRUPTED)
+    """Whether the row is of pinned loopbacks that were all lost, in one place."""
+    return row["loss"]["nic"] == NONE and is_placed(row) and not row["loss"]["flags"] & (SCATTERED | TAIL | CORRUPTED)
 
 
 @inner
@@ -263,7 +263,7 @@ def _chance_unseen(graph, links, ancestors, missing, row):
 
 
 @inner
-def _note_dying(graph, links, ancestors, egress, missing, row):
+def _note_dying(graph, is_bundle, links, ancestors, egress, missing, row):
     """A routed run counts in equal shares for each troubled link that it may have taken; for a shut one only if there
     is no other; and last of all for one on which loopbacks leave other copies than it did."""
     hop, tor = row["path"][row["seen_at"]], signed(row["path"][row["loss"]["outward_hops"]]["node"])
@@ -280,12 +280,16 @@ def _note_dying(graph, links, ancestors, egress, missing, row):
     # A run counts as replied to if any of it was. So it has died if all its replies have, however few those were.
     is_all = loss["last"] >= 2 * loss["outward_hops"] and not loss["flags"] & (SCATTERED | TAIL)
     runs = loss["probes"] / loss["together"] if is_all else loss["runs"]
+    has_bundle = False
     for turn in range(2):
         for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side] + width(graph, node, side)):
             link = links[port]
-            if not link["deaths"] or NONE != hop["ports"][LEAVING] != port:
+            if not (link["deaths"] or is_bundle[port]) or NONE != hop["ports"][LEAVING] != port:
                 continue
             if side == LOWER and not is_above(graph, ancestors, signed(graph.peer[port]), tor):
+                continue
+            has_bundle |= is_bundle[port] and link["state"] <= State.doubted.value
+            if not link["deaths"]:
                 continue
             is_unlike = NONE != _last_copy(link) != last
             rank = 2 * is_unlike + (link["state"] == State.shut)
@@ -294,6 +298,7 @@ def _note_dying(graph, links, ancestors, egress, missing, row):
             elif turn and rank == best:
                 link["dying"] += runs / choices
                 link["unseen"] += runs / choices * unseen
+                link["by_bundle"] += runs / choices * has_bundle
                 link["beyond"] += runs / choices * (is_unlike and last == 1)
 
 
@@ -322,7 +327,7 @@ def note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hits
     found = 0
     for row in rows:
         loss, last = row["loss"], row["path"][row["seen_at"]]
-        if loss["nic"] < 0 and not loss["flags"] & UNMARKED:
+        if loss["nic"] == NONE and not loss["flags"] & UNMARKED:
             lost[2 * last["node"] + (last["way"] & 1)] += loss["runs"]
         for at in near_hops(row) if _is_run_of_loopbacks(row) else range(0):
             port, onward = (
@@ -348,15 +353,15 @@ def note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hits
 
 
 @hot
-def note_routed(graph, links, ancestors, egress, missing, rows):
+def note_routed(graph, is_bundle, links, ancestors, egress, missing, rows):
     for row in rows:
         if row["loss"]["nic"] >= 0 and not row["loss"]["flags"] & (UNMARKED | CORRUPTED):
-            _note_dying(graph, links, ancestors, egress, missing, row)
+            _note_dying(graph, is_bundle, links, ancestors, egress, missing, row)
 
 
 @hot
 def note_lost(lost_by_port, rows):
     for row in rows:
         loss, port = row["loss"], row["path"][row["seen_at"]]["ports"][LEAVING]
-        if loss["nic"] < 0 and not loss["flags"] & UNMARKED and port != NONE:
+        if loss["nic"] == NONE and not loss["flags"] & UNMARKED and port != NONE:
             lost_by_port[port] += loss["runs"]

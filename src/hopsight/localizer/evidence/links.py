@@ -28,6 +28,7 @@ from hopsight.localizer.evidence.link_counts import (
     sum_up_beside,
 )
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
+from hopsight.localizer.evidence.other_ways import dying_elsewhere
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, WAY, Places
 from hopsight.localizer.evidence.ways_home import WaysHome
 from hopsight.localizer.tuning import (
@@ -114,10 +115,10 @@ class Links:
         if not len(rows):
             return
         hits = np.zeros(len(rows) * rows["path"].shape[1] + 1, np.int32)
-        graph = self._site.graph
+        graph, egress = self._site.graph, self._site.fabric.egress
         note_eaten(self.table, self._missing, rows)
         found = note_deaths(graph, self.table, self._lost, self.ancestors, has_vanished, rows, sent_at, hits)
-        note_routed(graph, self.table, self.ancestors, self._site.fabric.egress, self._missing, rows)
+        note_routed(graph, self._places.is_bundle, self.table, self.ancestors, egress, self._missing, rows)
         note_lost(self._lost_by_port, rows)
         self._fresh.update(hits[:found].tolist())
 
@@ -135,6 +136,7 @@ class Links:
         node: the share of probes that it is known to drop with their copies."""
         self._inherit_shut(now)
         ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
+        self._discount_dying(ports)
         links, fade = self.table[ports], math.exp((self._reviewed_at - now) / RECENT_S)
         self._policed += (1 - fade) * (self._missing[:, 0, ANY_COPY] - self._missing[:, 0, LONE_COPY] - self._policed)
         links["deaths"] *= (links["deaths"] >= BLOCKING_DEATHS) | (now - links["died_at"] < ACTIVE_S)
@@ -162,7 +164,7 @@ class Links:
         self.tries[[*self._fresh]] += 1
         self.tries[ports] *= is_unbroken
         links["blocked_at"][is_blocked], links["dead_at"][links["state"] == State.dead] = now, now
-        links["dying"] = links["beyond"] = links["unseen"] = 0
+        links["dying"] = links["beyond"] = links["unseen"] = links["by_bundle"] = 0
         links["lost"] *= fade * (links["deaths"] > 0)
         self.table[ports], self.troubled, self._reviewed_at = links, ports[links["deaths"] > 0], now
         self._note_bypassed(now)
@@ -170,6 +172,13 @@ class Links:
         self._lost_by_port *= fade
         self._fresh.clear()
         tallies[:, [ROUTED, REPLIED]] = 0
+
+    def _discount_dying(self, ports: np.ndarray) -> None:
+        """Takes off the routed runs that more likely died on another link."""
+        if (elsewhere := dying_elsewhere(self._site, self.table, ports)).any():
+            kept = 1 - elsewhere / self.table["dying"][ports].clip(1e-9)
+            for name in ("dying", "beyond", "unseen"):
+                self.table[name][ports] *= kept
 
     def _take_back_unseen(self, ports: np.ndarray, links: np.ndarray, now: float) -> None:
         """That the mirrors have gone dark is known a few reviews after the first runs that they missed."""
@@ -319,6 +328,8 @@ class Links:
         owner, ways = graph.owner[ports], self._ways[ports]
         side = (ports >= graph.sides[2 * owner + 1]).astype(int)
         lower, racks = np.where(side == LOWER, graph.peer[ports], owner), tallies[fabric.first_tor : len(fabric)]
+        if fabric.has_bonds:  # what routing keeps from one ToR of a pair is counted at the other
+            racks = np.maximum(racks, tallies[fabric.partner[fabric.first_tor :]] / 2)
         down, up = (self._multipath.spread(racks[:, what])[lower] for what in (ROUTED, REPLIED))
         # One that hardly any get to must still come to read as shut, or it would hold up its neighbours' alerts.
         arriving = np.where(owner < len(fabric), self._arriving.take(owner, mode="clip"), 1).clip(SMALL_SHARE)

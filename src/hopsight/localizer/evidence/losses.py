@@ -10,7 +10,7 @@ from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_o
 from hopsight.localizer.tuning import LEAST_EVENTS, LOSSY_MIRROR, WIDE_MARGIN
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
-from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
+from hopsight.topology.routes import MAX_HOPS, is_pinned_at, ports_of_hop, way_of_hop
 
 # How a hop may have lost a probe: after copying it, with its copy, or by the host below it.
 SHOWN, EATEN, HOST = range(3)
@@ -145,7 +145,7 @@ def _fill_in_path(graph, shares, loss):
     if that one's mirror works and has no copy of the rest of a long run, they went by a switch that is not listed."""
     path = loss["path"]
     for h in range(1, loss["hops"] - 1):
-        lower, upper = (path[h + 1], path[h - 1]) if h < loss["outward_hops"] else (path[h - 1], path[h + 1])
+        lower, upper = (path[h + 1], path[h - 1]) if h < loss["hops"] >> 1 else (path[h - 1], path[h + 1])
         if path[h] != NONE or min(lower, upper) == NONE:
             continue
         ways, between = 0, NONE
@@ -205,7 +205,8 @@ def observe(graph, egress, shares, shares_then, losses, at, sent_by, are_policed
             hop, node = row["path"][h + 1], signed(loss["path"][h]) if 0 <= h < hops else prober
             way = way_of_hop(graph, loss["path"], outward, hops, h)
             hop["node"], hop["way"] = node, way
-            hop["cell"] = cell_of(signed(loss["traffic"]), nic < 0, loss["large"] != 0 and (h < outward or nic < 0))
+            is_large = loss["large"] != 0 and (h < outward or nic < 0)
+            hop["cell"] = cell_of(signed(loss["traffic"]), is_pinned_at(nic, h, hops), is_large)
             ports = ports_of_hop(graph, loss["path"], outward, hops, h, node, way, prober, nic)
             hop["ports"][ENTERING], hop["ports"][LEAVING] = ports
         _weigh_hops(egress, shares, shares_then, row)

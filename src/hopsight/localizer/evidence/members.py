@@ -1,6 +1,6 @@
 """Which bundle took whole flows, where no copy shows their next hop.
 
-All of one prober's loopbacks take the same member of a bundle, so they clear none of the others. But routing spreads
+A prober's pinned loopbacks may all take one member of a bundle, and then clear no other. But routing spreads
 flows over a switch's links, evenly or by their members. If one link passes fewer than its share, by as many as are
 lost, then those were sent its way. If each passes its share, they were lost in the switch. See journal/wirings.md.
 """
@@ -13,11 +13,14 @@ import numpy as np
 
 from hopsight.base.caches import cached_method
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, PINNED, SORTS, UNMARKED
+from hopsight.localizer.evidence.known import UNPINNED
+from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
 from hopsight.localizer.evidence.uplinks import count_at
-from hopsight.localizer.tuning import ACTIVE_S, ALERT_ODDS, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import ACTIVE_S, ALERT_ODDS, DEAD_ODDS, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
 from hopsight.plan.site import Site
-from hopsight.topology.graph import LOWER, NONE, UPPER, is_above, ports_of, side_of
+from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, Graph, is_above, ports_of, side_of
 
 MEMORY_S = 2.0  # chosen: holds the 5,000 runs that tell one of 16 cables from the whole switch
 JUDGED_EVERY_S = 0.1  # chosen: a fifth of the time over which the ports' rates are measured
@@ -39,9 +42,26 @@ class Choice:
     may_be_a_member: bool = True  # or they are too few to be all that one carries
 
 
+def is_on_bundle(places: Places, fault: np.void) -> bool:
+    return bool(fault["port"] != NONE and places.is_bundle[fault["port"]])
+
+
+def over_all_members(places: Places, fault: np.void) -> np.void:
+    """A copy of the fault. If it is on a bundle, it is narrowed to the probes that spread over every member."""
+    copy: np.void = np.array([fault])[0]
+    if is_on_bundle(places, fault):
+        copy["sort"] = copy["sort"] & ~PINNED | UNPINNED
+    return copy
+
+
+def way_over_link(graph: Graph, fault: np.void) -> int:
+    """UP or DOWN: the direction in which a fault on one port takes packets."""
+    return UP if (side_of(graph, fault["port"]) == UPPER) == (fault["slot"] & 1 == LEAVING) else DOWN
+
+
 class Members:
-    def __init__(self, site: Site, places: Places, in_view: np.ndarray, ancestors: np.ndarray) -> None:
-        self._site, self._places, self._in_view, self._ancestors = site, places, in_view, ancestors
+    def __init__(self, site: Site, places: Places, in_view: np.ndarray, links: Links) -> None:
+        self._site, self._places, self._in_view, self._links = site, places, in_view, links
         self._has_bundles, self._choices = bool(places.is_bundle.any()), dict[Key, Choice]()
         self._ports_for = cached_method(self._find_ports, 4096)
 
@@ -73,16 +93,24 @@ class Members:
                 is_so[those] = is_open or choice.port >= 0
         return is_so
 
+    def had_a_choice(self, losses: np.ndarray) -> np.ndarray:
+        """For each loss: whether it is one to which `name` may have given its next hop."""
+        unnamed, is_so = losses.copy(), np.zeros(len(losses), bool)
+        unnamed["path"][np.arange(len(losses)), np.minimum((losses["last"] >> 1) + 1, losses["hops"] - 1)] = NONE
+        for _, those in self._by_choice(unnamed):
+            is_so[those] = True
+        return is_so
+
     def _by_choice(self, losses: np.ndarray) -> Iterator[tuple[Key, np.ndarray]]:
         """The routed runs that were lost whole, by the links that they may have taken next, if any is a bundle."""
         if not self._has_bundles or not len(losses):
             return
         hop, flags, every = losses["last"].astype(int) >> 1, losses["flags"], np.arange(len(losses))
         nodes, ahead = losses["path"][every, hop], losses["path"][every, np.minimum(hop + 1, losses["hops"] - 1)]
-        is_such = (losses["nic"] >= 0) & (hop >= 0) & (nodes != NONE) & (ahead == NONE)
+        is_such = (losses["nic"] != NONE) & (hop >= 0) & (nodes != NONE) & (ahead == NONE)
         is_such &= losses["together"] == losses["arrived"]
         is_such &= (flags & (UNMARKED | CORRUPTED) == 0) | (flags == UNMARKED | DEAD_FLOW)
-        tors = np.where(hop < losses["outward_hops"], losses["path"][every, losses["outward_hops"] - 1], NONE)
+        tors = np.where(hop < losses["hops"] >> 1, losses["path"][every, losses["outward_hops"] - 1], NONE)
         found: dict[Key, list[int]] = {}
         for at, node, tor, traffic in np.array([every, nodes, tors, losses["traffic"]]).T[is_such].tolist():
             if ports := self._ports_for(node, tor):
@@ -91,11 +119,13 @@ class Members:
 
     def _find_ports(self, node: int, tor: int) -> tuple[int, ...]:
         """Those that lead to that ToR, or with NONE to the probers. None if there is no choice, or no bundle."""
+        if tor != NONE and node >= self._site.fabric.first_tor:
+            return ()  # a host comes next
         graph = self._site.graph
         ports = [
             port
             for port in ports_of(graph, node, UPPER if tor == NONE else LOWER)
-            if tor == NONE or is_above.py_func(graph, self._ancestors, graph.peer[port], tor)
+            if tor == NONE or is_above.py_func(graph, self._links.ancestors, graph.peer[port], tor)
         ]
         return tuple(ports) if len(ports) > 1 and self._places.is_bundle[ports].any() else ()
 
@@ -110,6 +140,11 @@ class Members:
         is_used = choice.crossed[ENTERING] > choice.crossed[ENTERING].max() / (2 * WIDE_MARGIN)
         (returned, passed), cables = choice.crossed[:, is_used], self._site.cables[ports[is_used]]
         choice.may_be_a_member = bool(2 * cables.sum() * (choice.lost + LEAST_EVENTS) > passed.sum())
+        if len(passed) == 1 and choice.may_be_a_member and now - choice.since > 2 * RECENT_S:
+            # By now any other link would have begun to read as dead, had it taken them.
+            others, only = self._links.table[ports[~is_used]], int(ports[is_used][0])
+            if ((others["state"] == State.shut) & (others["odds"] <= -DEAD_ODDS)).all() and places.is_bundle[only]:
+                choice.port = only
         if len(passed) < 2:
             return
         odds = np.maximum(*(_odds_of_each(passed, choice.lost, shares) for shares in (np.ones(len(cables)), cables)))

@@ -45,6 +45,7 @@ class Places(Bundle):
     by_way: np.ndarray  # by node, way, cell and unit, since it was last cleared
     left_out: np.ndarray  # by node and cell: the probes that are not in `total`, since its mirror was not copying
     is_bundle: np.ndarray  # for each port
+    cables: np.ndarray  # and its members
 
     def own(self, node: int) -> np.ndarray:
         """That node's part of `total`."""
@@ -96,7 +97,7 @@ def build_places(site: Site) -> Places:
     return Places(
         graph, first, of_port, of_layer.reshape(-1, 2, 2), spread, share, total, recent, np.zeros(count),
         np.zeros(site.nodes, bool), np.zeros((site.nodes, WAYS, cells, 2), np.float32),
-        np.zeros((site.nodes, cells), np.float32), site.cables > 1,
+        np.zeros((site.nodes, cells), np.float32), site.cables > 1, site.cables,
     )  # fmt: skip
 
 

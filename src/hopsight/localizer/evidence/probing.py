@@ -100,7 +100,8 @@ def note_probing(places, links, rows, now):
             counted = min(counted, signed(loss["outward_hops"]))
         is_uncounted = loss["flags"] & SILENT_HOST != 0  # and one to a silent host nowhere
         counted = row["seen_at"] - 1 if is_uncounted else counted
-        has_died = loss["nic"] < 0 and links[row["path"][row["seen_at"]]["ports"][LEAVING]]["deaths"] >= SURE_DEATHS
+        left_by = row["path"][row["seen_at"]]["ports"][LEAVING]
+        has_died = loss["nic"] == NONE and links[left_by]["deaths"] >= SURE_DEATHS
         for hop in row["path"][counted + 1 : min(row["seen_at"] + NEAR_HOPS, row["hops"])]:
             for stage in range(2 * (hop["node"] != NONE and heaviest(hop) >= NEGLIGIBLE)):
                 node, way, port, cell = (

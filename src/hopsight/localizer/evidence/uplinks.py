@@ -29,7 +29,8 @@ def count_at(places: Places, in_view: np.ndarray, node: int, side: int, losses: 
     """Routed probes that were sent into that side of a switch. The analyzers could not count them there, and it would
     seem to lose more than it was sent."""
     crossings, classes = np.zeros(len(losses), CROSSING), places.total.shape[1] // SORTS
-    cells = SORTS * losses["traffic"].astype(int) + LARGE * ((losses["large"] > 0) & (side == UPPER))
+    is_large = (losses["large"] > 0) & ((side == UPPER) | (losses["nic"] < 0))  # a reply is always small
+    cells = SORTS * losses["traffic"].astype(int) + LARGE * is_large
     crossings["key"] = crossing_key(2 * (len(places.graph.peer) + node) + side, 1 - side, 0, classes) + cells
     crossings["probes"], crossings["runs"] = losses["probes"], losses["runs"]
     add_crossings(places, crossings, in_view, now)

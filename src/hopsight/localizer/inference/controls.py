@@ -73,7 +73,7 @@ def is_side_clear(known, shares, fault, hop, events, logged, since, is_even):
     for row in logged:
         if row["at"] < since - RECENT_S:
             continue
-        last, is_routed, odds = row["path"][row["seen_at"]], row["loss"]["nic"] >= 0, 1.0
+        last, is_routed, odds = row["path"][row["seen_at"]], row["loss"]["nic"] != NONE, 1.0
         if is_routed and last["way"] == hop["way"] and last["node"] != node and not known_rate(known, row, node):
             is_alike = port_towards(places.graph, signed(last["node"]), side, signed(places.graph.peer[first])) != NONE
             alike[last["node"]] += row["loss"]["events"] * (
@@ -113,7 +113,7 @@ def is_link_clear(known, shares, fault, hop, events, logged, since):
         if row["at"] < since - RECENT_S:
             continue
         last, odds = row["path"][row["seen_at"]], 1.0
-        if row["loss"]["nic"] < 0:
+        if row["loss"]["nic"] == NONE:
             is_there = last["ports"][LEAVING] == port or last["ports"][LEAVING] == places.graph.far_port[port]
             lost += row["loss"]["events"] * (is_there and last["cell"] // SORTS == cell // SORTS)
             continue

@@ -4,6 +4,7 @@
 """
 
 from collections.abc import Iterator
+from itertools import compress
 
 import numpy as np
 
@@ -13,7 +14,9 @@ from hopsight.localizer import causes
 from hopsight.localizer.causes import Group
 from hopsight.localizer.evidence.cuts import LEAST_PROBES, LISTED
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
+from hopsight.localizer.evidence.other_ways import without_guesses
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.own_switches import stopped_with_probers
@@ -57,10 +60,12 @@ def _beyond_bundles(evidence: Evidence, rows: np.ndarray, hops: np.ndarray) -> l
     """If no copy shows where any of those probes went next: the switches that a bundle may have taken them to.
     Loopbacks clear only one member of each."""
     own, ahead = (rows["path"][np.arange(len(rows)), np.minimum(hops + step, rows["hops"] - 1)] for step in (0, 1))
-    if not len(rows) or (ahead["node"] != NONE).any():
+    is_guessed = evidence.members.had_a_choice(rows["loss"])
+    if not len(rows) or ((ahead["node"] != NONE) & ~is_guessed).any():
         return []
     ports = ports_of(evidence.site.graph, int(own["node"][0]), int(own["way"][0]) & 1)
-    return [*evidence.site.graph.peer[ports][evidence.places.is_bundle[ports]].tolist()]
+    is_in_use = evidence.links.table["state"][ports] != State.shut
+    return [*evidence.site.graph.peer[ports][evidence.places.is_bundle[ports] & is_in_use].tolist()]
 
 
 def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:
@@ -142,7 +147,13 @@ def _cut_off(evidence: Evidence, now: float) -> Iterator[Group]:
         rows = np.concatenate([cuts.ends[upper].rows for upper in above])
         may_be_off = bool(is_top and not (rows["loss"]["last"] & 1).any())
         rows = take(rows, np.argsort(rows["at"], kind="stable")[-LISTED:])
-        yield causes.cut_off(site, stopped, above, rows, may_be_off, not is_looped)
+        if site.fabric.has_bonds:
+            was_off = evidence.avoided_at[stopped] > now - SILENT_S
+            stopped = [*compress(stopped, ~was_off | (site.fabric.partner[stopped] == stopped))] or stopped
+        if len(stopped) == 1:
+            yield causes.cut_off_alone(site, stopped[0], above, rows)
+        else:
+            yield causes.cut_off(site, stopped, above, without_guesses(site, rows), may_be_off, not is_looped)
 
 
 def _cut_off_alone(evidence: Evidence, now: float) -> Iterator[Group]:

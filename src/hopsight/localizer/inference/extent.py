@@ -214,7 +214,9 @@ def _lost_unseen(fault: np.void, logged: np.ndarray, began: float) -> float:
 def _chances(weighing: Weighing, counts: np.ndarray) -> np.ndarray:
     """That it had to lose a probe, by way and cell. A routed run is one flow, and so one chance for a black hole."""
     losses = weighing.rows["loss"][weighing.shares > SURE]
-    is_random = np.count_nonzero((losses["nic"] >= 0) & (losses["flags"] & SCATTERED > 0) & (losses["arrived"] > 1)) > 1
+    is_random = (
+        np.count_nonzero((losses["nic"] != NONE) & (losses["flags"] & SCATTERED > 0) & (losses["arrived"] > 1)) > 1
+    )
     by_probes = (is_random | (np.arange(counts.shape[1]) & PINNED > 0)) & (weighing.fault["pattern"] != OUTAGE)
     return np.where(by_probes, counts[..., PROBES], counts[..., RUNS])
 
@@ -264,17 +266,19 @@ def _of_routed(places: Places, weighing: Weighing) -> np.void:
     if fault["port"] == NONE or places.graph.far_port[fault["port"]] == NONE:
         return fault
     looped["sort"] |= PINNED
-    shares, probed = weighing.shares * (losses["nic"] >= 0), probed_by(places, fault) - probed_by(places, looped)
+    shares, probed = weighing.shares * (losses["nic"] != NONE), probed_by(places, fault) - probed_by(places, looped)
     lost = _in_own_unit(fault, losses) @ shares
     routed["rate"], routed["events"] = lost / max(probed, lost, 1), losses["events"] @ shares
     routed["probed"] = max(probed, lost)
-    return routed if routed["events"] >= LEAST_EVENTS and routed["rate"] > WIDE_MARGIN * fault["rate"] else fault
+    margin = 1 if places.is_bundle[fault["port"]] else WIDE_MARGIN
+    return routed if routed["events"] >= LEAST_EVENTS and routed["rate"] > margin * fault["rate"] else fault
 
 
 def _in_own_unit(fault: np.void, losses: np.ndarray) -> np.ndarray:
     """The size of each loss, in runs or in probes: whichever the fault takes one at a time."""
     units = [unit_of.py_func(fault["pattern"], is_pinned) for is_pinned in (False, True)]
-    return np.where(np.where(losses["nic"] < 0, units[True], units[False]) == RUNS, losses["runs"], losses["probes"])
+    is_by_runs = np.where(losses["nic"] == NONE, units[True], units[False]) == RUNS
+    return np.where(is_by_runs, losses["runs"], losses["probes"])
 
 
 def _less_hosts(fault: np.void, weighing: Weighing, hops: np.ndarray) -> np.void:

@@ -51,7 +51,7 @@ def is_next_to_copy(row, at, mode):
 @inner
 def size_of(loss, pattern):
     """In the unit that the pattern goes by."""
-    return loss["probes"] if unit_of(pattern, loss["nic"] < 0) == PROBES else loss["runs"]
+    return loss["probes"] if unit_of(pattern, loss["nic"] == NONE) == PROBES else loss["runs"]
 
 
 @kernel

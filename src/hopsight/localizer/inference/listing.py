@@ -4,6 +4,7 @@ import numpy as np
 
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.other_ways import may_be_partners
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.look_alikes import may_be_hosts
 from hopsight.localizer.inference.policed import fits_a_policer
@@ -21,6 +22,7 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     weights, own = rows["path"]["weights"], rows["path"]["weights"][every, weighing.hops, mode]
     doubts = 1 - weighing.shares * own + STRAY_SHAPE / WIDE_MARGIN * (weights.sum(axis=(1, 2)) - own)
     is_clear, is_like = doubts < 2 * (1 - SURE), fits_a_policer(rows["loss"])
+    is_clear &= ~may_be_partners(evidence.site, evidence.links.table, int(weighing.fault["node"]), rows)
     if np.count_nonzero(is_fit := is_clear & is_sure) < LEAST_EVENTS - 1:
         return every[:0]
     is_policed = is_like & np.isfinite(

@@ -116,7 +116,7 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
         links = evidence.links.table[far_ports[far_ports != NONE]]
         is_located[those] &= rows["sent_by"][those] > links["blocked_at"][links["state"] < State.blocked].max(initial=0)
     # A fault of the port that they came in by does not show where they were going either.
-    going_up = (unnamed | (is_shared & (fault["port"] != NONE))) & (own["way"] == UP) & (rows["loss"]["nic"] >= 0)
+    going_up = (unnamed | (is_shared & (fault["port"] != NONE))) & (own["way"] == UP) & (rows["loss"]["nic"] != NONE)
     if step > 0 and going_up.any() and _went_to_one(evidence, int(fault["node"]), now):
         is_located &= ~going_up
     for side in {*(own["way"][beside["node"] == NONE] & 1).tolist()} if step > 0 else ():
@@ -159,7 +159,7 @@ def _went_to_one(evidence: Evidence, node: int, now: float) -> bool:
     logged = evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], now - ACTIVE_S) :]
     losses, last = logged["loss"], logged["path"][np.arange(len(logged)), logged["seen_at"]]
-    is_there = (last["node"] == node) & (last["way"] == UP) & (losses["nic"] >= 0) & (logged["explained"] == 0)
+    is_there = (last["node"] == node) & (last["way"] == UP) & (losses["nic"] != NONE) & (logged["explained"] == 0)
     if not len(those := np.flatnonzero(is_there)):
         return False
     ahead = logged["path"]["node"][those, logged["seen_at"][those] + 1]

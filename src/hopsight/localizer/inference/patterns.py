@@ -11,6 +11,7 @@ from hopsight.base.jit import inner, step
 from hopsight.cluster.messages import CORRUPTED, HELD, SCATTERED, TAIL, UNHELD, WHOLE_RUN
 from hopsight.localizer.evidence.places import PROBES, RUNS
 from hopsight.localizer.tuning import FULL_SHARE, QUEUE_DROPS, STRAY_SHAPE, UNHELD_SHARE, WHOLE_SHARE
+from hopsight.topology.graph import NONE
 
 RANDOM, OUTAGE, FLOWS, QUEUE, POLICER, ANY_FAULT, ANYTHING = range(PATTERNS := 7)
 
@@ -38,7 +39,7 @@ def chances_of(loss, rate, chances):
     chances[RANDOM], chances[QUEUE] = _if_each_drops(rate, loss), 0.0
     # It takes part of a run only as it begins or ends, which is as rare when it is nearly always on as nearly never.
     chances[OUTAGE] = 1.0 if is_alone or flags & WHOLE_RUN else chances[RANDOM] * rate * (1 - rate)
-    chances[FLOWS] = chances[RANDOM] if loss["nic"] < 0 else chances[OUTAGE]
+    chances[FLOWS] = chances[RANDOM] if loss["nic"] == NONE else chances[OUTAGE]
     for drop in QUEUE_DROPS:
         excess = max(rate / (FULL_SHARE * drop), 1.0)  # over what such a queue can drop
         chances[QUEUE] = max(chances[QUEUE], _if_each_drops(drop, loss) * math.exp(1 - 1 / excess) / excess)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight.cluster.messages import CORRUPTED, PINNED, SCATTERED
+from hopsight.cluster.messages import CORRUPTED, PINNED, SCATTERED, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
 from hopsight.localizer.evidence.policers import LOOPBACKS
@@ -11,7 +11,8 @@ from hopsight.localizer.inference.neighbours import policed_apart
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import ENOUGH, LEAST_EVENTS, LOUD, SURE, WIDE_MARGIN
-from hopsight.topology.graph import UPPER, ports_of
+from hopsight.topology.graph import NONE, UPPER, ports_of
+from hopsight.topology.routes import ROUTED_HOME
 
 
 def fits_a_policer(losses: np.ndarray) -> np.ndarray:
@@ -45,9 +46,25 @@ def is_like_a_policer(losses: np.ndarray) -> bool:
     return bool(losses["events"][~is_like].sum() < max(LEAST_EVENTS - 1, losses["events"].sum() / WIDE_MARGIN**2))
 
 
+def takes_only_some_flows(evidence: Evidence, weighing: Weighing) -> bool:
+    """Whether its loopbacks were routed home, and no pinned ones were lost where they were, nor the ends of any runs.
+    A bundle's member takes them so. A policer cannot tell the two kinds apart, and runs dry in mid-run."""
+    rows = take(weighing.rows, (weighing.rows["loss"]["nic"] == ROUTED_HOME) & (weighing.shares > 0.5))
+    if len(rows) < LEAST_EVENTS:
+        return False
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
+    own, last = (each["path"]["node"][np.arange(len(each)), each["seen_at"]] for each in (rows, logged))
+    losses = logged["loss"][np.isin(last, own) & fits_a_policer(logged["loss"])]
+    is_policers = (losses["nic"] == NONE) | (losses["flags"] & TAIL > 0)
+    return bool(losses["runs"] @ ~is_policers > ENOUGH * (1 + losses["runs"] @ is_policers))
+
+
 def may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
     """Policers below a switch cannot have taken what it ate from above, so enough of those losses may do alone."""
     is_eaten, is_sure = weighing.fault["mode"] == EATEN, weighing.shares > SURE
+    if takes_only_some_flows(evidence, weighing):
+        return False
     if is_eaten and _drops_copied_ones_too(evidence, weighing):
         return True
     samples = [take(weighing.rows, is_sure)]

@@ -103,11 +103,14 @@ def _ends_of(evidence: Evidence, fault: np.void) -> list[int]:
 
 def died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """The loopbacks that died on their way to a switch while routing went round it. Some of its links may have read as
-    dead then, and once it is back nothing else says that it was off."""
+    dead then, and once it is back nothing else says that it was off. Its bonded servers may go on sending it their
+    replies, and probes that its partner lost may have been put on it, so for one ToR of a pair those count too."""
     rows, losses = weighing.rows, weighing.rows["loss"]
     back_by_s = RECENT_S / 2 * (not is_on_dead_links(evidence, weighing))  # its return is told of a review late
-    was_off = rows["sent_by"] < evidence.avoided_at[_ends_of(evidence, weighing.fault)].max() + back_by_s
-    return np.asarray(was_off & (losses["nic"] < 0) & (losses["together"] == losses["arrived"]))
+    ends, partner = _ends_of(evidence, weighing.fault), evidence.site.fabric.partner
+    was_off = rows["sent_by"] < evidence.avoided_at[ends].max() + back_by_s
+    is_paired = any(end < len(partner) and partner[end] != end for end in ends)
+    return np.asarray(was_off & ((losses["nic"] < 0) | is_paired) & (losses["together"] == losses["arrived"]))
 
 
 def would_die_on_any_link(evidence: Evidence, weighing: Weighing) -> np.ndarray:

@@ -79,7 +79,7 @@ def weigh(
     fault, work = np.array([supposed])[0], allowance() if work is None else work
     work -= PER_WEIGHING + PER_ROW * len(rows)
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
-    numbers = np.flatnonzero(fault["sort"] & np.where(rows["loss"]["nic"] < 0, UNPINNED, PINNED) == 0)
+    numbers = np.flatnonzero(fault["sort"] & np.where(rows["loss"]["nic"] == NONE, UNPINNED, PINNED) == 0)
     rows, in_view = set_aside(known, fault, take(rows, numbers) if len(numbers) < len(rows) else rows)
     hops, chances = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
@@ -169,6 +169,11 @@ def floor_of(known, row, but):
 
 @kernel
 def _local_rate(fault, rows, hops, number, slot):
+    return max(_lost_lately(fault, rows, hops, number, slot), fault["rate"])
+
+
+@kernel
+def _lost_lately(fault, rows, hops, number, slot):
     """The share that was being lost just then, at that row's place in the slot."""
     row, lost = rows[number], 0.0
     port = row["path"][hops[number]]["ports"][slot & 1]
@@ -179,7 +184,22 @@ def _local_rate(fault, rows, hops, number, slot):
             lost += hop["weights"][fault["mode"]] * earlier["loss"]["probes"] * math.exp(-age_s / RECENT_S)
     routed, pinned = row["probed"][hops[number] - row["seen_at"], slot, :, PROBES]
     probed = pinned * (fault["sort"] & UNPINNED == 0) + routed * (fault["sort"] & PINNED == 0)
-    return max(lost / (probed + ENOUGH), fault["rate"])
+    return lost / (probed + ENOUGH)
+
+
+@kernel
+def _rate_of_member(places, fault, rows, hops, number):
+    """A run keeps to one member of a bundle, which may have all of the bundle's loss. This is the rate that would best
+    fit the row's run, as far as its bundles' loss allows; 0 if it crossed none there."""
+    row, most = rows[number], 0.0
+    for stage in range(2):
+        port = row["path"][hops[number]]["ports"][stage]
+        if port != NONE and places.is_bundle[port]:
+            routed, pinned = row["probed"][hops[number] - row["seen_at"], BY_PORT + stage, :, PROBES]
+            is_thinned = row["loss"]["nic"] != NONE and fault["sort"] < PINNED  # by pinned ones on a sound member
+            members = places.cables[port] * (1 + is_thinned * pinned / (routed + ENOUGH))
+            most = max(most, members * _lost_lately(fault, rows, hops, number, BY_PORT + stage))
+    return min(most, (row["loss"]["together"] - 1) / row["loss"]["arrived"])
 
 
 @kernel
@@ -200,6 +220,7 @@ def _read_runs(places, fault, rows):
             rate = _local_rate(fault, rows, hops, number, fault["slot"])
         at = hops[number]
         if at != NONE and row["loss"]["flags"] & SCATTERED:
+            rate = max(rate, _rate_of_member(places, fault, rows, hops, number))
             in_run, beside = in_run + row["loss"]["together"] - 1, beside + (row["loss"]["arrived"] - 1) * rate
         chances_of(row["loss"], rate, chances[number])
         if at != NONE and fault["pattern"] != QUEUE:

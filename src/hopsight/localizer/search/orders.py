@@ -23,6 +23,7 @@ from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import (
     CROSSING,
     DETOUR,
+    HOMEWARD,
     ROUTED,
     SHORT_RUN,
     ZIGZAG,
@@ -49,7 +50,7 @@ from hopsight.localizer.tuning import (
 from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, pick, segment
 from hopsight.prober.tuning import BOOST_DROPS
 from hopsight.topology.graph import DOWN, NONE, ports_of
-from hopsight.topology.routes import DETOUR_VISITS
+from hopsight.topology.routes import DETOUR_VISITS, ROUTED_HOME
 
 TURNS = 4  # chosen: the neediest streams are served first, in so many groups
 MOST_REPEATS = 4  # chosen: of a trial's latest lost flows, those that are sent again
@@ -200,7 +201,7 @@ class Dispatcher:
         if kind == ZIGZAG and site.graph.level[node] == 0:
             return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
         visits = {CROSSING: 0, ZIGZAG: ZIGZAG_VISITS, DETOUR: DETOUR_VISITS}.get(kind, 1)
-        return segment(SWITCHES, node, runs, visits=visits, via=port, **shape)
+        return segment(SWITCHES, node, runs, visits=visits, via=port, routed_home=kind == HOMEWARD, **shape)
 
     def boosts(self) -> np.ndarray:
         """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""
@@ -211,6 +212,7 @@ class Dispatcher:
             if np.isinf(self._evidence.policers.limits[: 1 + is_marked, path]).all():
                 lowest, shape = int(level[path].max()), {name: loss[name] for name in ("traffic", "large", "key")}
                 shape |= {"marked": is_marked, "run": 1 + is_marked, "visits": (len(path) + 1) // 2 - lowest}
+                shape["routed_home"] = loss["nic"] == ROUTED_HOME
                 rows.append(segment(SWITCHES, path[lowest], probes // (1 + is_marked), **shape))
         self._screen.leads.clear()
         return np.array(rows, SEGMENT)

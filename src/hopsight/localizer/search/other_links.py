@@ -8,6 +8,7 @@ import numpy as np
 
 from hopsight.cluster.messages import SLOW_HOST, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.members import over_all_members
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import RANDOM
@@ -43,7 +44,7 @@ class OtherLink:
         rows, self.row = evidence.log.since(self.row), evidence.log.end
         is_own = could_lose(evidence.places, self.fault, rows) & (rows["loss"]["flags"] & (SLOW_HOST | UNMARKED) == 0)
         lost = float(rows["loss"]["probes" if self.fault["pattern"] == RANDOM else "runs"] @ is_own)
-        total = probed_by(evidence.places, self.fault)
+        total = probed_by(evidence.places, over_all_members(evidence.places, self.fault))
         probed, self.probed = max(total - self.probed, 0.0) * self._share_told(evidence, now), total
         odds = probed * (sought - BACKGROUND) - lost * math.log(sought / BACKGROUND)
         self.clean = min(max(self.clean + odds, 0.0), OVER_ODDS + CLEAR_ODDS)

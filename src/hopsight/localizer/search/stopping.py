@@ -8,6 +8,7 @@ from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.members import is_on_bundle, over_all_members
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.evidence.places import ALL, BY_ALL, PROBES
 from hopsight.localizer.evidence.policers import COPIES
@@ -118,8 +119,8 @@ def has_enough(evidence: Evidence, trial: Trial, now: float) -> bool:
 def telling_probes(evidence: Evidence, trial: Trial, fault: np.void) -> np.void:
     """The fault, narrowed to the probes that can show its end. Without loopbacks only replies go up, which are
     small, and it may have been shown on large probes alone."""
-    telling = np.array([fault])[0]
-    if not trial.takes_small and not evidence.can_loop_at(fault):
+    telling = over_all_members(evidence.places, fault)
+    if not trial.takes_small and (is_on_bundle(evidence.places, fault) or not evidence.can_loop_at(fault)):
         telling["sort"] |= (trial.fault_aim or trial.aim).cell & LARGE
     return telling
 

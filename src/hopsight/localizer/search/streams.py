@@ -12,6 +12,7 @@ from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.members import is_on_bundle, way_over_link
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY, PROBES, WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
@@ -44,8 +45,9 @@ from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER
 
 CONTROL_TORS = 4  # chosen: racks to which routed controls are sent
 # To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn; from
-# it by way of a switch above, over that one's port.
-ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR = range(5)
+# it by way of a switch above, over that one's port; down to it, and routed home.
+ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR, HOMEWARD = range(6)
+HASHED = ROUTED, HOMEWARD  # the kinds that spread over the members of a bundle
 FIRST_DOSE_S = 0.45  # derived: at the full rate, the probes that clear a strong suspect or all but prove its fault
 ZIGZAG_VISITS = 4
 SHORT_RUN = 2  # an outage takes a run of any length as one, so it is found by many short ones
@@ -77,18 +79,19 @@ class Streams:
             )
             for link in trial.links.values()
         )
-        return self._of_lead(trial, now) + [self._following(other, now) for other in others]
+        return self._of_lead(trial, now) + [stream for other in others for stream in self._following(other, now)]
 
     def of_overdue(self, now: float) -> list[Stream]:
         """More for each mended fault whose usual share, as at a policer, will not resolve its alert in time."""
-        return [self._following(trial, now) for trial in self._trials.values() if trial.is_short_of_odds]
+        overdue = [trial for trial in self._trials.values() if trial.is_short_of_odds]
+        return [stream for trial in overdue for stream in self._following(trial, now)]
 
     def _of_lead(self, trial: Trial, now: float) -> list[Stream]:
         if trial.stage is Stage.followed:
-            return [self._following(trial, now), *self._for_repeats(trial, now), *self._off_chip(trial, 2 * WATCH_RATE)]
+            return self._following(trial, now) + self._for_repeats(trial, now) + self._off_chip(trial, 2 * WATCH_RATE)
         has_second = trial.aside is not None or trial.may_have_two_faults(now)
         if has_second and (streams := self._off_chip(trial, FULL_RATE)):
-            return [*streams, self._following(trial, now)]
+            return streams + self._following(trial, now)
         lead, aim, rate = trial.lead, trial.aim, self._rate(trial, now)
         # A proved link may be being compared with hidden ones. A whole switch's controls would spoil that.
         link = trial.fault if trial.fault is not None and hidden_links(self._evidence, trial.fault, now) else None
@@ -128,7 +131,7 @@ class Streams:
         elif trial.is_promising and lead is not None:
             streams += self._for_hidden_links(lead, aim, rate / 2, run, now)
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
-            streams.append(self._following(trial, now))
+            streams += self._following(trial, now)
         return streams + self._for_repeats(trial, now)
 
     def _may_be_by_size(self, trial: Trial, aim: Aim) -> bool:
@@ -203,7 +206,7 @@ class Streams:
         is_stuck = trial.is_everyday or (trial.wait is Wait.rival and now - trial.promising_since > ACTIVE_S)
         return min(2 * FULL_RATE, enough) / (SEARCH_STEP if is_stuck or trial.wait is Wait.far_end else 1)
 
-    def _following(self, trial: Trial, now: float) -> Stream:
+    def _following(self, trial: Trial, now: float) -> list[Stream]:
         """Enough to resolve its alert in time, and to see its fault about once a second."""
         assert trial.fault is not None
         rate = 3 * CLEAR_ODDS / (self._trials.sought_of(trial.fault) - 2 * BACKGROUND) / QUIET_S
@@ -214,8 +217,33 @@ class Streams:
         rate = max(rate, ENOUGH * run / SEARCH_STEP) * (run if run == SHORT_RUN else 1)
         aim = trial.fault_aim or trial.aim
         if self._evidence.only_looks_shut(trial.fault):
-            return self._routed_over(int(trial.fault["port"]), rate * RUN / run, aim.cell & ~PINNED)
-        return self._aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
+            return [self._routed_over(int(trial.fault["port"]), rate * RUN / run, aim.cell & ~PINNED)]
+        stream = self._aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
+        if is_on_bundle(self._evidence.places, trial.fault):
+            aim = Aim(way_over_link(self._site.graph, trial.fault), aim.cell, int(trial.fault["port"]))
+        return [stream, *self._over_members(trial.node, aim, rate, run)][: 1 + (stream.kind not in HASHED)]
+
+    def _over_members(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
+        """Probes like the aim's that spread over a bundle's members: the aim's own, or with no port, one of the
+        switch's. There are none if it has no such bundle."""
+        graph, is_bundle = self._site.graph, self._evidence.places.is_bundle
+        if aim.port != NONE:
+            ports = range(aim.port, aim.port + 1)
+        else:
+            is_above = aim.way == BOUNCE or (aim.way == DOWN and self._is_tor(node))
+            ports = ports_of(graph, node, UPPER) if is_above else ports_of(graph, node)
+        if not len(bundles := ports.start + np.flatnonzero(is_bundle[ports.start : ports.stop])):
+            return []
+        return [self._hashed_over(self._random.choice(bundles.tolist()), aim, rate, run)]
+
+    def _hashed_over(self, port: int, aim: Aim, rate: float, run: int) -> Stream:
+        """Probes to hosts cross that link in both directions, but their replies are small."""
+        graph, cell = self._site.graph, aim.cell & ~PINNED
+        lower = int(graph.owner[port] if side_of(graph, port) == UPPER else graph.peer[port])
+        needs_loopbacks = (aim.way != DOWN and cell & LARGE) or self._evidence.links.is_hostless[lower]
+        if needs_loopbacks and self._can_loop(lower):
+            return Stream(HOMEWARD, lower, min(rate * width(graph, lower, UPPER), max(rate, FULL_RATE)), cell, run)
+        return self._routed_over(port, rate, cell)._replace(run=run)
 
     def _routed_over(self, port: int, rate: float, cell: int) -> Stream:
         """To a rack below the link, and so many that its share of them is about that rate."""
@@ -253,10 +281,10 @@ class Streams:
                 if is_looped
                 else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
             )
+        if aim.port != NONE and self._evidence.places.is_bundle[aim.port] and not aim.cell & PINNED:
+            return self._hashed_over(aim.port, aim, rate, run)
         if self._site.fabric.is_empty_rack[node] and self._can_loop(node):
             return Stream(BOUNCED, node, rate, aim.cell | PINNED, run, aim.port)
-        if aim.port != NONE and self._evidence.places.is_bundle[aim.port] and not aim.cell & PINNED:
-            return self._routed_over(aim.port, rate, aim.cell)._replace(run=run)  # loopbacks take only one member
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
             is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE
             is_pinned = aim.port != NONE and not is_at_host and self._can_loop(node)
@@ -267,9 +295,14 @@ class Streams:
         return Stream(BOUNCED if is_above else CROSSING, node, rate, aim.cell, run, port)
 
     def _through(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
-        """If one port is suspected, then half go by the others."""
+        """If one port is suspected, then half go by the others. Pinned ones that cross a bundle get company."""
         aims = [aim] if aim.port == NONE else [aim, Aim(aim.way, aim.cell)]
-        return [self._aimed(node, each, rate / len(aims), run) for each in aims if rate]
+        streams = list[Stream]()
+        for each in aims if rate else ():
+            streams.append(self._aimed(node, each, rate / len(aims), run))
+            if streams[-1].kind not in HASHED:
+                streams += self._over_members(node, each, rate / len(aims) / 2, run)
+        return streams
 
     def _controls(self, trial: Trial, aim: Aim, rate: float, run: int) -> list[Stream]:
         """Probes that cross its rivals and not the suspect."""

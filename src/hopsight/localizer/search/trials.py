@@ -23,6 +23,7 @@ from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.policed import takes_only_some_flows
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import loses_beside, one_link_of
@@ -421,6 +422,7 @@ class Trials(dict[int, Trial]):
         fault = weighing.fault
         is_one_link = fault["slot"] == BY_PORT + LEAVING and fault["precise"] > PRECISE_ODDS
         is_likeliest = weighing.is_policer and weighing.margin < 0 and fault["events"] > ENOUGH / 2
+        is_likeliest = is_likeliest and not takes_only_some_flows(self._evidence, weighing)
         return bool(is_likeliest and not (is_one_link and self._evidence.policers.are_any_known))
 
     def _leads_to_work(self, fault: np.void) -> bool:

@@ -16,6 +16,7 @@ REASONS = {
         "mirror_lossy",
         "hosts_not_answering",
         "hosts_not_probed",
+        "members_untested",
         "last_hop_loss",
         "loss_not_located",
         "congested",

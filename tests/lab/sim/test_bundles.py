@@ -1,0 +1,82 @@
+"""Faults on one member of a bundle. All the pinned loopbacks of one prober take the same member."""
+
+from random import Random
+
+import pytest
+
+from hopsight_lab.checks import coverage, detection, evidence, precision
+from hopsight_lab.network.clos import topology_of
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.campaigns.wirings import empty_racks
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 1, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 8}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01}
+OF_PAGES = [
+    evidence.no_false_alerts,
+    evidence.alert_evidence,
+    precision.every_alert_precise,
+    detection.alerts_in_time,
+    coverage.overdue_never_healthy,
+]
+UP_FROM_TOR = {"kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-0", "stage": "ingress"}
+
+
+def run(members: int, duration: int, *events: dict) -> Record:
+    fields = {"seed": 1, "duration": duration, "fabric": FABRIC | {"parallel_links": members}, "noise": NOISE}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(simulation, "_length_s", lambda: duration)
+        return simulation.run()
+
+
+def links_named(record: Record) -> set[frozenset[str | None]]:
+    return {frozenset((alert.switch, alert.peer)) for alert in record.claims}
+
+
+@pytest.mark.parametrize(("member", "rate"), [(0, 0.3), (1, 0.3), (2, 0.02), (3, 1)])
+def test_a_member_that_drops_large_packets_on_their_way_up_is_paged(member: int, rate: float) -> None:
+    record = run(4, 13, UP_FROM_TOR | {"at": 1, "member": member, "rate": rate, "min_bytes": 1000})
+    assert links_named(record) == {frozenset(("leaf-0-0", "tor-0-0"))}
+    assert findings_of(record, OF_PAGES).problems == []
+
+
+@pytest.mark.parametrize("prober", ["prober-0", "prober-1"])
+def test_the_alerts_for_members_stay_open_when_a_prober_dies(prober: str) -> None:
+    faults = [
+        {"at": 1, "kind": "corruption", "switch": f"tor-0-{n}", "peer": f"leaf-0-{n % 2}", "member": n // 2}
+        | {"stage": "egress", "rate": 0.1, "min_bytes": 1000}
+        for n in range(4)
+    ]
+    record = run(2, 46, *faults, {"at": 7, "kind": "kill", "process": prober})
+    assert record.firing
+    assert [str(alert) for alert in record.alerts if alert.state == "resolved"] == []
+
+
+def test_a_dead_member_is_not_put_on_the_drained_bundle_beside_it() -> None:
+    drain = {"at": 1, "kind": "link_down", "switch": "tor-0-0", "peer": "leaf-0-1"}
+    record = run(2, 18, drain, UP_FROM_TOR | {"at": 6, "member": 0, "rate": 1, "eats_mirror": True})
+    assert links_named(record) == {frozenset(("leaf-0-0", "tor-0-0"))}
+    assert findings_of(record, OF_PAGES).problems == []
+
+
+def test_a_drained_bundle_that_comes_back_dead_is_paged() -> None:
+    drain = {"at": 1, "for": 5, "kind": "link_down", "switch": "tor-0-0", "peer": "leaf-0-0"}
+    dead = [UP_FROM_TOR | {"at": 5.9, "rate": 1, "stage": stage} for stage in ("ingress", "egress")]
+    record = run(2, 17, drain, dead[0] | {"eats_mirror": True}, dead[1])
+    assert links_named(record) == {frozenset(("leaf-0-0", "tor-0-0"))}
+
+
+def test_sound_bundles_are_healthy() -> None:
+    record = run(4, 12)
+    assert not record.alerts and not record.coverage[-1].partial | record.coverage[-1].unobserved
+
+
+def test_an_empty_rack_below_bundles_is_not_healthy_since_no_probe_spreads_over_their_members_downwards() -> None:
+    wiring = topology_of(Scenario.model_validate({"duration": 1, "fabric": FABRIC | {"parallel_links": 2}}))
+    empty_racks(wiring, Random(0))
+    scenario = Scenario.model_validate({"duration": 12, "fabric": {"wiring": wiring.model_dump(exclude_unset=True)}})
+    reading = next(reading for reading in Simulation(scenario).run().coverage if reading.seen_at == 12)
+    assert reading.partial == set(scenario.fabric.empty_racks) != set()
