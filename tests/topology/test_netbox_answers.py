@@ -19,6 +19,7 @@ from hopsight.topology.schema import Mirror, Switch, TopologyFile
 
 TOPOLOGY = read_model(Path(__file__).parents[2] / "drills" / "topologies" / "one-uplink-missing.yaml", TopologyFile)
 MAX_PAGE_SIZE = 5
+SELECTION = Selection(["site"], ["switch"], "Loopback0", Mirror())
 
 
 def tables_of(topology: TopologyFile) -> dict[str, list[dict]]:
@@ -74,7 +75,7 @@ class NetBox(HTTPServer):
         return {switch.name: switch for switch in described.switches}, described.hosts, notes
 
     def imported(self) -> TopologyFile:
-        return import_netbox(self.url, "token", Selection(["site"], ["switch"], "Loopback0", Mirror()))[0]
+        return import_netbox(self.url, "token", SELECTION)[0]
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -215,3 +216,40 @@ def test_devices_are_listed_by_their_tenant(netbox: NetBox) -> None:
     for device in devices:
         device["tenant"] = {"slug": "search"} if device["id"] in (2, 7) else None
     assert by_tenant(netbox.url, "token", ["site"]) == {"search": [devices[1]["name"], devices[6]["name"]]}
+
+
+def ends_of_an_uplink(netbox: NetBox) -> tuple[dict, dict]:
+    """Of a switch that has another."""
+    rows, switches = {row["id"]: row for row in netbox.tables["interfaces"]}, {s.name: s for s in TOPOLOGY.switches}
+    pairs = ((row, rows[row["id"] ^ 1]) for row in rows.values())
+    has_two = {name for name, switch in switches.items() if len(switches.keys() & switch.ports) > 1}
+    return next(pair for pair in pairs if {end["device"]["name"] for end in pair} <= has_two)
+
+
+@pytest.mark.parametrize("why", ["disabled", "not `connected`", "no interface"])
+def test_an_uplink_that_is_left_out_is_told_of(netbox: NetBox, why: str) -> None:
+    near, far = ends_of_an_uplink(netbox)
+    netbox.tables["interfaces"].remove(far)
+    near["connected_endpoints_reachable"] = why == "disabled"
+    near["connected_endpoints_type"] = None if why == "no interface" else "dcim.interface"
+    assert any(near["name"] in note and why in note for note in import_netbox(netbox.url, "", SELECTION)[1])
+
+
+def test_a_cable_with_two_ends_on_each_side_is_two_links(netbox: NetBox) -> None:
+    sides = [[end, end | {"id": 9000 + n, "name": "eth900"}] for n, end in enumerate(ends_of_an_uplink(netbox))]
+    for own, others in (sides, sides[::-1]):
+        netbox.tables["interfaces"].append(own[1])
+        for end in own:
+            end["connected_endpoints"] = [{"id": other["id"]} for other in others]
+    ports = {switch.name: switch.ports for switch in import_netbox(netbox.url, "", SELECTION)[0].switches}
+    assert ports[sides[0][0]["device"]["name"]].count(sides[1][0]["device"]["name"]) == 2
+
+
+@pytest.mark.parametrize("is_vip", [False, True], ids=["an older one", "a VIP"])
+def test_a_host_gets_its_own_address_and_not_one_that_may_move(netbox: NetBox, is_vip: bool) -> None:
+    older = netbox.tables["ip-addresses"][-1]
+    netbox.tables["ip-addresses"].append(own := older | {"id": 9000})
+    older |= {"address": "10.99.0.1/32", "role": {"value": "vip", "label": "VIP"} if is_vip else None}
+    [host] = (row for row in netbox.tables["devices"] if row["id"] == own["assigned_object"]["device"]["id"])
+    host["primary_ip4"] = None if is_vip else {"id": 9000, "address": own["address"]}
+    assert import_netbox(netbox.url, "", SELECTION)[0].hosts == TOPOLOGY.hosts

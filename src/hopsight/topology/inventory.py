@@ -12,6 +12,7 @@ from hopsight.topology.watchable import some
 
 PROBER_TAG, EXCLUDE_TAG, NO_MIRROR_TAG = "hopsight-prober", "hopsight-exclude", "hopsight-no-mirror"
 USUAL_LOOPBACKS = re.compile(r"loopback ?0|lo0?|lo0\.0|system0(\.0)?", re.IGNORECASE)
+FLOATING_ROLES = {"anycast", "vip", "vrrp", "hsrp", "glbp", "carp"}  # such an address may be answered by another device
 
 Row = dict[str, Any]
 
@@ -47,10 +48,12 @@ class Inventory:
         self._listed = ids_of(devices)
         self._devices = self._named([device for device in devices if not _has_tag(device, EXCLUDE_TAG)])
         self._interfaces = {row["id"]: row for row in interfaces}
-        self._addresses: dict[int, str] = {}  # by interface; of several, the oldest
+        self._addresses: dict[int, str] = {}  # by interface; of several, the primary or else the oldest
         self._loopbacks: dict[int, str] = {}  # by device
         self._interface_of = {row["id"]: row["assigned_object"] for row in addresses}  # by address
-        for row in reversed(addresses):
+        primary = {(device["primary_ip4"] or {}).get("id") for device in devices}
+        own = (row for row in addresses if (row.get("role") or {}).get("value") not in FLOATING_ROLES)
+        for row in sorted(own, key=lambda row: (row["id"] in primary, -row["id"])):
             interface, address = row["assigned_object"], row["address"].partition("/")[0]
             self._addresses[interface["id"]] = address
             if self._is_loopback(interface["name"]):
@@ -63,12 +66,30 @@ class Inventory:
                 self._carried[row["id"]].append(row["bridge"]["id"])
         self._cables = defaultdict[int, list[tuple[Row, Row]]](list)  # by device: its interface, and the far one
         for near in sorted(interfaces, key=lambda row: row["name"]):
-            is_connected = (
-                near["connected_endpoints_reachable"] and near["connected_endpoints_type"] == "dcim.interface"
-            )
-            if is_connected and near["device"]["id"] in self._devices:
-                for end in near["connected_endpoints"]:
+            if near["device"]["id"] in self._devices:
+                for end in self._far_ends(near):
                     self._add_cable(near, end)
+
+    def _far_ends(self, near: Row) -> list[Row]:
+        """The interfaces to which its cable leads."""
+        ends, kind = near["connected_endpoints"] or [], near["connected_endpoints_type"]
+        if not near["connected_endpoints_reachable"] or kind != "dcim.interface":
+            self._tell_of_port(
+                near, "its cable is not `connected`" if kind == "dcim.interface" else "its cable ends at no interface"
+            )
+            return []
+        far = self._interfaces.get(ends[0]["id"])
+        if len(ends) == 1 or not far or len(alike := sorted(ids_of(far["connected_endpoints"]))) == 1:
+            return ends
+        if len(alike) != len(ends):
+            self.problems.append(f"{self._name(near)} {near['name']}: its cable joins {len(alike)} ends to {len(ends)}")
+            return []
+        self.notes.append(f"guessed: {self._name(near)} {near['name']}: its cable's ends pair off in order of ID")
+        return [sorted(ends, key=lambda end: end["id"])[alike.index(near["id"])]]
+
+    def _tell_of_port(self, near: Row, why: str) -> None:
+        if near["device"]["id"] in self._switch_ids:
+            self.notes.append(f"left out: {self._name(near)} {near['name']}: {why}")
 
     def _is_loopback(self, name: str) -> bool:
         wanted = self._selection.loopback
@@ -97,6 +118,10 @@ class Inventory:
             if device and device["id"] not in self._listed:
                 where = f"{self._name(near)} {near['name']}"
                 self.notes.append(f"left out: {device['name']}, on {where}: it is no active device of these sites")
+            elif end["id"] not in self._management and (not device or device["id"] in self._devices):
+                self._tell_of_port(
+                    near, f"its far end, at {device['name'] if device else 'another device'}, is disabled"
+                )
 
     def _name(self, interface: Row) -> str:
         """Of its device."""

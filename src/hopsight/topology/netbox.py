@@ -80,7 +80,7 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
         )
         addresses = _rows(
             api.ipam.ip_addresses,
-            "id,address,assigned_object",
+            "id,address,role,assigned_object",
             family=4,
             status=["active", "dhcp"],
             assigned_object_type="dcim.interface",
