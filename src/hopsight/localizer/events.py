@@ -198,6 +198,14 @@ class Events:
         slot, hop = proof.fault["slot"], proof.rows[-1]["path"][proof.hops[-1]]
         return int(self._site.graph.chip[hop["ports"][slot & 1]]) if BY_CHIP <= slot < BY_PORT else None
 
+    def keeps_to_chip(self, proof: Proof, chip: int) -> bool:
+        """Whether it leans towards that line chip, or all its surest losses met it. Where no probe crosses the other
+        chips, a whole side of the switch fits those as well, and shows nothing of them."""
+        ports = proof.rows["path"][np.arange(len(proof.rows)), proof.hops]["ports"]
+        is_on = (ports != NONE) & (self._site.graph.chip[ports] == chip)
+        is_vague = proof.fault["slot"] < BY_CHIP and not np.isinf(proof.fault["precise"])
+        return chip == self.chip_of(proof) or bool(is_vague and is_on.all(axis=0).any())
+
     def of_whole_switch(self, event: AlertEvent, node: int, first: np.void, now: float) -> AlertEvent:
         """For two faults that are not both links. The alert may leave out neither; nor give the second's rate while
         the first costs the switch's traffic far more."""

@@ -41,3 +41,20 @@ def test_it_is_paged_when_its_maintenance_ends(fault: dict, gear: list[dict]) ->
 def test_a_tor_that_stopped_ending_ip_in_ip_and_lost_its_rack_at_another_time_is_not(refuses_at, off_at) -> None:
     refusal, off = NO_IP_IN_IP | {"at": refuses_at, "switch": TOR}, {"at": off_at, "kind": "host_off", "rack": TOR}
     assert not paged(refusal, off, RESTART)
+
+
+def paged_during_work(leaves: list[str], *events: dict) -> list[str]:
+    works = [{"at": 0, "kind": "maintenance", "switch": leaf} for leaf in leaves]
+    fields = {"seed": 5130, "duration": 20, "fabric": FABRIC, "noise": NOISE, "events": [*works, *events]}
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}})).run()
+    return [alert.switch for alert in record.firing if alert.seen_at < 20]
+
+
+def test_a_tor_is_not_paged_for_what_all_its_leaves_drop_in_their_maintenance() -> None:
+    leaves, loss = ["leaf-0-0", "leaf-0-1"], {"at": 3, "kind": "loss", "peer": TOR, "rate": 0.02, "eats_mirror": True}
+    assert not paged_during_work(leaves, *(loss | {"switch": leaf} for leaf in leaves))
+
+
+def test_but_it_is_for_its_own_loss_while_one_leaf_is_in_service() -> None:
+    loss = {"at": 3, "kind": "loss", "switch": TOR, "rate": 0.02, "direction": "up", "stage": "egress"}
+    assert paged_during_work(["leaf-0-0"], loss) == [TOR]

@@ -62,3 +62,12 @@ def test_a_small_fabric_gets_a_large_fleets_rules_only_for_that_run() -> None:
     with every_fleet_is_large():
         assert trials.LARGE_FLEET == 0
     assert trials.LARGE_FLEET > 0
+
+
+def test_a_chips_alert_keeps_its_chip_and_pages_once_while_rules_keep_probes_off_the_other_chips() -> None:
+    fabric = FABRIC | {"pods": 4, "tors_per_pod": 3, "spines_per_plane": 2, "borders": 2, "spine_chips": 3}
+    fault = {"at": 1, "kind": "loss", "switch": "spine-0-0", "chip": 1, "rate": 0.02, "stage": "egress"}
+    rules = [{"at": 9, "kind": "rack_excluded", "switch": f"tor-{pod}-{n}"} for pod in (1, 2, 3) for n in range(3)]
+    fields = {"duration": 30, "fabric": fabric, "cluster": {"analyzers": 1}, "events": [fault, *rules]}
+    record = Simulation(Scenario.model_validate(fields)).run()
+    assert {(alert.switch, alert.chip, alert.grew) for alert in record.claims} == {("spine-0-0", 1, None)}
