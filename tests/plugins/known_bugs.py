@@ -40,5 +40,5 @@ def expected_failures(folder: Path) -> dict[str, pytest.MarkDecorator]:
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     marks = expected_failures(config.rootpath / "tests" / "known_failures")
     for item in items:
-        if item.nodeid in marks:
+        if item.nodeid in marks and config.option.reseed is None:
             item.add_marker(marks[item.nodeid])

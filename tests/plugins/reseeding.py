@@ -1,6 +1,7 @@
 """A pytest plugin: `--reseed N` runs each pinned simulation on another seed, in search of false statements.
 
 A test's own assertions are for its own seed, so they are set aside. It fails only if a run says something false.
+Some tests bring about what no scenario can say, and so fail these checks on any seed: `--reseed 0` shows which.
 """
 
 from collections.abc import Generator
@@ -21,6 +22,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> Generator[None, object, object]:
     if (turn := pyfuncitem.config.option.reseed) is None:
         return (yield)
+    from hopsight.base.inputs import BadInput
     from hopsight_lab.checks import coverage, evidence, hosts, notices, precision, staleness
     from hopsight_lab.checks.catalogue import problems_in
     from hopsight_lab.sim.findings import Sort, sort_of
@@ -39,6 +41,8 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> Generator[None, object, o
     def checked(simulation, *watch, **named):
         try:
             record = run(simulation, *watch, **named)
+        except BadInput:  # on this seed a rack is too small to have a host that the scenario names
+            raise
         except Exception:
             found.append(crash())
             raise
