@@ -185,6 +185,21 @@ def test_a_lost_file_does_not_stop_a_webhook(desk, feed, tmp_path):
         assert sent_to_a_webhook(desk, tmp_path, 600)[0][:2] == [1001, 1002]
 
 
+def test_and_the_webhook_is_told_which_events_it_has_missed(desk, feed, tmp_path):
+    (secret := tmp_path / "secret").write_text("whsec_" + "a" * 32)
+    hook, deliveries, sent = Webhook(url="http://127.0.0.1/", secret_file=secret), Deliveries(desk.ledger.etcd), []
+    deliveries.begin("told", 600)
+    lost = desk.config_file.parent.glob("archive/alerts/501-*")
+    with without(desk, *lost), closing(History(load_config(desk.config_file), desk.ledger)) as history:
+        notifier = WebhookNotifier("told", hook, history, deliveries)
+        notifier._send = sent.append
+        notifier._step()
+        deliveries.release("told", deliveries.read("told"), {"position": desk.ledger.alert_news(0)[1]})  # it catches up
+        notifier._step()
+    told = [(message.data["first"], message.data["last"]) for message in sent if message.type == "ledger.events_lost"]
+    assert told == [(601, 1000)]
+
+
 def test_a_node_that_runs_for_long_forgets_what_ended_and_can_still_show_it(desk, feed):
     whole = AlertState().followed_by(feed)
     with closing(History(load_config(desk.config_file), desk.ledger)) as history:

@@ -39,6 +39,7 @@ class Receiver:
         self.url, self.status = f"http://127.0.0.1:{port}", 204
         self.rejects: bytes | None = None
         self.rejects_with = 422  # or 0, to hang up
+        self.rejects_after_s = 0.0
         self.requests: list[Request] = []
         self.answering = threading.Event()
         self.answering.set()
@@ -50,6 +51,7 @@ class Receiver:
                 status = receiver.rejects_with if receiver.rejects and receiver.rejects in body else status
                 receiver.requests.append(Request(self.path, dict(self.headers), body, status, time.monotonic()))
                 receiver.answering.wait()
+                time.sleep(receiver.rejects_after_s * (status == receiver.rejects_with))
                 if not status:
                     return
                 with suppress(OSError):  # its sender may have been killed meanwhile

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.api.notify import webhooks
+from hopsight.api.notify import patience, webhooks
 from hopsight.api.notify.notifier import Undelivered
 from hopsight.base.config import Webhook
 from hopsight.base.records import AlertEvent
@@ -58,21 +58,21 @@ def set_aside_after_s(tmp_path):
 def test_an_event_that_keeps_crashing_its_receiver_does_not_hold_back_the_rest_for_good(set_aside_after_s, answers):
     """The crash may also take the receiver down for a moment, or trip the proxy in front of it."""
     took_s = set_aside_after_s(itertools.islice(itertools.cycle(answers), 100))
-    assert took_s and webhooks.CRASHING_FOR_S <= took_s <= 3 * webhooks.CRASHING_FOR_S
+    assert took_s and patience.CRASHING_FOR_S <= took_s <= 3 * patience.CRASHING_FOR_S
 
 
 @pytest.mark.parametrize("answers", [(500,), (500, 502), (500, 500, 500, 503)])
 def test_nor_does_it_once_the_receiver_has_accepted_one_and_takes_its_repeat(set_aside_after_s, answers):
     """The repeat takes a turn, and the last tries follow it."""
     took_s = set_aside_after_s(itertools.islice(itertools.cycle(answers), 100), accepted=1)
-    last_tries_s = webhooks.LAST_TRIES * webhooks.WebhookNotifier.longest_retry_s * len(answers) / answers.count(500)
-    assert took_s and webhooks.CRASHING_FOR_S + last_tries_s <= took_s <= 3 * webhooks.CRASHING_FOR_S + last_tries_s
+    last_tries_s = patience.LAST_TRIES * webhooks.WebhookNotifier.longest_retry_s * len(answers) / answers.count(500)
+    assert took_s and patience.CRASHING_FOR_S + last_tries_s <= took_s <= 3 * patience.CRASHING_FOR_S + last_tries_s
 
 
 @pytest.mark.parametrize("repeats", [500, 502, 503])
 def test_if_the_repeat_fails_too_the_event_waits_for_ten_minutes(set_aside_after_s, repeats):
     took_s = set_aside_after_s([500] * 100, accepted=1, repeats=repeats)
-    assert took_s and webhooks.DOWN_FOR_S <= took_s <= webhooks.DOWN_FOR_S + webhooks.CRASHING_FOR_S
+    assert took_s and patience.DOWN_FOR_S <= took_s <= patience.DOWN_FOR_S + patience.CRASHING_FOR_S
 
 
 @pytest.mark.parametrize("accepted", [0, 1])

@@ -12,7 +12,7 @@ import pytest
 import yaml
 
 from hopsight.api.notify.alertmanager import REPEAT_S
-from hopsight.api.notify.webhooks import CRASHING_FOR_S
+from hopsight.api.notify.patience import CRASHING_FOR_S
 from hopsight.ledger.alerts.deliveries import Deliveries
 
 pytestmark = pytest.mark.cluster

@@ -1,6 +1,7 @@
 """The notifiers that a configuration asks for."""
 
 from hopsight.api.notify.alertmanager import AlertmanagerNotifier
+from hopsight.api.notify.flights import Flights
 from hopsight.api.notify.notifier import Notifier
 from hopsight.api.notify.owed import Owed
 from hopsight.api.notify.webhooks import WebhookNotifier
@@ -23,7 +24,7 @@ def notifiers_for(
             for name, peer in settings.alertmanagers.items()
         ),
         *(
-            WebhookNotifier(name, hook, history, deliveries, tracker.lost_alerts)
+            WebhookNotifier(name, hook, history, deliveries, tracker.lost_alerts, flights=Flights())
             for name, hook in settings.webhooks.items()
         ),
     ]

@@ -29,6 +29,12 @@ class Message(NamedTuple):
         data = {"summary": describe_event(event), **event.model_dump(mode="json"), "generation": generation}
         return cls(f"alert.{event.state}", event.at, data)
 
+    @classmethod
+    def of_missed(cls, first: int, last: int, generation: int) -> "Message":
+        summary = f"The archive has lost the feed's events {first} to {last}, which are of alerts that are over."
+        data = {"summary": summary, "generation": generation, "first": first, "last": last}
+        return cls("ledger.events_lost", generation / 1000, data)
+
     def as_history(self) -> "Message":
         """With no `state` of its own, so that no receiver takes it for its switch's present state."""
         which = {name: self.data[name] for name in ("switch", "seq", "generation")}

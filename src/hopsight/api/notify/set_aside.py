@@ -5,13 +5,15 @@ it holds nothing back, and is tried seldom. Once the receiver has heard that its
 sent in a form that cannot reopen that alert.
 """
 
+from collections import Counter
+
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.deliveries import Progress, Rejected
 
 LAST_TRIES = 6  # once the receiver has taken something else: a part of it may still be down
 MOST_REJECTED, REJECTED_KEPT_S = 100, 86_400.0
 MOST_HISTORY = 1000  # a receiver adds to these only by taking a later event, so one with so many is not merely down
-MOST_ASIDE = 10_000  # then the feed waits, so that the webhook's record in the ledger stays small
+MOST_ASIDE, MOST_OF_ONE = 2000, 3  # with so many in all, a switch with so many waits, and the record stays small
 
 
 def entry_at(progress: Progress, position: int) -> Rejected | None:
@@ -20,11 +22,29 @@ def entry_at(progress: Progress, position: int) -> Rejected | None:
 
 def held_back(progress: Progress) -> set[str]:
     """The switches whose next events must wait."""
-    return {old.switch for old in progress.rejected if old.holds_back}
+    waiting = {old.switch for old in progress.rejected if old.holds_back}
+    if len(progress.rejected) < MOST_ASIDE:
+        return waiting
+    kept = Counter(old.switch for old in progress.rejected if old.crashed and not old.is_history)
+    return waiting.union(switch for switch, events in kept.items() if events >= MOST_OF_ONE)
 
 
-def after_holding(progress: Progress, position: int, switch: str) -> Progress:
-    return progress.model_copy(update={"position": position, "held": (*progress.held, (position, switch))})
+def after_missing(progress: Progress, first: int, last: int) -> Progress:
+    """The archive has lost the events at those positions. The receiver is told so, in their place."""
+    if first > last:
+        return progress
+    rejected = tuple(old for old in progress.rejected if not first <= old.position <= last)
+    held = tuple(each for each in progress.held if not first <= each[0] <= last)
+    accepted, missed = 0 if first <= progress.accepted <= last else progress.accepted, (*progress.missed, (first, last))
+    return progress.model_copy(update={"rejected": rejected, "held": held, "accepted": accepted, "missed": missed})
+
+
+def after_putting_off(progress: Progress, position: int, event: AlertEvent, *, is_in_doubt: bool) -> Progress:
+    """From now on a 401, 429 or 503 to this event counts as a crash."""
+    holds_back, tries_left = event.state != "acknowledged", None if is_in_doubt else LAST_TRIES
+    this = Rejected(position, event.switch, is_in_doubt, True, holds_back, tries_left)
+    put_off = (*(old.position for old in progress.rejected if old.position in progress.put_off), position)
+    return _after(progress, position, [*progress.rejected, this]).model_copy(update={"put_off": put_off})
 
 
 def after_acceptance(progress: Progress, position: int, event: AlertEvent) -> Progress:

@@ -107,9 +107,6 @@ def _start_works(node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int,
     while time.monotonic() < give_up_at:
         read = read_works(etcd, now := time.time(), since)
         wanted = [read.begun(Work(switch=place.switch, peer=place.peer, at=now, **signed)) for place in places]
-        for work in (work for work in wanted if work.peer):
-            earlier = read.in_force.get((work.switch, work.peer), work)
-            work.since = earlier.since or earlier.at
         if (report := _check(node, places, read.in_force.values())).verdict == "safe" and not asked.force:
             report = _check(node, places, read.in_force.values(), asked_at)
         if read.changed.intersection(places):

@@ -24,6 +24,13 @@ class Rejected(NamedTuple):
 StoredRejected = Annotated[Rejected, BeforeValidator(lambda items: items[: len(Rejected._fields)])]  # a newer has more
 
 
+class Spilled(NamedTuple):
+    """All of a switch's events from a position on wait too, and are not listed."""
+
+    after: int
+    events: int
+
+
 class Behind(NamedTuple):
     """How many events a webhook has yet to accept."""
 
@@ -34,7 +41,9 @@ class Behind(NamedTuple):
 class Progress(BaseModel, frozen=True):
     position: int  # of the last event that the receiver accepted or rejected, or that is held
     rejected: tuple[StoredRejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
-    held: tuple[tuple[int, str], ...] = ()  # the position and switch of those that wait, untried, behind one of these
+    held: tuple[tuple[int, str], ...] = ()  # the position and switch of the others that wait
+    spilled: dict[str, Spilled] = {}
+    missed: tuple[tuple[int, int], ...] = ()  # the first and last of events that are lost, until the receiver is told
     put_off: tuple[int, ...] = ()  # of the rejected, those that got 401, 429 or 503 while a later event was accepted
     accepted: int = 0  # of the event that it accepted last, if that may be repeated
     began: int = 0  # where the feed ended when the webhook was new
@@ -43,6 +52,11 @@ class Progress(BaseModel, frozen=True):
     claimed: str | None = None  # drawn anew for each attempt, so that a node knows its own claim
     writes: int = Field(0, exclude=True)  # how often the key was put; each change is a compare-and-set on it
     generation: int = Field(0, exclude=True)  # and on this, in which it was read
+
+    @property
+    def waiting(self) -> int:
+        """How many events up to `position` are neither accepted nor set aside."""
+        return len(self.held) + sum(spilled.events for spilled in self.spilled.values())
 
 
 class Deliveries:
@@ -63,7 +77,7 @@ class Deliveries:
         progress = {keys.name_in(keys.DELIVERY, entry.key): codec.from_json(Progress, entry.value) for entry in stored}
         end = times_written(counter)
         return {
-            webhook: Behind(end - done.position + len(done.held), len(done.rejected))
+            webhook: Behind(end - done.position + done.waiting, len(done.rejected))
             for webhook, done in progress.items()
         }
 
