@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from contextlib import closing
+from io import BytesIO
 
 import pytest
 
@@ -63,7 +64,7 @@ def test_a_topology_that_cannot_be_prepared_ends_no_node_and_holds_up_no_other(s
 def test_an_api_nodes_check_that_hangs_is_ended_and_the_next_file_is_checked(tmp_path, monkeypatch):
     worker = topology_worker.TopologyWorker(Cluster(SCENARIO, tmp_path).config_path)
     with closing(worker):
-        fingerprint = worker.build(text := CHANGED.model_dump_json().encode(), ".json").fingerprint
+        fingerprint = worker.build(text := BytesIO(CHANGED.model_dump_json().encode()), ".json").fingerprint
         worker._process.send_signal(signal.SIGSTOP)
         with monkeypatch.context() as patch, pytest.raises(topology_worker.WorkerFailed):
             patch.setattr(topology_worker, "HUNG_S", 0.5)

@@ -24,6 +24,7 @@ from hopsight.api.late_requests import LateRequests
 from hopsight.api.notify.notifier import Notifier
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
+from hopsight.api.readers.long_bodies import LabelLimit
 from hopsight.api.readers.turns import (
     FROM_LEDGER,
     FROM_MEMORY,
@@ -36,6 +37,7 @@ from hopsight.api.readers.turns import (
 )
 from hopsight.api.readers.unsent import UnsentLimit
 from hopsight.api.repair.keeper import RepairKeeper
+from hopsight.api.repair.patterns import most_names
 from hopsight.api.repair.series import FabricSeries
 from hopsight.api.schema import (
     Acknowledgement,
@@ -151,7 +153,8 @@ def create_app(node: ApiNode) -> FastAPI:
 
 def served(app: FastAPI, node: ApiNode) -> ASGIApp:
     """What stands in front of the routes. It is outside the framework, whose own layers a follower need not pay for."""
-    front = Followers(UnsentLimit(app), node.alert_feed)
+    bounded = LabelLimit(UnsentLimit(app), lambda: most_names(len(node.fabric.nic_host)))
+    front = Followers(bounded, node.alert_feed)
     if tokens_file := node.config.security.tokens_file:
         return Auth(front, Roster(tokens_file))
     console = node.config.notify.console_url

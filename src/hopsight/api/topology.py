@@ -2,7 +2,9 @@
 
 import functools
 import time
-from typing import Annotated
+from collections.abc import AsyncIterator
+from tempfile import SpooledTemporaryFile
+from typing import IO, Annotated
 
 from anyio.to_thread import run_sync
 from fastapi import APIRouter, Depends, FastAPI, HTTPException, Query, Request, Response
@@ -21,6 +23,7 @@ from hopsight.topology.replace import MOST_REMOVED
 from hopsight.topology.steps import is_small_step
 
 router = APIRouter()
+IN_MEMORY_BYTES = 1 << 20
 ONE_AT_A_TIME = Queue(1)
 worker_for = functools.cache(TopologyWorker)  # by the configuration's file
 FILE_AS_BODY = {"requestBody": {"required": True, "content": {"application/json": {}, "application/yaml": {}}}}
@@ -38,11 +41,18 @@ def topology(node: Node, response: Response) -> TopologyReport:
     return _report(node, node.ledger.read_applied())
 
 
-async def _body(request: Request) -> bytes:
-    return await request.body()
+async def _body(request: Request) -> AsyncIterator[IO[bytes]]:
+    """In a file, since it may be of hundreds of megabytes."""
+    with SpooledTemporaryFile(IN_MEMORY_BYTES) as file:
+        async for piece in request.stream():
+            try:
+                await run_sync(file.write, piece)
+            except OSError as error:
+                raise HTTPException(503, f"this api node cannot hold the file: {error.strerror}") from error
+        yield file
 
 
-Body = Annotated[bytes, Depends(_body)]  # read before `AsOf`, whose look for a client that has hung up would eat it
+Body = Annotated[IO[bytes], Depends(_body)]  # before `AsOf`, whose look for a client that has hung up would eat it
 
 
 @router.put("/topology", responses=problems(409, 503), openapi_extra=FILE_AS_BODY)
@@ -67,7 +77,7 @@ async def apply_topology(
         return await run_sync(_apply, node, new, signed, allow_removals, as_of)
 
 
-def _built(node: ApiNode, text: bytes, suffix: str) -> Fabric:
+def _built(node: ApiNode, text: IO[bytes], suffix: str) -> Fabric:
     try:
         return worker_for(node.config.path).build(text, suffix)
     except BadInput as mistakes:

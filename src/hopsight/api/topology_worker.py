@@ -7,12 +7,14 @@ import gc
 import os
 import pickle
 import select
+import shutil
 import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import IO
 
 from hopsight.base.inputs import BadInput
 from hopsight.ledger import differences
@@ -35,7 +37,7 @@ class TopologyWorker:
         self._command = [sys.executable, "-m", __name__, str(config_file)]
         self._process: subprocess.Popen[bytes] | None = None
 
-    def build(self, text: bytes, suffix: str) -> Fabric:
+    def build(self, text: IO[bytes], suffix: str) -> Fabric:
         """Raises BadInput, in which the file is called `topology`; or WorkerFailed."""
         was_running, began = self._process is not None, time.monotonic()
         process = self._process = self._process or subprocess.Popen(
@@ -44,7 +46,9 @@ class TopologyWorker:
         assert process.stdin and process.stdout
         (limit := threading.Timer(HUNG_S, process.kill)).start()
         try:
-            pickle.dump((text, suffix), process.stdin)
+            pickle.dump((text.seek(0, os.SEEK_END), suffix), process.stdin)
+            text.seek(0)
+            shutil.copyfileobj(text, process.stdin)
             process.stdin.flush()
             answer = pickle.load(process.stdout)
         except (OSError, EOFError, pickle.UnpicklingError) as error:
@@ -70,8 +74,8 @@ def serve(config_file: Path) -> None:
     gc.disable()  # a parsed file is millions of objects, with no cycle among them
     builder, requests = Builder(config_file), os.fdopen(sys.stdin.fileno(), "rb")
     while select.select([requests], [], [], IDLE_S)[0] and requests.peek():
-        checks = builder.whole_checks
-        pickle.dump(_answer(builder, *pickle.load(requests)), sys.stdout.buffer)
+        checks, (size, suffix) = builder.whole_checks, pickle.load(requests)
+        pickle.dump(_answer(builder, requests.read(size), suffix), sys.stdout.buffer)
         sys.stdout.flush()
         if builder.whole_checks > checks:
             gc.collect()

@@ -5,7 +5,8 @@ from fastapi.responses import JSONResponse
 
 from hopsight.api import sql_routes
 from hopsight.api.repair import drain_routes, routes, verify_routes
-from hopsight.api.repair.wiring import BadQuestion, NotFound
+from hopsight.api.repair.patterns import BadQuestion
+from hopsight.api.repair.wiring import NotFound
 
 
 def with_repair(app: FastAPI) -> FastAPI:

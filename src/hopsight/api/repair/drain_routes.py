@@ -16,7 +16,8 @@ from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
 from hopsight.api.repair.drains import check_drain, settled
 from hopsight.api.repair.parts import Parts
-from hopsight.api.repair.wiring import BadQuestion, NotFound, Place
+from hopsight.api.repair.patterns import BadQuestion
+from hopsight.api.repair.wiring import NotFound, Place
 from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
 from hopsight.api.schema import AS_OF_HEADER, MaintenanceRequest
 from hopsight.base.records import Maintenance

@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.api.repair.wiring import Wiring, expanded, is_glob
+from hopsight.api.repair.patterns import Matcher, is_glob
+from hopsight.api.repair.wiring import Wiring
 from hopsight.base.repairs import Label
 from hopsight.topology.watchable import has_unprobed_hosts
 
@@ -50,13 +51,14 @@ class Labels:
         """An entry is a label, or a list of names, ranges, globs, addresses, ToRs and labels."""
         known, entries = self.wiring.host_number, list(entries)
         whole = {entry: None for entry in entries if entry in self.members or entry in known}
-        terms = dict.fromkeys([*whole, *expanded(" ".join(entry for entry in entries if entry not in whole))])
+        matcher = Matcher(len(self.wiring.fabric.nic_host))
+        terms = dict.fromkeys([*whole, *matcher.expanded(" ".join(entry for entry in entries if entry not in whole))])
         is_chosen, unknown = np.zeros(len(known), bool), []
         is_chosen[[known[term] for term in terms if term in known]] = True
         others = [term for term in terms if term not in known]
         addressed = self._by_address(others)
         for term in others:
-            if len(hosts := addressed.get(term) or self._hosts_of(term)):
+            if len(hosts := addressed.get(term) or self._hosts_of(term, matcher)):
                 is_chosen[hosts] = True
             else:
                 unknown.append(term)
@@ -90,13 +92,13 @@ class Labels:
         hosts = [*(known[name] for name in names if name in known), *(host for (host,) in addressed.values())]
         return Selection(np.unique(np.array(hosts, int)), [name for name in others if name not in addressed])
 
-    def _hosts_of(self, term: str) -> list[int] | np.ndarray:
+    def _hosts_of(self, term: str, matcher: Matcher) -> list[int] | np.ndarray:
         wiring = self.wiring
         if term in self.members:
             return self.members[term]
         if term in wiring.fabric.number:
             return wiring.host_of_nic[wiring.nics_under(wiring.fabric.number[term])]
-        return [wiring.host_number[host] for host in fnmatch.filter(wiring.hosts, term)] if is_glob(term) else []
+        return [wiring.host_number[host] for host in matcher.globbed(term, wiring.hosts)] if is_glob(term) else []
 
     def _by_address(self, terms: list[str]) -> dict[str, list[int]]:
         wanted, addresses = {}, self.wiring.fabric.nic_address

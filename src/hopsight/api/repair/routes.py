@@ -13,6 +13,7 @@ from hopsight.api.readers.turns import LISTS, OUTSIDE, PAGES, QUESTIONS, SPANS
 from hopsight.api.repair import between, happenings, timeline
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.paths import Paths
+from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.port_counters import ends_of
 from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.schema import (
@@ -26,7 +27,7 @@ from hopsight.api.repair.schema import (
 )
 from hopsight.api.repair.series import RackSeries
 from hopsight.api.repair.times import moment_of
-from hopsight.api.repair.wiring import BadQuestion, NotFound
+from hopsight.api.repair.wiring import NotFound
 from hopsight.api.routes import ApiNode, AsOf, Node, problems
 from hopsight.api.schema import AS_OF_HEADER
 from hopsight.api.wording import listed

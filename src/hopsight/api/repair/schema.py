@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from pydantic import BaseModel, Field
+from pydantic import BaseModel, Field, model_validator
 
 from hopsight.api.schema import Signature, Stale
 from hopsight.base.repairs import StandingQueue
@@ -14,8 +14,18 @@ LabelCounts = Annotated[
 
 
 class LabelRequest(Signature):
-    hosts: list[str] = Field(min_length=1, description="names, ranges such as gpu[01-64], globs, addresses or ToRs")
+    hosts: list[str] = Field(
+        min_length=1, fail_fast=True, description="names, ranges such as gpu[01-64], globs, addresses or ToRs"
+    )
     literal: bool = Field(False, description="each is one device's name or address, as an inventory lists them")
+
+    @model_validator(mode="before")
+    @classmethod
+    def _has_few_fields(cls, given: object) -> object:
+        """Its body may be long, and each unknown field would get an error of its own."""
+        if isinstance(given, dict) and len(given) > 2 * len(cls.model_fields):
+            raise ValueError(f"expected only {', '.join(cls.model_fields)}")
+        return given
 
 
 class LabelReport(BaseModel):

@@ -6,8 +6,9 @@ import secrets
 import numpy as np
 
 from hopsight.api.repair.happenings import faulty_places
+from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.verify_schema import LEAST_S, VerifyRequest
-from hopsight.api.repair.wiring import BadQuestion, Place, Wiring
+from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.wording import listed
 from hopsight.base.config import Probing, Promise
 from hopsight.base.repairs import Leg, Verification

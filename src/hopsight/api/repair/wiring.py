@@ -1,6 +1,5 @@
 """A topology's links and hosts as arrays, and its parts by the names that people give them."""
 
-import fnmatch
 import hashlib
 from collections.abc import Iterable
 from functools import cached_property
@@ -8,22 +7,17 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.api.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher
 from hopsight.base.caches import cached_method
 from hopsight.base.sightings import Rows
-from hopsight.topology import hostlist
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, number_hosts
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
-MOST_PATTERNS = 64  # chosen: each is matched against every name
 
 
 class NotFound(Exception):
     """The topology has no such part, host or label."""
-
-
-class BadQuestion(Exception):
-    """It cannot be answered as it is put."""
 
 
 class Place(NamedTuple):
@@ -179,21 +173,32 @@ class Wiring:
 
     def named(self, terms: Iterable[str]) -> list[Place]:
         """Each term is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, and each of those may be a pattern."""
-        places: list[Place] = []
-        for term in terms:
+        places, matcher = dict[Place, None](), Matcher(len(self.fabric.nic_host))
+        ports: dict[str, list[tuple[str, str]]] = {}
+        for term in dict.fromkeys(terms):
             cuts = [at for at, letter in enumerate(term) if letter == ":" and term not in self.fabric.number]
             cut = next((at for at in cuts if term[:at] in self.fabric.number), cuts[0] if cuts else len(term))
-            if not (switches := matching(term[:cut], self.fabric.number)):
+            if not (switches := matcher.matching(term[:cut], self.fabric.number)):
                 raise NotFound(
                     f"the topology has no {'probed ' * (term[:cut] in self.fabric.left_out)}switch {term[:cut]}"
                 )
-            places += self._links(switches, term[:cut], term[cut + 1 :]) if cuts else map(Place, switches)
-        return list(dict.fromkeys(places))
+            matcher.spend(NAME_STEPS * len(switches))
+            found = self._links(switches, term[:cut], term[cut + 1 :], matcher, ports) if cuts else map(Place, switches)
+            places |= dict.fromkeys(found)
+        return list(places)
 
-    def _links(self, switches: list[str], near: str, far: str) -> list[Place]:
-        ports = [(switch, *port) for switch in switches for port in self.ports(self.fabric.number[switch])]
+    def _links(
+        self, switches: list[str], near: str, far: str, matcher: Matcher, listed: dict[str, list[tuple[str, str]]]
+    ) -> list[Place]:
+        """`listed` has the ports of the switches that the request's earlier terms named."""
+        rows = {switch: self.fabric.ports(self.fabric.number[switch]) for switch in switches}
+        matcher.spend(
+            sum((NAME_STEPS if it in listed else PORT_STEPS) * int(own.stop - own.start) for it, own in rows.items())
+        )
+        listed |= {switch: self.ports(self.fabric.number[switch]) for switch in switches if switch not in listed}
+        ports = [(switch, *port) for switch in switches for port in listed[switch]]
         ports = [port for port in ports if port[2] not in self.fabric.prober_names]
-        wanted = set(matching(far, dict.fromkeys(name for _, *names in ports for name in names)))
+        wanted = set(matcher.matching(far, dict.fromkeys(name for _, *names in ports for name in names)))
         if not wanted:
             raise NotFound(f"{near} has no link to a switch or host {far}, and no such interface")
         return [self.place(switch, peer) for switch, interface, peer in ports if {interface, peer} & wanted]
@@ -218,25 +223,3 @@ class Wiring:
             wired = "\0".join([name, *sorted(uppers), *sorted(hosts)])
             digests.append(hashlib.blake2b(wired.encode(), digest_size=8).digest())
         return np.frombuffer(b"".join(digests), "<u8")
-
-
-def expanded(text: str) -> list[str]:
-    try:
-        names = hostlist.expand(text)
-    except ValueError as error:
-        raise BadQuestion(str(error)) from error
-    if sum(map(is_glob, names)) > MOST_PATTERNS:
-        raise BadQuestion(f"give at most {MOST_PATTERNS} patterns")
-    return names
-
-
-def is_glob(name: str) -> bool:
-    return "*" in name or "?" in name
-
-
-def matching(pattern: str, known: dict[str, int] | dict[str, None]) -> list[str]:
-    """By a name, a glob, or a range such as `leaf-[0-3]-1`. None at all, if any of a range is missing."""
-    if pattern in known:
-        return [pattern]
-    found = [fnmatch.filter(known, name) if is_glob(name) else [name] * (name in known) for name in expanded(pattern)]
-    return [name for names in found for name in names] if all(found) else []
