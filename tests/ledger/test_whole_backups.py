@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from contextlib import ExitStack
 
 import pytest
 
@@ -9,9 +10,10 @@ from hopsight.api.sql_worker import answer
 from hopsight.base.records import AlertEvent
 from hopsight.ledger import keys
 from hopsight.ledger.alerts.mover import AlertMover
+from hopsight.ledger.archive import archiver
 from hopsight.ledger.archive.alert_files import AlertFiles
 from hopsight.ledger.archive.index import ArchiveIndex
-from hopsight.ledger.etcd.calls import get
+from hopsight.ledger.etcd.calls import delete_under, get
 from tests.ledger.test_going_back import back_up, restore
 
 pytestmark = pytest.mark.cluster
@@ -49,6 +51,24 @@ def test_a_restore_brings_back_archived_alerts_though_the_archive_is_gone(start_
     back_up(stores)
     restore(stores)
     assert whole_feed(stores.history()) == events
+
+
+def test_a_damaged_file_of_alerts_is_written_again_or_else_told_of(start_stores):
+    stores = start_stores(how_many=1, file_seconds=1)
+    write_old_alerts(stores, range(1, 1502))
+    assert move_to_archive(stores) == 500
+    (file,) = stores.config.archive.path.glob("alerts/*")
+    whole = file.read_bytes()
+    with ExitStack() as stack:
+        file.write_bytes(whole[:-20])
+        stack.callback(archiver.start(stores.config, stores.connect()).stop)
+        stores.eventually(lambda: file.read_bytes() == whole)
+        stores.ledger.etcd.write(delete_under(keys.ALERTS_PACK))  # as release 0.2.0 left it
+        file.write_bytes(whole[:-20])
+        stack.callback((upgraded := archiver.start(stores.config, stores.connect())).stop)
+        assert "alert events at positions 1 to 500 are lost" in stores.eventually(lambda: upgraded.loss)
+        file.write_bytes(whole)
+        stores.eventually(lambda: not upgraded.loss)
 
 
 def test_a_query_counts_alerts_that_were_archived_after_the_backup_once(start_stores):

@@ -10,8 +10,9 @@ So an open alert never leaves etcd, and neither a page nor a node's start ever w
 import random
 import time
 from collections.abc import Iterator
-from contextlib import suppress
 from itertools import chain, groupby
+
+import structlog
 
 from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts import packed
@@ -37,9 +38,13 @@ LOOK_S = 60.0  # chosen: between two looks for pages of which the ledger has no 
 WORK_S = 2.0  # chosen: at a time, so that outcomes are archived in between
 
 
+log = structlog.get_logger()
+
+
 class AlertMover:
     def __init__(self, etcd: Etcd, files: AlertFiles) -> None:
         self._etcd, self._files, self._look_at = etcd, files, 0.0
+        self.holes: dict[int, str] = {}  # by a page's end, a sentence for each that has no copy left; replaced whole
 
     def step(self) -> None:
         """Raises LedgerUnavailable."""
@@ -48,6 +53,21 @@ class AlertMover:
             pass
         if time.monotonic() >= self._look_at:
             self._pack_filed_pages(time.monotonic() + WORK_S)
+        while self._mend_a_file() and time.monotonic() < stop_at:
+            pass
+
+    def _mend_a_file(self) -> bool:
+        """Reads one at random, and if it is missing or damaged, writes it again from the ledger's copy."""
+        pages = keys.number_held(*self._etcd.read(get(keys.ALERTS_MOVED))) // PAGE
+        end = PAGE * random.randint(1, max(pages, 1))
+        (listed,) = self._etcd.read(get(keys.numbered(keys.ALERTS_FILE, end)))
+        if not listed or self._files.is_intact(name := codec.unpack(listed[0].value)["name"]):
+            return False
+        if len(lines := packed.lines_in(*self._etcd.read(packed.read_of(end - PAGE + 1, end)))) < PAGE:
+            return False
+        self._files.write(end - PAGE + 1, list(lines.values()))
+        log.warning("a file of old alerts was missing or damaged, and has been written again", file=name)
+        return True
 
     def _pack_filed_pages(self, stop_at: float) -> None:
         """Release 0.2.0 kept no copy of the pages that it moved."""
@@ -56,14 +76,18 @@ class AlertMover:
         )
         listings = {keys.number_in(entry.key): entry for entry in listed}
         ends = packed.pages_without_packs(entry.key for entry in (*listed, *packs))
+        self.holes = {end: hole for end, hole in self.holes.items() if end in ends}
         for end in random.sample(ends, len(ends)):  # or lost files could take all the time at every step
             if time.monotonic() > stop_at:
                 return
-            with suppress(AlertHole):
+            try:
                 lines = self._files.read(codec.unpack(listings[end].value)["name"])
-                unchanged = [in_generation(keys.number_held(generation)), holds(listings[end].key, listings[end].value)]
-                self._write_each(unchanged, packed.writes_of(end - PAGE, lines))
-        self._look_at = time.monotonic() + LOOK_S
+            except AlertHole as hole:
+                self.holes = self.holes | {end: str(hole)}
+                continue
+            unchanged = [in_generation(keys.number_held(generation)), holds(listings[end].key, listings[end].value)]
+            self._write_each(unchanged, packed.writes_of(end - PAGE, lines))
+        self._look_at = time.monotonic() + (0 if ends else LOOK_S)
 
     def _write_each(self, unchanged: list[Message], writes: list[Message]) -> bool:
         return all(self._etcd.txn(unchanged, [write]).succeeded for write in writes)

@@ -46,6 +46,9 @@ class AlertFiles:
         """Raises AlertHole, but only with the true archive in view."""
         return self._cached(name)
 
+    def is_intact(self, name: str) -> bool:
+        return bool(self._intact(name))
+
     def _lines(self, name: str) -> list[bytes]:
         if not (lines := self._intact(name)):
             self._index.prove()

@@ -181,7 +181,7 @@ class Archiver:
             if time.monotonic() > stop_at or not self._forget_if_restored(hole):
                 break
         holes = self._index.holes() if holes else holes
-        self.holes = [hole.value.decode() for hole in holes]
+        self.holes = [*(hole.value.decode() for hole in holes), *self._alerts.holes.values()]
 
     def expire(self, now: float) -> None:
         """Drops the oldest files, if they were past their retention at `now`, by the archive's clock."""
