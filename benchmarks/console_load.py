@@ -132,7 +132,8 @@ def stage(desk, alerted: list[str], chance: random.Random, stack: ExitStack, not
     for cell in range(len(cells)):
         own = cells.switches(cell)
         rechecks = {name: Tally() for name in alerted if cells.of_switch[fabric.number[name]] == cell}
-        named = {"topology": fabric.fingerprint, "cell_size": CELL_SIZE, "port_floors": whole.port_floors[own]}
+        named = {"topology": fabric.fingerprint, "cell_size": CELL_SIZE}
+        named |= {name: getattr(whole, name)[own] for name in ("port_floors", "link_sightings", "port_sightings")}
         heard = {node: counters if cell < CELLS_WITH_COUNTERS else {} for node, counters in nodes.items()}
         told = [notice for notice in notices if cells.of_switch[fabric.number[notice.switch]] == cell]
         views.append(Coverage(whole.reasons[own], whole.floors[own], told, heard, rechecks, **named))

@@ -4,7 +4,7 @@
 
 As in console_load.py, with its 19 clients: 12,000 switches and 50 open alerts, and here also 3,000 notices, 220 labels
 and a day's timeline. etcd, the two api nodes and Alertmanager are real. No prober runs: this program writes the views
-and the alerts. Exits 1 if `between` or `drain-check` ever takes a second.
+and the alerts. Exits 1 if `between` ever takes a second, or `drain-check` a second more than it may wait for evidence.
 """
 
 import argparse
@@ -32,6 +32,7 @@ from playwright.sync_api import sync_playwright
 
 from hopsight.api.client import Client
 from hopsight.api.repair.client import RepairClient
+from hopsight.api.repair.drain_schema import EVIDENCE_S
 from hopsight.api.repair.happenings import of_notices
 from hopsight.api.repair.schema import LabelRequest
 from hopsight.base.records import Notice, Reason
@@ -175,6 +176,7 @@ def main() -> None:
         }
         worst_s = max(
             show(name, timeit.repeat(ask, "time.sleep(1)", globals=globals(), number=1, repeat=TIMES))
+            - EVIDENCE_S * name.startswith("drain-check")
             for name, ask in limited.items()
         )
         http = stack.enter_context(

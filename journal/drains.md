@@ -4,6 +4,8 @@ A drain is safe if each rack that it touches keeps half of its paths to the top,
 The check and the start of the maintenance are one commit, on condition that no other maintenance has changed since the check.
 The release's call for maintenance still always succeeds, and now warns.
 
+[known-parts.md](known-parts.md) later made each path rest on seen traffic, and took the top from the wiring.
+
 **The count.** Paths to the top, as CorrOpt counts them, are one sum for each level. That alone is not enough. With two spines, one rack can keep only the first and another only the
 second: each has half, and they cannot reach each other. So each rack also gets a bit for each top switch that it reaches, and two racks must not lose their last common one.
 

@@ -1,12 +1,13 @@
-# W10: A black hole stays `loss` at a ToR without egress copies
+# W10: `verify` cannot fail loss under 0.1% in its usual time
 
 - **State:** fixed
-- **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_kinds.py::test_a_black_hole_is_called_one_at_a_tor_without_egress_copies`
+- **Kind:** late or missed
+- **Test:** `tests/api/repair/test_simulated.py::test_twice_the_loss_that_it_allows_fails_a_link_in_the_usual_time`
 
-**How it showed.** In 2 of 2 simulated runs.
+**How it showed.** A review of the documents against the promises found it. A link that loses 0.05%, twice what is allowed, was `unknown`.
 
-**Cause.** A black hole is told by sending lost flows again. `streams._for_repeats` sent flows to hosts, whose deaths there cannot
-be told from the hosts' own drops.
+**Cause.** What a stream lost before it slowed down never counted towards a failure, though its probes counted as sent.
 
-**Fix.** At such a ToR, loopbacks are the flows that are sent again. (Commit 286697e.)
+**Fix.** Those losses count once the loss goes on at half the rate or more, which a policer's does not.
+
+**Cost.** None measured.

@@ -28,7 +28,7 @@ def unknown_in(scene, view: Coverage) -> set[str]:
 
 def test_a_link_with_no_traffic_and_no_notice_is_no_path(scene):
     scene.ages_s[OTHER] = 14
-    assert ((found := check(scene, LAST)).verdict, found.unseen) == ("unknown", [OTHER])
+    assert ((found := check(scene, LAST)).verdict, found.unseen_links) == ("unknown", [OTHER])
     assert (found := now(scene, ONE_POD)).verdict == "unknown" and OTHER in found.answer
     assert check(scene, OTHER).verdict == "safe"
 

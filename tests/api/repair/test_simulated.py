@@ -206,3 +206,14 @@ def test_twice_the_loss_that_it_allows_fails_a_link_in_the_usual_time(monkeypatc
     night = Night(monkeypatch, [(3, {"part": ":".join(link)}) for link in links], duration=18, events=events)
     verdicts = [*night.verdicts.values()]
     assert verdicts.count("failed") >= 3 and "passed" not in verdicts, [result.answer for result in night.results]
+
+
+def test_servers_that_limit_their_resets_or_are_busy_fail_neither_their_ports_nor_their_tor(monkeypatch):
+    events = [
+        {"at": 0, "kind": "host_policer", "host": "host-0-1-3", "per_second": 200, "burst": 50},
+        {"at": 0, "kind": "host_stall", "rack": "tor-1-0", "drop": 0.01},
+    ]
+    night = Night(
+        monkeypatch, [(3, {"part": p, "seconds": 12}) for p in ("host-0-1-3", "tor-1-0")], duration=19, events=events
+    )
+    assert night.verdicts == {"host-0-1-3": "unknown", "tor-1-0": "unknown"}

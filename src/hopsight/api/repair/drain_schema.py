@@ -40,9 +40,8 @@ class DrainReport(BaseModel):
     losing_a_port: int = Field(description="how many others would lose some of their ports")
     labels: LabelCounts
     already: list[Absence] = Field(description="some of the parts on those racks' paths that are not counted on")
-    unseen: list[str] = Field(
-        description="some parts on those paths that are not seen to be healthy and to carry traffic"
-    )
+    unseen: list[str] = Field(description="some switches that it would rely on, and that are not healthy")
+    unseen_links: list[str] = Field([], description="and some links and ports, on which no traffic is seen")
     untested: list[str]
 
 

@@ -16,10 +16,11 @@ from hopsight.api.repair.remains import Remains
 from hopsight.api.repair.tiers import Tiers, tiers_of
 from hopsight.api.repair.wiring import Place
 from hopsight.api.wording import counted, listed, percent
-from hopsight.base.records import Reason
+from hopsight.base.records import Reason, Wait
 
 MOST_RACKS, MOST_NAMES = 20, 200
 VERDICTS = "unsafe", "unknown", "safe"  # the worst first
+HELD_BACK = Wait.maintenance.name, Wait.mirror.name, Wait.severity.name  # what a proved loss may still wait for
 NOT_IN_USE = "it is on no path that is in use"
 BUNDLES = " A bundle counts with all of its cables, though it is only known that one is up."
 
@@ -92,10 +93,17 @@ class _Drain:
         is_fit[first_tor:] = picture.floors()[1][first_tor:] < 1
         is_so = parts.carrying(self._since)
         is_so[: len(is_fit)] &= is_fit & parts.is_in_sight
-        # No alert can say which uplink of a ToR in maintenance loses probes.
-        may_be_lossy = (picture.reasons == Reason.maintenance) & (picture.own_reasons == Reason.loss_not_located)
-        is_so[parts.links] &= ~may_be_lossy[self._wiring.lower]
+        is_so[parts.links] &= ~self._lose_unalerted()[self._wiring.lower]
         return is_so
+
+    def _lose_unalerted(self) -> np.ndarray:
+        """For each switch: it loses probes, and something keeps back the alert that would say on which links."""
+        picture, fabric = self._parts.picture, self._fabric
+        worked_on = (place for place, why in self._absent.items() if why == "maintenance" and not place.peer)
+        is_so = ~self._without(np.ones(len(fabric), bool), worked_on) & (picture.own_reasons == Reason.loss_not_located)
+        held = (each.switch for each in picture.suspects if each.waiting_for in HELD_BACK)
+        is_so[[fabric.number[name] for name in held if name in fabric.number]] = True
+        return np.asarray(is_so)
 
     def report(self) -> DrainReport:
         hosts, names, picture = self._hosts, self._fabric.names, self._parts.picture
@@ -130,7 +138,8 @@ class _Drain:
                 for p, why in self._absent.items()
                 if around.issuperset(p)
             ][:MOST_NAMES],
-            unseen=unseen * (not picture.blind),
+            unseen=[name for name in unseen if name in self._fabric.number] * (not picture.blind),
+            unseen_links=[name for name in unseen if name not in self._fabric.number] * (not picture.blind),
             untested=[what for what, applies in untested.items() if applies],
         )
 

@@ -13,7 +13,7 @@ from hopsight.api.repair.happenings import OUT_OF_SIGHT
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.base.sightings import STOPPED, WENT_DOWN, WENT_UP, age_in, ages_of
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.topology.names import dotted
+from hopsight.topology.fabric import addresses_of
 
 SHUT = "link_shut", "out_of_service"  # kinds of notice
 LATELY_S = 12.0  # derived: the census crosses a link of a large fleet twice a second, and under a budget a port in 4 s
@@ -78,10 +78,8 @@ class Parts:
         wiring, fabric, is_out = self.wiring, self.wiring.fabric, np.zeros(len(self.carried_at), bool)
         is_out[[at for place in self.shut | self.dead for at in wiring.positions(place)]] = True
         is_out[self.links] |= is_out[wiring.lower]
-        for notice in (notice for notice in self.picture.notices if notice.kind == "hosts_off"):
-            if (tor := fabric.number.get(notice.switch)) is not None and self.is_in_sight[tor]:
-                nics = [nic for nic in wiring.nics_under(tor) if dotted(fabric.nic_address[nic]) in notice.ports]
-                is_out[self.ports][nics] = self._is_quiet[self.ports][nics] & ~self._is_port_excluded[nics]
+        is_watched = self.is_in_sight[fabric.nic_switch] & ~self._is_port_excluded
+        is_out[self.ports] = self._said_to_be_off() & is_watched & self._is_quiet[self.ports]
         return is_out
 
     def links_left_below(self, switch: int) -> int:
@@ -89,6 +87,13 @@ class Parts:
         links = np.flatnonzero(self.wiring.upper == switch)
         is_stopped = (age_in(self._link_codes[links]) == STOPPED) & self.is_in_sight[self.wiring.lower[links]]
         return int(np.count_nonzero(~self.is_out[self.links][links] & ~(is_stopped & self.is_out[switch])))
+
+    def _said_to_be_off(self) -> np.ndarray:
+        """For each NIC. The two of a bond have one address, so its ToR counts too."""
+        fabric, notices = self.wiring.fabric, [each for each in self.picture.notices if each.kind == "hosts_off"]
+        tors = np.array([fabric.number.get(each.switch, -1) for each in notices for _ in each.ports], np.int64)
+        named = tors << 32 | addresses_of(address for each in notices for address in each.ports)
+        return np.isin(fabric.nic_switch.astype(np.int64) << 32 | fabric.nic_address, named)
 
     def _is_still_out(self, place: Place) -> bool:
         """A notice or an alert outlasts its evidence. It counts only while probes go on, and none gets through."""

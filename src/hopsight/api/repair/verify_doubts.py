@@ -28,6 +28,7 @@ class Doubts(NamedTuple):
     is_alerted: bool  # the part, or a switch at its end
     sizes: tuple[tuple[str, int], ...] = ()  # each way that its probes went, with their size there in bytes
     unused: tuple[str, ...] = ()  # its links over which routing sends nothing
+    alerted: frozenset[str] = frozenset()  # every part that an open alert names
 
 
 def matters(happening: Happening) -> bool:
@@ -63,7 +64,7 @@ def doubts_about(
     unproved += dict.fromkeys(filter(None, (_why_untested(fault, asked, wiring) for fault in faults)))
     is_alerted, is_carrying = any(places & (names | ends) for places in named.values()), parts.carrying()[parts.links]
     unused = tuple(name for name, link in links.items() if not is_carrying[link])
-    return Doubts(void, unproved, is_alerted, _sizes(asked, wiring), unused)
+    return Doubts(void, unproved, is_alerted, _sizes(asked, wiring), unused, frozenset().union(*named.values()))
 
 
 def _why_untested(fault: Part, asked: Verification, wiring: Wiring) -> str | None:

@@ -9,6 +9,7 @@ from hopsight.api.repair.verify_schema import LegReport, VerifyReport
 from hopsight.api.wording import listed, percent
 from hopsight.base.records import Loss
 from hopsight.base.repairs import COUNTS, LOST, SENT, UNANSWERED, Leg, Verification
+from hopsight.prober.tuning import HEAVY_LOSS
 from hopsight.wire.probe import MTU
 
 LEAST_LOST, MOST_LEGS = 8, 20  # chosen: a switch has a hundred legs, and chance must fail none of them
@@ -35,6 +36,8 @@ def judge(
         for traffic, name in enumerate(classes)
         if leg.name
     ]
+    if doubts:
+        _spare_busy_servers(asked, legs, doubts)
     legs.sort(key=lambda leg: (leg.verdict != "failed", -(leg.loss.high if leg.loss else 1)))
     lost, of = (sum(getattr(leg.loss, name) for leg in legs if leg.loss) for name in ("lost", "of"))
     bound, measured = max(leg.loss.high if leg.loss else 1 for leg in legs), f"{lost:,} lost of {of:,} probes"
@@ -61,6 +64,16 @@ def _leg(leg: Leg, traffic: str, own: np.ndarray, beside: np.ndarray, under: flo
     )
 
 
+def _spare_busy_servers(asked: Verification, legs: list[LegReport], doubts: Doubts) -> None:
+    """A server that is busy, or limits its resets, drops probes as its link would. So without an alert, such loss fails
+    no ToR; and if it is as heavy as a limit makes it, no port either."""
+    tor_of = {leg.name: leg.switch for leg in asked.legs if leg.kind == "nic"}
+    for leg in legs:
+        if leg.verdict == "failed" and leg.loss and (tor := tor_of.get(leg.name)):
+            may_be_server = asked.part == tor or leg.loss.estimate > HEAVY_LOSS
+            leg.verdict = "unknown" if may_be_server and doubts.alerted.isdisjoint([leg.name, tor]) else "failed"
+
+
 def _verdict(asked: Verification, legs: list[LegReport], measured: str, doubts: Doubts) -> tuple[str, str]:
     worst = legs[0]
     where = worst.name + f" in the {worst.traffic_class} class" * (len({leg.traffic_class for leg in legs}) > 1)
@@ -76,8 +89,12 @@ def _verdict(asked: Verification, legs: list[LegReport], measured: str, doubts: 
             "or a switch on it lets next to no IP-in-IP through."
         )
     if worst.verdict == "failed":
+        whose = "" if is_looped else " The cause may be the port, its cable or the server itself."
         rate = f"between {percent(loss.low)} and {percent(loss.high)}"
-        return "failed", f"Failed: {where} lost {loss.lost:,} of {loss.of:,} probes, so {rate} there and back.{beside}"
+        return (
+            "failed",
+            f"Failed: {where} lost {loss.lost:,} of {loss.of:,} probes, so {rate} there and back.{beside}{whose}",
+        )
     if worst.verdict == "unknown":
         causes = "A policer, a host that is busy or off, or loss elsewhere or that comes and goes may be the cause"
         advice = causes if loss.low > asked.under else "Try for longer"
