@@ -147,6 +147,7 @@ class Plan:
     topology: int = 0  # the fingerprint of the fabric that its numbers refer to; 0 for any
     rounds: tuple["Plan", ...] = ()
     is_old: bool = False  # made by the version before, which drew hosts, ports and routes otherwise. It is only read
+    stamp: int = 0  # the `Site.stamp` of its prober; 0 if that was not kept
 
     @classmethod
     def of(cls, prober: int, rows: list[tuple]) -> "Plan":
@@ -156,8 +157,8 @@ class Plan:
     def joined(cls, rounds: list["Plan"]) -> "Plan":
         if len(rounds) == 1:
             return rounds[0]
-        prober, topology = (rounds[0].prober, rounds[0].topology) if rounds else (0, 0)
-        return cls(prober, np.zeros(0, SEGMENT), topology=topology, rounds=tuple(rounds))
+        prober, topology, stamp = (rounds[0].prober, rounds[0].topology, rounds[0].stamp) if rounds else (0, 0, 0)
+        return cls(prober, np.zeros(0, SEGMENT), topology=topology, rounds=tuple(rounds), stamp=stamp)
 
     def parts(self) -> list[tuple[int, "Plan"]]:
         """Each round, with the index at which it starts."""
@@ -201,7 +202,7 @@ class Plan:
         fields = {"version": VERSION, "prober": self.prober, "steps": self.steps, "round": self.round}
         tables = {"segments": self.segments.tobytes(), "row_bytes": _ROW_BYTES}
         rest = {"topology": self.topology, "avoided": self.avoided, "rounds": [plan.encode() for plan in self.rounds]}
-        return msgpack.packb({**fields, **tables, **rest})
+        return msgpack.packb({**fields, **tables, **rest, "stamp": self.stamp})
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Plan":
@@ -212,7 +213,9 @@ class Plan:
         if is_old := "version" not in fields and len(avoided) == 2:  # as the first release listed them
             avoided, rows["via"] = (), NONE  # its ports had other numbers
         rounds, numbers = tuple(map(cls.decode, fields["rounds"])), (fields["round"], fields["topology"])
-        return cls(fields["prober"], rows, fields["steps"], Avoided(*avoided), *numbers, rounds, is_old)
+        return cls(
+            fields["prober"], rows, fields["steps"], Avoided(*avoided), *numbers, rounds, is_old, fields.get("stamp", 0)
+        )
 
     def fits(self, fabric: Fabric, graph: Graph) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""

@@ -59,6 +59,11 @@ class Site:
         return zlib.crc32(repr((*probes, *cells)).encode())
 
     @cached_property
+    def stamp(self) -> int:
+        """It changes with what a probe's bytes depend on besides its plan: the secret and the probed port."""
+        return self.tokens.seed(1 << 64 | self.probing.port) & 0xFFFF_FFFF | 1
+
+    @cached_property
     def cells(self) -> Cells:
         return divide(self.fabric, self.graph, self.probing.cell_size)
 

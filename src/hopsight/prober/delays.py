@@ -38,6 +38,7 @@ LEAST_S, BINS_PER_DECADE, BINS = 1e-5, 12, 72
 BIN_ENDS_S = (LEAST_S * 10 ** (np.arange(BINS) / BINS_PER_DECADE)).astype(np.float32)
 SHEDDING_SAMPLES = 0.1  # chosen: the share that a prober takes while it has no time for all of its probes
 FADE, WITNESSES, FIRST_STRIDE = 0.7, 2048, 64
+LEAST_NEW = (1 - FADE) / FADE / 2  # half of what a steady rack adds to the replies that it kept
 SLICE = np.dtype([("due_at", "f8"), ("began_at", "f8")])
 # For each port and class: when a quick loopback last left by it, and the late ones since then, of which the first.
 PORT = np.dtype([("quick_at", "f8"), ("first_late_at", "f8"), ("late", "i8")])
@@ -108,7 +109,8 @@ class Delays:
         counts, kept = self._counts[racks.start : racks.stop], self._kept[racks.start : racks.stop]
         below = np.cumsum(counts, axis=-1)
         timed = below[..., -1]
-        is_known = (timed >= LEAST_TIMED) & (timed > kept + 0.5)
+        # Replies that take seconds are not timed. So where few new ones were, the earlier ones say nothing of now.
+        is_known = (timed >= LEAST_TIMED) & (timed > kept * (1 + LEAST_NEW) + 0.5)
         p50_s, p99_s = (np.where(is_known, _quantile_s(below, share), np.nan) for share in (0.5, 0.99))
         shares = np.minimum(FADE, TIMED_KEPT / timed.clip(1)) * (racks == self._racks)
         counts *= shares[..., None]

@@ -1,5 +1,6 @@
 """An alert's pcapng, read back by Scapy, against the packets that were really written."""
 
+from dataclasses import replace
 from io import BytesIO
 
 import numpy as np
@@ -11,6 +12,7 @@ from hopsight.analyzer.paths import describe_probe
 from hopsight.api.web.evidence import capture_of
 from hopsight.base.records import AlertEvent, Evidence, Intent, Outcome, Seal
 from hopsight.plan.rounds import BASELINE, NICS, RACKS, SWITCHES, segment
+from hopsight.plan.site import Site
 
 ROWS = [
     segment(NICS, 0, 6, span=2, purpose=BASELINE, key=1 << 30),
@@ -38,3 +40,15 @@ def test_a_probe_is_shown_as_sent_and_as_last_seen(site, write, index, last_poin
         assert (last_seen[TCP].flags, last_seen[TCP].dport) == ("RA", as_sent[TCP].sport)
     else:
         assert bytes(last_seen)[14:] == packets[index][20 * (len(path) - layers_left) * bool(layers_left) :]
+
+
+def test_no_probe_is_rebuilt_with_another_secret_or_port_than_it_was_sent_with(site, write):
+    _, sent, _, _ = write(ROWS, stamp=site.stamp)
+    none = np.zeros(0, np.uint32)
+    seal = Seal(Intent(sent.first, sent.plan.count, sent.plan.encode()), Outcome.answered, none, none)
+    probe = Evidence(probe_id=str(sent.first), leg="probe", last_seen=None, next=None, path=ROUTED, last_point=6)
+    firing = AlertEvent(switch="leaf-0-0", seq=1, state="firing", kind="loss", at=0, evidence=[probe])
+    new_secret = Site.of(site.fabric, site.promise, site.probing, b"another test's secret")
+    new_port = replace(site, probing=site.probing.model_copy(update={"port": 47012}))
+    captures = [capture_of(firing, {sent.first: seal}, {0: each}) for each in (site, new_secret, new_port)]
+    assert [*map(bool, captures)] == [True, False, False]

@@ -104,3 +104,10 @@ def test_heavy_loss_on_the_way_to_stalled_hosts_is_given_its_rate() -> None:
     fields |= {"cluster": {"analyzers": 1}, "noise": noise, "events": events}
     claims = Simulation(Scenario.model_validate(fields)).run().claims
     assert claims and all(alert.loss > 0.69 / 2 for alert in claims)
+
+
+def test_no_bound_is_given_for_the_ports_of_hosts_whose_loss_would_not_be_told() -> None:
+    run, floors = simulation([STALL | {"at": 5, "delay_ms": [200, 6000]}], {}), {}
+    racks = [run.site.fabric.number[name] for name in ("tor-0-0", "tor-0-1")]
+    run.run(lambda at, picture: floors.update({at: [picture.port_floor(tor) < 1 for tor in racks]}))
+    assert (floors[4], floors[9]) == ([True, True], [True, False])

@@ -20,23 +20,26 @@ REBUILT = (
     "that copied it; the interface names that mirror. TTLs are as sent, resets are as a plain host would write them, "
     "a MAC that the topology does not give is zero, and the times show only the order."
 )
+UNSTAMPED = (
+    " These were planned by an earlier release: they are right only if the secret and the probed port are unchanged."
+)
 
 
 def capture_of(firing: AlertEvent, seals: Mapping[int, Seal | None], sites: Mapping[int, Site]) -> bytes | None:
     """`seals` is by batch, and `sites` by the topology of their plans. None if no probe can be rebuilt."""
-    frames, rebuilt = list[pcapng.Frame](), 0
+    frames, rebuilt, caveat = list[pcapng.Frame](), 0, ""
     for probe in firing.evidence:
         probe_id = int(probe.probe_id)
         seal = seals[batch_of(probe_id)]
         plan = seal and Plan.decode(seal.intent.plan)
-        if not (seal and plan and (site := sites.get(plan.topology))):
+        if not (seal and plan and (site := sites.get(plan.topology)) and plan.stamp in (0, site.stamp)):
             continue
         if not plan.is_old and plan.fits(fabric := site.fabric, site.graph) and _is_in(plan, probe_id):
             packet = Writer(site, plan.prober).packet_as_sent(plan, probe_id)
             frames += _frames(probe, packet, describe_probe(fabric, seal, probe_id)["hops"], fabric)
-            rebuilt += 1
+            rebuilt, caveat = rebuilt + 1, caveat if plan.stamp else UNSTAMPED
     summary = f"{describe_fault(firing)}. This file has {rebuilt} of the alert's {len(firing.evidence)} probes."
-    return pcapng.encode(frames, f"{summary} {REBUILT}", firing.at) if frames else None
+    return pcapng.encode(frames, f"{summary} {REBUILT}{caveat}", firing.at) if frames else None
 
 
 def _is_in(plan: Plan, probe_id: int) -> bool:

@@ -187,7 +187,7 @@ def alert_capture(node: Node, alert: NamedAlert) -> Response:
     if planned_under - sites.keys():
         raise HTTPException(404, f"its probes were {NOT_STORED}")
     if sites:
-        raise HTTPException(404, "its probes were planned by an earlier version, or their prober never reported them")
+        raise HTTPException(404, "its probes were sent with another secret, port or version, or were never reported")
     if not seals:
         raise HTTPException(404, "the alert lists no probes")
     raise HTTPException(404, "its probes have no outcome yet, which takes a few seconds, or are past their retention")

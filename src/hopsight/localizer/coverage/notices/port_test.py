@@ -22,6 +22,7 @@ from hopsight.topology.racks import by_rack
 
 SOUGHT_LOSS = 0.002  # chosen: the test is then quickest for this much, and still ends for about half of it
 RACK_MARGIN, WORSE = 2.0, 3.0  # chosen: a sound port loses up to so many times its rack's rate; a bad one, times more
+LEAST_TOLD = 0.5  # chosen: of a rack's probes, the share whose loss must be told from a slow host for any bound
 LEAST_REVIEWS = 3  # chosen: that must find losses, so that one burst is not enough
 MENDED_ODDS = (
     8.0  # chosen: against the rate that it had, so chance ends a steady fault's notice about once in 3,000 losses
@@ -78,7 +79,8 @@ class PortTest(ABC):
         probes[self._baselines.silent_nics(now)] = 0
         lost[named], probes[named] = 0, np.inf
         most, fewest = by_rack(np.maximum, lost, self._starts), by_rack(np.minimum, probes, self._starts)
-        return np.where(np.isfinite(fewest), ((most + 3 + 1.7 * np.sqrt(most)) / (fewest + 1)).clip(max=1), 1)
+        is_measured = np.isfinite(fewest) & (self._baselines.telling > LEAST_TOLD)
+        return np.where(is_measured, ((most + 3 + 1.7 * np.sqrt(most)) / (fewest + 1)).clip(max=1), 1)
 
     def review(self, now: float) -> None:
         """Call it before `Baselines.counts` are cleared."""
@@ -91,7 +93,7 @@ class PortTest(ABC):
         each = (baselines.counts[tors, DOWN].sum(axis=(1, 2)) - boosted).clip(0) / heard
         for counts, new in (
             (self._lost, self._new[0]),
-            (self._probes, np.repeat(np.float32(each), self._sizes) * is_heard),
+            (self._probes, np.repeat(np.float32(each * baselines.telling), self._sizes) * is_heard),
         ):
             counts *= np.float32(math.exp(-seconds / PORT_MEMORY_S))
             counts += new
