@@ -124,7 +124,7 @@ class Events:
             *(int(fault[name]) for name in SIGNED),
             aim.way,
             aim.cell,
-            aim.port,
+            aim.to_prober if fault["slot"] < BY_CHIP and aim.to_prober != NONE else aim.port,
             dscp,
             self._site.fabric.fingerprint,
         ]
@@ -149,6 +149,9 @@ class Events:
                 for name, value in signed.items():
                     fault[name] = value
                 aim = Aim(way, cell % places.total.shape[1], port)
+                is_probers = port != NONE and len(self._site.fabric) <= self._site.graph.peer[port] < self._site.nodes
+                if is_probers and signed["slot"] < BY_CHIP:
+                    aim.port, aim.to_prober = NONE, port
                 fault["traffic"] = min(fault["traffic"], self._site.classes - 1)
         fault["node"], fault["rate"] = node, event.loss.estimate if event.loss else 1
         return fault, aim

@@ -162,6 +162,10 @@ class Evidence:
             return False  # a link to a switch that ends no IP-in-IP only looks shut
         return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
 
+    def leads_to_idle_prober(self, port: int, now: float) -> bool:
+        """Whether the prober at a top switch's port has stopped, so that nothing tests their link."""
+        return port != NONE and self.site.name_of(self.site.graph.peer[port]) not in self.baselines.fresh(now)
+
     def has_silent_host(self, port: int, now: float) -> bool:
         graph = self.site.graph
         return port != NONE and graph.far_port[port] == NONE and port in graph.nic_port[self.baselines.silent_nics(now)]

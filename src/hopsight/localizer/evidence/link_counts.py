@@ -263,7 +263,7 @@ def _chance_unseen(graph, links, ancestors, missing, row):
 
 
 @inner
-def _note_dying(graph, is_bundle, links, ancestors, egress, missing, row):
+def _note_dying(graph, is_bundle, links, ancestors, egress, missing, has_a_way, row):
     """A routed run counts in equal shares for each troubled link that it may have taken; for a shut one only if there
     is no other; and last of all for one on which loopbacks leave other copies than it did."""
     hop, tor = row["path"][row["seen_at"]], signed(row["path"][row["loss"]["outward_hops"]]["node"])
@@ -272,7 +272,7 @@ def _note_dying(graph, is_bundle, links, ancestors, egress, missing, row):
         return
     # Where a rack has no way left, its probes are dropped at the first switch. If that is next to the ToR, a dead ToR
     # looks just the same but for the egress copies, and must not pass for one that is out of service.
-    if graph.level[node] == 0 and side == LOWER and row["loss"]["flags"] & SILENT_HOST:
+    if graph.level[node] == 0 and side == LOWER and row["loss"]["flags"] & SILENT_HOST and not has_a_way[tor]:
         has_stayed = not last and egress[node] == EGRESS_ALL and missing[node, 0, LONE_COPY] < LOSSY_MIRROR
         if has_stayed or graph.level[tor] > 1:
             return
@@ -353,10 +353,10 @@ def note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hits
 
 
 @hot
-def note_routed(graph, is_bundle, links, ancestors, egress, missing, rows):
+def note_routed(graph, is_bundle, links, ancestors, egress, missing, has_a_way, rows):
     for row in rows:
         if row["loss"]["nic"] >= 0 and not row["loss"]["flags"] & (UNMARKED | CORRUPTED):
-            _note_dying(graph, is_bundle, links, ancestors, egress, missing, row)
+            _note_dying(graph, is_bundle, links, ancestors, egress, missing, has_a_way, row)
 
 
 @hot

@@ -118,7 +118,9 @@ class Links:
         graph, egress = self._site.graph, self._site.fabric.egress
         note_eaten(self.table, self._missing, rows)
         found = note_deaths(graph, self.table, self._lost, self.ancestors, has_vanished, rows, sent_at, hits)
-        note_routed(graph, self._places.is_bundle, self.table, self.ancestors, egress, self._missing, rows)
+        # Probes for a rack that never answers are among those expected to die on a dead link, so their deaths count.
+        has_a_way = (self.reached_at > sent_at - 2 * SHUT_S) & (self._replied_at < sent_at - SILENT_S)
+        note_routed(graph, self._places.is_bundle, self.table, self.ancestors, egress, self._missing, has_a_way, rows)
         note_lost(self._lost_by_port, rows)
         self._fresh.update(hits[:found].tolist())
 

@@ -158,7 +158,8 @@ def _cut_off(evidence: Evidence, now: float) -> Iterator[Group]:
 
 def _cut_off_alone(evidence: Evidence, now: float) -> Iterator[Group]:
     """A ToR whose copies, loopbacks and replies stopped at once, while probes for it keep getting to its leaves.
-    A proof mostly comes long before. But none can while its whole pod loses much of some traffic."""
+    A proof mostly comes long before. But none can while its whole pod loses much of some traffic, nor if no
+    other ToR of its pod is probed."""
     site, graph, faults = evidence.site, evidence.site.graph, evidence.known.faults
     rates = faults["rate"]
     for tor in np.flatnonzero(evidence.is_gone(now)).tolist():
@@ -166,7 +167,9 @@ def _cut_off_alone(evidence: Evidence, now: float) -> Iterator[Group]:
         is_proved = rates[above].max() > ROUGHLY_ALL or (rates[tor] > LOUD and faults["mode"][tor] == EATEN)
         if is_proved or graph.level[tor] < 2:  # just below the top, one that is off looks the same
             continue
-        is_alone = evidence.mirrors.passed_at[evidence.cuts.below(above[0])].max() > now - COUNTED_S
+        pod = evidence.cuts.below(above[0])
+        has_stopped = (evidence.lifeless_at[pod] > now - ACTIVE_S) | evidence.is_missed[pod]
+        is_alone = evidence.mirrors.passed_at[pod].max() > now - COUNTED_S or not has_stopped[pod != tor].any()
         rows = evidence.short_of_tor.since(0)
         tors = rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]
         rows = take(rows, (tors == tor) & (rows["at"] > now - SILENT_S))

@@ -9,7 +9,7 @@ from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
@@ -35,6 +35,7 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     SMALL_SHARE,
     SOUGHT,
+    SURE,
     TINY_SHARE,
     WIDE_MARGIN,
 )
@@ -74,7 +75,18 @@ def aim_at(weighing: Weighing) -> Aim:
         > 0.5
     )
     port = int(hop["ports"][stage]) if fault["slot"] >= BY_CHIP and fault["events"] > LEAST_EVENTS - 1 else NONE
-    return Aim(way, cell if is_large else cell & ~LARGE, port, side if is_shared else NONE)
+    return Aim(
+        way, cell if is_large else cell & ~LARGE, port, side if is_shared else NONE, _port_to_only_prober(weighing)
+    )
+
+
+def _port_to_only_prober(weighing: Weighing) -> int:
+    """No fault is fitted to a prober's link. But one that takes only that prober's probes may well lie there."""
+    rows, hops = take(weighing.rows, weighing.shares > 0.5), weighing.hops[weighing.shares > 0.5]
+    ports = rows["path"]["ports"][np.arange(len(rows)), hops]
+    ports = np.select([hops == 1, hops == rows["hops"] - 2], [ports[:, ENTERING], ports[:, LEAVING]], NONE)
+    counts = np.bincount(ports + 1, minlength=1)
+    return int(counts.argmax()) - 1 if counts.max() >= max(SURE * len(rows), LEAST_EVENTS) else NONE
 
 
 def needs_far_end(evidence: Evidence, trial: Trial) -> bool:

@@ -59,6 +59,7 @@ class Aim:
     cell: int
     port: int = NONE
     side: int = NONE  # beyond which the neighbours could have lost the same probes
+    to_prober: int = NONE  # a top switch's port, if all that it lost came from the prober there or went to it
 
 
 @dataclass
