@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from hopsight.analyzer.decode import Decoder
 from hopsight.base.config import Probing
 from hopsight.preflight.judge import judge
 from hopsight.preflight.report import Report
@@ -14,7 +15,7 @@ from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight.wire.trains import pack, unpack
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.model import Network
-from hopsight_lab.scenario.schema import Scenario, parse_event
+from hopsight_lab.scenario.schema import CLASSES, Scenario, parse_event
 
 SHAPE = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 3}
 NOISE = {"loss": 1e-4, "mirror_loss": 0.01, "mirror_delay_ms": (5, 800)}
@@ -23,7 +24,9 @@ TOPOLOGIES = Path(__file__).parents[2] / "drills" / "topologies"
 
 class Lab:
     def __init__(self, *events: dict, **shape: object) -> None:
-        scenario = Scenario(duration=60, fabric=shape if "file" in shape else SHAPE | shape, noise=NOISE)
+        scenario = Scenario(
+            duration=60, fabric=shape if "file" in shape else SHAPE | shape, noise=NOISE, classes=[*CLASSES]
+        )
         self.listed, self.now, self.sent = topology_of(scenario), 0.0, 0
         self.switches: dict[str, Switch] = {switch.name: switch for switch in self.listed.switches}
         self._network = Network(scenario, build_fabric(self.listed))
@@ -38,8 +41,8 @@ class Lab:
             (answers if receiver == "prober-0" else copies).extend(unpack(packets))
         return answers, copies
 
-    def preflight(self, *only: str, listed: TopologyFile | None = None) -> Report:
-        survey = Survey(build_fabric(listed or self.listed), Probing(), "prober-0", only, 2**32 - 50)
+    def preflight(self, *only: str, listed: TopologyFile | None = None, probing: Probing | None = None) -> Report:
+        survey = Survey(build_fabric(listed or self.listed), probing or Probing(), "prober-0", only, 2**32 - 50)
         survey.run(self, 1000)
         return judge(survey, listed or self.listed)
 
@@ -147,3 +150,26 @@ def test_only_the_chosen_switches_and_their_hosts_are_tested() -> None:
 def test_another_probers_switches_are_left_to_it() -> None:
     report = Lab(file=TOPOLOGIES / "two-probers-each-under-own-leaf.yaml").preflight()
     assert report.passed and [finding.names for finding in report.findings if finding.kind == "beyond"] == [["svc2"]]
+
+
+@pytest.mark.parametrize("which", [{"queue": "storage"}, {"min_bytes": 1400}])
+def test_a_spine_that_drops_one_class_or_size_is_found_though_probes_to_hosts_get_round_it(which: dict) -> None:
+    lab = Lab({"kind": "loss", "switch": "spine-0-1", "rate": 1} | which)
+    assert "border-0 to spine-0-1" in changes(lab.preflight(probing=Probing(classes=CLASSES)))["link_selective"]
+
+
+@pytest.mark.parametrize(
+    "lacks",
+    [lambda packet, _: bytes([0x08, 0x00, 0x45, 27 << 2]) in packet, lambda _, copy: copy.leg == "reply"],
+    ids=["a mark", "replies"],
+)
+def test_a_mirror_that_lacks_one_rule_is_found(monkeypatch: pytest.MonkeyPatch, lacks: Callable) -> None:
+    def without_those(probes: list[bytes], seconds: float) -> tuple[list[bytes], list[bytes]]:
+        answers, copies = Lab.exchange(lab, probes, seconds)
+        read = ((packet, decoder.decode(0, packet)) for packet in copies)
+        return answers, [packet for packet, copy in read if not (copy.switch == "spine-0-1" and lacks(packet, copy))]
+
+    lab = Lab()
+    decoder = Decoder(Probing().port, build_fabric(lab.listed))
+    monkeypatch.setattr(lab, "exchange", without_those)
+    assert changes(lab.preflight(probing=Probing(classes=CLASSES))) == {"mirror_incomplete": ["spine-0-1"]}

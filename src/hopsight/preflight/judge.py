@@ -47,6 +47,12 @@ def _any_back(probes: list[Probe]) -> bool:
     return any(probe.answer for probe in probes)
 
 
+def _never_answered(probes: list[Probe]) -> list[int]:
+    """The DSCPs with which no large probe came back."""
+    large = [probe for probe in probes if probe.is_large]
+    return sorted({probe.dscps[-1] for probe in large} - {probe.dscps[-1] for probe in large if probe.answer})
+
+
 def _name_of(survey: Survey, nic: int) -> str:
     return f"{survey.fabric.target_host[nic]} ({dotted(survey.fabric.target_address[nic])})"
 
@@ -158,6 +164,10 @@ def _links(survey: Survey, by_link: Grouped, unwrapping: set[int], report: Repor
                 "no probe gets over this link: it is shut, dead or absent",
                 "Check it, or correct the topology",
             )
+        elif _any_back(probes) and (lost := _never_answered(probes)):
+            text = f"small probes get over this link, and no large one of DSCP {lost[0]} does"
+            change = "Give it, and the way to it, an MTU of 1,500 or more, and let every class through"
+            report.add("link_selective", [" to ".join(ends)], text, change)
         elif not (_any_back(probes) and survey.erspan):
             continue
         results.append(_any_back(probes) and not detour)

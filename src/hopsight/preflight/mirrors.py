@@ -11,6 +11,9 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.schema import Mirror
 
 LEAST_OF_BURST = 0.8  # chosen: with more of a burst than this, what is missing may be chance
+LEAST_PASSED = (
+    12  # chosen: probes to hosts; that none of their replies comes by a switch is then a chance of 1 in 20,000
+)
 MEASURED = "Use the topology that --out writes"
 EGRESS: tuple[Literal["none", "edge", "all"], ...] = ("none", "edge", "all")
 
@@ -41,6 +44,8 @@ def judge_mirrors(survey: Survey, crossed: set[int], report: Report) -> None:
             report.add("no_mirror", [name], "marked probes passed through, and no copy came", change)
         elif switch in crossed:
             report.add("unmirrored", [name], "no mirror, as the topology says, so it will be unobserved")
+    for lack, names in _lacks(survey).items():
+        report.add("mirror_incomplete", names, f"it copies {lack}", "Load again what `hopsight mirror-config` prints")
     short = {seen.switch for probe in survey.probes for seen in probe.sightings if seen.is_cut_short}
     text = "copies of large packets come cut short or in fragments, which can hide damage and probes in many layers"
     report.add("short_copies", sorted(short), text, "Turn truncation off, and give the copies' way an MTU of 1,600")
@@ -51,6 +56,25 @@ def judge_mirrors(survey: Survey, crossed: set[int], report: Report) -> None:
     limited = [s for s, count in back.items() if s not in silent and copied[s] < LEAST_OF_BURST * count - TRIES]
     text = f"many copies of a burst of {BURST} were missing, as behind a policer. Alerts there can be late"
     report.add("mirror_limited", [fabric.names[switch] for switch in limited], text, "Raise the mirror's rate limit")
+
+
+def _lacks(survey: Survey) -> dict[str, list[str]]:
+    """The switches whose mirrors work but lack a rule, by what they do not copy."""
+    turned, copied, legs = Counter[tuple[str, int]](), set[tuple[str, int]](), Counter[tuple[str, bool]]()
+    for probe in (probe for probe in survey.probes if probe.answer):
+        if probe.test == Test.unwrap:
+            turned[survey.fabric.names[probe.route[0]], probe.dscps[0]] += 1
+        if probe.test == Test.host:
+            legs.update({(seen.switch, seen.is_reply) for seen in probe.sightings})
+        copied.update((seen.switch, probe.dscps[0]) for seen in probe.sightings)
+    lacks = defaultdict[str, list[str]](list)
+    for (name, mark), count in turned.items():
+        if count >= TRIES and name in survey.erspan and (name, mark) not in copied:
+            lacks[f"no probe with the mark {mark}"].append(name)
+    for (name, is_reply), count in legs.items():
+        if count >= LEAST_PASSED and (name, not is_reply) not in legs:
+            lacks["replies, and no probe to a host" if is_reply else "probes, and no reply"].append(name)
+    return lacks
 
 
 def _compare(fabric: Fabric, switch: int, erspan: int, leaving: _Leaving, report: Report) -> None:

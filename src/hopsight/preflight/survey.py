@@ -13,10 +13,11 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import build_graph
 from hopsight.topology.names import dotted
 from hopsight.topology.reach import reach_of
-from hopsight.wire.probe import MTU
+from hopsight.wire.probe import IP_BYTES, MTU
 
 TRIES = 3  # chosen: so that a probe or a copy that is lost by chance shows nothing
 BURST = 100  # chosen: probes back to back. It is four of hopsight's own runs, and 7 kB
+LEAST_TO_RACK = 24  # chosen: marked probes of each class, so that the switches of a small fabric meet enough replies
 AT_ONCE = 10
 SETTLE_S = 1.5  # chosen: the wait for the last answers and copies
 
@@ -49,7 +50,7 @@ class Survey:
         sent = self._send(self._planned, AT_ONCE)
         for _ in range(TRIES - 1):
             sent = self._send(
-                [probe.again() for probe in sent if probe.test == Test.host and not probe.answer], AT_ONCE
+                [probe.again() for probe in sent if probe.test in (Test.host, Test.link) and not probe.answer], AT_ONCE
             )
         traffic = next(iter(self.probing.classes.values()))
         unwrapping = dict.fromkeys(probe.route for probe in self.probes if probe.test == Test.unwrap and probe.answer)
@@ -60,17 +61,21 @@ class Survey:
         """One turn through everything after another, so that no switch or host gets two probes in a row."""
         fabric, traffic = self.fabric, next(iter(self.probing.classes.values()))
         for turn, switch in product(range(TRIES), self.switches):
-            yield Probe(Test.unwrap, (switch,), (traffic.mark, traffic.mark), is_large=turn == 0)
+            yield from (Probe(Test.unwrap, (switch,), (mark, mark), is_large=turn == 0) for mark in self.probing.marks)
             yield Probe(Test.dscp_mode, (switch,), (traffic.mark, traffic.dscp))
             for upper in filter(self._reached.__getitem__, fabric.above[switch]):
                 yield Probe(Test.link, (upper, switch), (traffic.mark,) * 3)
+        dscps = [each.dscp for each in self.probing.classes.values()]
+        for dscp, switch in product((*dscps, *self.probing.marks), self.switches):
+            for upper in filter(self._reached.__getitem__, fabric.above[switch]):
+                yield Probe(Test.link, (upper, switch), (dscp,) * 3, is_large=True)
         nics_of = defaultdict[int, list[int]](list)
         for nic, switch in enumerate(fabric.target_switch.tolist()):
             nics_of[switch].append(nic)
         for nics in filter(None, map(nics_of.get, self.switches)):
-            for _, mark, nic in product(range(math.ceil(2 * TRIES / len(nics))), self.probing.marks, nics):
+            for _, mark, nic in product(range(math.ceil(LEAST_TO_RACK / len(nics))), self.probing.marks, nics):
                 yield Probe(Test.host, (), (mark,), nic)
-            yield from (Probe(Test.host, (), (traffic.dscp,), nic, is_large=True) for nic in nics)
+            yield from (Probe(Test.host, (), (dscp,), nic, is_large=True) for dscp, nic in product(dscps, nics))
 
     def _send(self, probes: list[Probe], at_once: int) -> list[Probe]:
         for start in range(0, len(probes), at_once):
@@ -104,7 +109,8 @@ class Survey:
                 self.erspan[copy.switch][copy.erspan] += 1
                 if probe.test == Test.burst and copy.switch != self.fabric.names[probe.route[0]]:
                     continue  # most copies are these, and only the tested switch's count
-                is_reply, is_cut_short = copy.leg == "reply", probe.is_large and len(packet) < MTU
+                unwrapped = IP_BYTES * (len(probe.route) - copy.layers)
+                is_reply, is_cut_short = copy.leg == "reply", probe.is_large and len(packet) < MTU - unwrapped
                 place = copy.switch, is_reply, copy.layers, copy.ttl or 0
                 probe.sightings.append(
                     Sighting(*place, bool(copy.egress), copy.source_mac, is_cut_short and not is_reply)
