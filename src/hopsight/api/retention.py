@@ -9,6 +9,7 @@ from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.records import LONGEST_MAINTENANCE_S
 from hopsight.ledger import ages
+from hopsight.ledger.alerts.routed import expire_labels
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable
 from hopsight.ledger.repairs import verifications
@@ -41,6 +42,7 @@ class Retention:
         self._labels.expire()
         self._tracker.curves.expire(self._etcd, self._tracker.confirmed_alerts().open, self._kept_s)
         forget_old_works(self._etcd)
+        expire_labels(self._etcd, self._tracker.confirmed_alerts().open, self._kept_s)
         ages.drop_marks(self._etcd, max(self._kept_s + REMOVED_KEPT_S, LONGEST_MAINTENANCE_S))
 
     def _run(self) -> None:

@@ -31,6 +31,7 @@ ALERT_COUNTER = b"hopsight/alerts"
 ALERT = b"hopsight/alert/"  # position -> AlertEvent, until it is moved to the archive: see alerts/mover.py
 LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once for each `seq`
 DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
+ROUTED = b"hopsight/routed/"  # switch, NUL, a hash of a page's own labels -> Routed: see alerts/routed.py
 PAGED = b"hopsight/paged"  # Paged: see alerts/paged.py
 ALERTS_OPEN = b"hopsight/alerts-open/"  # a page's last position -> the alerts open then: see alert_summaries.py
 ALERTS_INDEX = b"hopsight/alerts-index/"  # the same -> its events, by switch and by probe

@@ -2,6 +2,7 @@
 
 import json
 import time
+from dataclasses import replace
 
 import httpx
 import pytest
@@ -10,7 +11,7 @@ from hopsight.api.notify.alertmanager import REPEAT_S
 from hopsight.api.notify.pages import SENT_LATE
 from hopsight.api.notify.posted import as_resolved, timestamp
 from hopsight.api.schema import ProbingRequest
-from hopsight.base.records import AlertEvent
+from hopsight.base.records import AlertEvent, Notice
 
 pytestmark = pytest.mark.cluster
 
@@ -191,3 +192,23 @@ def test_a_restarted_peer_gets_the_all_clear_of_a_localizer_whose_clock_is_behin
     desk.append("tor-0-7", "resolved", page=1, severity="warning", at=time.time() - 600)
     peer.start()
     desk.until(lambda: pager.pages("tor-0-7", "/tickets") == ["firing", "resolved"], PATIENCE_S)
+
+
+def test_a_restarted_peer_is_given_the_first_labels_though_the_servers_have_changed_hands(desk, tools, notify):
+    def held() -> list[dict]:
+        return [alert["labels"] for name in ("SwitchFault", "HopsightNotice") for alert in peer.alerts(name).values()]
+
+    peer, url = tools.alertmanager(tools.receiver()), f"http://{desk.addresses[0]}/labels/team=ads"
+    post_as_released(peer, desk.append("leaf-1-1", page=1))
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.append("leaf-0-1", page=1)
+    desk.view = replace(desk.view, notices=[Notice(kind="hosts_overloaded", switch="tor-0-1", text="they are busy")])
+    desk.until(lambda: len(held()) == 3, PATIENCE_S)
+    first = held()
+    httpx.put(url, json={"hosts": ["tor-0-1"], "by": "ada"}, timeout=30).raise_for_status()
+    desk.supervisor.kill(*APIS)
+    peer.kill()
+    peer.start()
+    desk.await_ready()
+    desk.until(lambda: len(held()) == 3, PATIENCE_S)
+    assert held() == first

@@ -5,9 +5,11 @@ import pytest
 
 from hopsight.api.notify import notices
 from hopsight.api.notify.alertmanager import timestamp
-from hopsight.api.notify.notices import NoticeNotifier, Subject, _is_out_of_sight
+from hopsight.api.notify.notice_ends import Sight, Subject
+from hopsight.api.notify.notices import NoticeNotifier
 from hopsight.api.repair import happenings
 from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import Reason
@@ -29,7 +31,8 @@ def test_a_large_fleet_gets_a_warning_for_each_bad_cable_but_one_a_pod_for_serve
 
 def test_a_warning_is_not_resolved_for_want_of_probes(scene):
     scene.reasons = {"tor-0-0": Reason.excluded, "tor-0-1": Reason.resuming}
-    assert [_is_out_of_sight(f"tor-0-{rack}", scene.picture) for rack in range(3)] == [True, True, False]
+    sight = Sight(Parts(scene.picture, scene.wiring, scene.alerts))
+    assert [sight.shows_end_of(Subject("hosts_off", f"tor-0-{rack}")) for rack in range(3)] == [False, False, True]
 
 
 class Desk:
@@ -39,13 +42,16 @@ class Desk:
         self.now, self.held, self.resolved = 0.0, {}, []
         monkeypatch.setattr(notices, "time", SimpleNamespace(monotonic=lambda: self.now))
         monkeypatch.setattr(notices, "clock_of", lambda _: self.now)
-        self._tracker = SimpleNamespace(picture=lambda: scene.picture)
+        self._tracker = SimpleNamespace(picture=lambda: scene.picture, alerts=scene.alerts)
         self.restart()
 
     def restart(self) -> None:
         repairs = SimpleNamespace(
             besides_alerts=lambda picture, *span: happenings.of_picture(picture, [], *span),
             last_labels=Labels(Wiring(self._tracker.picture().fabric), {}),
+            wiring=Wiring,
+            first_labels=lambda offers: [labels for _, labels in offers],
+            forget_labels=lambda _: None,
         )
         own = self._notifier = NoticeNotifier(
             "a", Alertmanager(url="http://127.0.0.1:1"), Notify(), self._tracker, repairs
@@ -95,3 +101,29 @@ def test_but_one_that_has_ended_is_resolved_in_a_fleet_that_stays_short_of_probe
     scene.notices = []
     desk.run(14)
     assert desk.resolved == ["link_shut"]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("why", ["its mirror is silent", "an alert hides that", "nothing crosses it", "all is blind"])
+def test_a_notice_that_is_gone_for_want_of_evidence_is_neither_resolved_nor_left_to_lapse(
+    scene, monkeypatch, why, restarts
+):
+    desk = Desk(scene, monkeypatch)
+    scene.notice("hosts_off", "tor-0-0", host="host-0-0-0")
+    scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+    desk.run(3)
+    scene.notices, scene.age_s = [], 60 * (why == "all is blind")
+    if why == "nothing crosses it":
+        scene.ages_s = {"tor-0-0:host-0-0-0": float("inf"), "leaf-0-0:tor-0-0": float("inf")}
+    else:
+        scene.reasons = {"tor-0-0": Reason.mirror_silent}
+    if why == "an alert hides that":
+        scene.alert("tor-0-0")
+    if restarts:
+        desk.restart()
+    ends_at = desk.held["hosts_off"]["endsAt"]
+    desk.run(60)
+    assert not desk.resolved and desk.held["hosts_off"]["endsAt"] > ends_at
+    scene.reasons, scene.ages_s, scene.age_s = {}, {}, 0
+    desk.run(14)
+    assert sorted(desk.resolved) == ["hosts_off", "link_shut"]

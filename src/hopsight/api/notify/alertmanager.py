@@ -158,6 +158,9 @@ class AlertmanagerNotifier(Notifier):
         """The alerts that the peer must have: the open ones, and the ended ones that are still owed."""
         alerts = pages.alerts
         due = [alerts.last[switch] for switch in alerts.open]
+        for alert in due:
+            if ALERT_SEQ not in (labels := pages.last_of(alert)):
+                self._routing.adopt(labels, alert.fired.seq)
         if self._repairs:
             if not all(map(pages.held_for, due)) or (self._owed and self._owed.has_unpaged(alerts)):
                 self._repairs.catch_up()

@@ -4,16 +4,17 @@ import json
 import math
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterator
-from typing import NamedTuple
+from collections.abc import Iterator, Mapping
 from urllib.parse import quote, urlencode
 
 from hopsight.api.coverage import STALE_AFTER_S, Picture
-from hopsight.api.notify.alertmanager import clock_of, endpoint_of
+from hopsight.api.notify.alertmanager import FIRING_LIFE_S, clock_of, endpoint_of
+from hopsight.api.notify.notice_ends import Sight, Subject
 from hopsight.api.notify.notifier import Notifier
 from hopsight.api.notify.posted import NOTICE, Posted, as_resolved, labels_for, timestamp
 from hopsight.api.notify.routing import ROUTING, routing_of
 from hopsight.api.repair.keeper import RepairKeeper
+from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Place
 from hopsight.api.tracker import Tracker
 from hopsight.api.web.host import OF_HOSTS, PORT_TROUBLE
@@ -24,19 +25,8 @@ from hopsight.ledger.repairs.happening import Happening
 LOOK_S = 1.0
 REPEAT_S = 30.0  # chosen: the longest that a restarted peer is without them, or has their old words
 LEAST_GAP_S, GAP_FOR_EACH_S = 1.0, 0.004  # chosen: a large fleet's notices change all the time, and are many to read
-LIFE_S = 3600.0  # chosen: they outlast our being down for so long
 MOST_RACKS_APART = 200  # chosen: Alertmanager goes through all that it holds for each read, and a page waits for one
 ENDED_S = 12.0  # derived: after a restart or a gap in probing, a localizer finds lasting trouble again by then
-
-
-class Subject(NamedTuple):
-    """The labels that tell one warning from another."""
-
-    kind: str
-    switch: str = ""
-    peer: str = ""
-    host: str = ""
-    racks_of: str = ""  # a pod
 
 
 class NoticeNotifier(Notifier):
@@ -51,6 +41,7 @@ class NoticeNotifier(Notifier):
         self._tracker, self._repairs = tracker, repairs
         self._told: set[Subject] = set()
         self._gone_s: dict[Subject, float] = {}  # for each warning: how long it has been in sight without its notice
+        self._places: dict[Subject, list[Place]] = {}  # that its notice last named
         self._told_at = self._renewed_at = self._looked_at = -math.inf
         self._has_held = True  # the peer, for all that this node knows
 
@@ -59,40 +50,42 @@ class NoticeNotifier(Notifier):
         self._pause(max(LOOK_S, self._told_at + LEAST_GAP_S + GAP_FOR_EACH_S * len(self._told) - time.monotonic()))
         wanted = dict(self._wanted(picture := self._tracker.picture()))
         ended = self._ended(picture, wanted)
-        if picture.blind or self._stopped.is_set():
-            return
         is_due = self._has_held and time.monotonic() > self._renewed_at + REPEAT_S
-        if not (is_due or ended or wanted.keys() - self._told):
+        if self._stopped.is_set() or not (is_due or ended or wanted.keys() - self._told):
             return
         query = urlencode({"filter": ["source=hopsight", f"alertname={NOTICE}"]}, doseq=True)
         headers, body = self._get(f"{self._url}?{query}", self._headers)
-        if (picture := self._tracker.picture()).blind:  # anew, since that may have taken seconds
-            return
-        wanted, peer_now = dict(self._wanted(picture)), clock_of(headers)
+        wanted = dict(self._wanted(picture := self._tracker.picture()))  # anew, since that may have taken seconds
+        ended, peer_now = self._ended(picture, wanted), clock_of(headers)
         held = [(subject, alert) for alert in json.loads(body) if (subject := self._subject_of(alert["labels"]))]
-        news = [self._warning(each, *wanted[each], {}, peer_now) for each in wanted.keys() - dict(held).keys()]
-        ended = self._ended(picture, wanted)
-        for subject, alert in held:
-            if subject in ended:
-                news.append(as_resolved(alert, peer_now))
-            elif subject in wanted and is_due:
-                news.append(self._warning(subject, *wanted[subject], alert, peer_now))
+        lacking = self._new({each: wanted[each][1] for each in wanted.keys() - dict(held).keys()}, peer_now)
+        news = [as_resolved(alert, peer_now) for subject, alert in held if subject in ended]
+        for subject, alert in (each for each in lacking + held * is_due if each[0] not in ended):
+            words = alert["annotations"] | ({"summary": wanted[subject][0]} if subject in wanted else {})
+            life = {"endsAt": timestamp(peer_now + FIRING_LIFE_S)}
+            news.append(as_resolved(alert, peer_now) | life | {"annotations": words})
         if news:
             self._post(self._url, self._headers, json.dumps(news).encode())
+        self._repairs.forget_labels([self._labels(subject) for subject in ended])
         self._clear_trouble()
         self._told, self._told_at, self._has_held = set(wanted), time.monotonic(), bool(wanted or held)
         self._renewed_at = self._told_at if is_due else self._renewed_at
         self._gone_s = {each: self._gone_s.get(each, 0) for each in {*wanted, *dict(held)} - ended}
 
-    def _ended(self, picture: Picture, wanted: Collection[Subject]) -> set[Subject]:
+    def _ended(self, picture: Picture, wanted: Mapping[Subject, tuple[str, list[Place]]]) -> set[Subject]:
         """A localizer's first views lack notices that still hold, and nothing marks those views. So one that is missing
         has ended only after ENDED_S in sight."""
         now = time.monotonic()
         seconds, self._looked_at = min(now - self._looked_at, STALE_AFTER_S), now
-        self._gone_s = {
-            subject: 0 if subject in wanted or _is_out_of_sight(subject.switch, picture) else gone_s + seconds
-            for subject, gone_s in self._gone_s.items()
-        }
+        sight = Sight(Parts(picture, self._repairs.wiring(picture.fabric), self._tracker.alerts))
+        self._places = {each: places for each, places in self._places.items() if each in self._gone_s}
+        self._places |= {each: places for each, (_, places) in wanted.items()}
+
+        def is_gone(subject: Subject) -> bool:
+            is_muted = not {"*", subject.kind}.isdisjoint(self._settings.muted_notices)
+            return subject not in wanted and (is_muted or sight.shows_end_of(subject, self._places.get(subject, ())))
+
+        self._gone_s = {each: gone_s + seconds if is_gone(each) else 0 for each, gone_s in self._gone_s.items()}
         return {subject for subject, gone_s in self._gone_s.items() if gone_s > ENDED_S}
 
     def _wanted(self, picture: Picture) -> Iterator[tuple[Subject, tuple[str, list[Place]]]]:
@@ -103,7 +96,7 @@ class NoticeNotifier(Notifier):
             len(fabric) - fabric.first_tor > MOST_RACKS_APART,
             defaultdict[Subject, list[Happening]](list),
         )
-        for notice in () if "*" in muted else self._repairs.besides_alerts(picture, 0, 0):
+        for notice in () if "*" in muted or picture.blind else self._repairs.besides_alerts(picture, 0, 0):
             if notice.source not in ("notice", "queue") or notice.kind in muted:
                 continue
             if is_large and notice.kind in (*OF_HOSTS, "slow_replies"):
@@ -134,29 +127,20 @@ class NoticeNotifier(Notifier):
         own = {name: value for name, value in labels.items() if name not in (ROUTING, *added)}
         return subject if own == self._labels(subject) else None
 
-    def _warning(self, subject: Subject, text: str, places: list[Place], held: Posted, peer_now: float) -> Posted:
+    def _new(self, places: Mapping[Subject, list[Place]], peer_now: float) -> list[tuple[Subject, Posted]]:
+        """Without their words. Each has the labels with which it first went to any peer."""
+        new = [(subject, self._warning(subject, places[subject], peer_now)) for subject in places]
+        firsts = self._repairs.first_labels([(self._labels(subject), warning["labels"]) for subject, warning in new])
+        return [(subject, warning | {"labels": first}) for (subject, warning), first in zip(new, firsts, strict=True)]
+
+    def _warning(self, subject: Subject, places: list[Place], peer_now: float) -> Posted:
         known, own, (switch, peer) = self._repairs.last_labels, self._labels(subject), places[0]
         switches = known.wiring.fabric.number
-        if held:
-            labels, annotations = held["labels"], held["annotations"]
-        else:
-            scope = (
-                "link" if peer in switches else "host_port" if peer else "switch" if switch in switches else "prober"
-            )
-            added, annotations = routing_of(known, self._settings, switch, scope, places)
-            labels = added | own | {ROUTING: ",".join(sorted(added.keys() - own.keys()))}
-        posted = {
-            "labels": labels,
-            "annotations": annotations | {"summary": text},
-            "startsAt": held.get("startsAt") or timestamp(peer_now),
-            "endsAt": timestamp(peer_now + LIFE_S),
-        }
+        scope = "link" if peer in switches else "host_port" if peer else "switch" if switch in switches else "prober"
+        added, annotations = routing_of(known, self._settings, switch, scope, places)
+        labels = added | own | {ROUTING: ",".join(sorted(added.keys() - own.keys()))}
+        posted = {"labels": labels, "annotations": annotations, "startsAt": timestamp(peer_now)}
         if (console := self._settings.console_url) and switch in switches:
             page = f"host/{quote(subject.host, safe='')}" if subject.host else f"switch/{quote(switch, safe='')}"
             posted["generatorURL"] = f"{str(console).rstrip('/')}/#/{page}"
         return posted
-
-
-def _is_out_of_sight(switch: str, picture: Picture) -> bool:
-    number = picture.fabric.number.get(switch)
-    return bool(picture.unwatched_cells if number is None else picture.is_unprobed[number])

@@ -1,16 +1,18 @@
 """The labels on which Alertmanager can route a page: its pod, tier and scope, and those of the servers behind it.
 
-To Alertmanager other labels are another alert. So a page keeps those with which it first got there, and the notifier
-never sees them: they are taken off what the peer holds, and put back on what is sent. `routing` names them, since
-another hopsight that shares the peer may have the same names among its `notify.labels`. It names `alert_seq` too,
-so that an api node of 0.2.0 knows such a page for its own, and neither repeats it nor leaves it open.
+To Alertmanager other labels are another alert. So a page keeps those with which it first got to any peer. The
+notifier never sees them: they are taken off what the peer holds, and put back on what is sent.
+
+`routing` names them, since another hopsight that shares the peer may have the same names among its `notify.labels`. It
+names `alert_seq` too, so an api node of 0.2.0 knows such a page for its own, and neither repeats it nor leaves it open.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 
 from hopsight.api.notify.pages import ALERT_SEQ, raising
-from hopsight.api.notify.posted import Posted
+from hopsight.api.notify.posted import Key, LabelSet, Posted, key_of
 from hopsight.api.repair.happenings import faulty_places, scope_of
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.labels import Labels
@@ -18,6 +20,7 @@ from hopsight.api.repair.wiring import Place
 from hopsight.api.wording import listed
 from hopsight.base.config import Notify
 from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.client import LedgerUnavailable
 
 ROUTING, BEHIND = "routing", "behind"  # a label, and an annotation
 MOST_VALUES, TOO_MANY = 8, "many"
@@ -45,7 +48,8 @@ class Routing:
 
     def __init__(self, settings: Notify, repairs: RepairKeeper | None) -> None:
         self._settings, self._repairs = settings, repairs
-        self._held: dict[frozenset, list[tuple[dict[str, str], dict[str, str]]]] = {}
+        self._held: dict[Key, list[tuple[LabelSet, dict[str, str]]]] = {}
+        self._adopted: set[Key] = set()
 
     def strip(self, held: list[Posted]) -> list[Posted]:
         self._held = defaultdict(list)
@@ -53,17 +57,29 @@ class Routing:
             labels, annotations = alert["labels"], alert.setdefault("annotations", {})
             added = {*labels.get(ROUTING, "").split(","), ROUTING} - {ALERT_SEQ}
             taken = {name: labels.pop(name) for name in added if name in labels}
-            self._held[frozenset(labels.items())].append(
+            self._held[key_of(labels)].append(
                 (taken, {BEHIND: annotations.pop(BEHIND)} if BEHIND in annotations else {})
             )
         return held
 
+    def adopt(self, unnumbered: LabelSet, alert_seq: int) -> None:
+        """A page that 0.2.0 left at this peer stands for that alert, so a peer that lacks it is given the same."""
+        if self._repairs and key_of(own := unnumbered | {ALERT_SEQ: str(alert_seq)}) not in self._adopted:
+            self._repairs.first_labels([(own, self._held[key_of(unnumbered)][0][0] | {ALERT_SEQ: ""})])
+            self._adopted.add(key_of(own))
+
     def dress(self, faults: list[Posted], alerts: AlertState) -> list[Posted]:
-        """Two api nodes may each have been first with other labels. Both are then kept up, and end together."""
+        """If the peer has one page under two sets of labels, both are kept up, and end together."""
+        lacking = [fault for fault in faults if key_of(fault["labels"]) not in self._held]
+        new = {key_of(fault["labels"]): self._new(fault, alerts) for fault in lacking}
+        with suppress(LedgerUnavailable):  # the page must go out all the same
+            if self._repairs and new:
+                firsts = self._repairs.first_labels([(dict(key), labels) for key, (labels, _) in new.items()])
+                new = {key: (first, new[key][1]) for key, first in zip(new, firsts, strict=True)}
         return [
-            fault | {"labels": labels | fault["labels"], "annotations": annotations | fault.get("annotations", {})}
+            fault | {"labels": fault["labels"] | labels, "annotations": annotations | fault.get("annotations", {})}
             for fault in faults
-            for labels, annotations in self._held.get(frozenset(fault["labels"].items())) or [self._new(fault, alerts)]
+            for labels, annotations in self._held.get(key_of(fault["labels"])) or [new[key_of(fault["labels"])]]
         ]
 
     def _new(self, fault: Posted, alerts: AlertState) -> tuple[dict[str, str], dict[str, str]]:

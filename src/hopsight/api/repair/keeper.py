@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import structlog
@@ -21,6 +22,7 @@ from hopsight.api.repair.wiring import Wiring
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.repairs import Work
+from hopsight.ledger.alerts.routed import first_labels, forget_labels
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -49,6 +51,7 @@ class RepairKeeper:
         self._etcd, self._tracker = ledger.etcd, tracker
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
+        self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
         self._wiring = Wiring(tracker.fabric)
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
