@@ -83,6 +83,17 @@ def test_a_plain_request_that_was_held_up_undoes_no_later_change(desk, client, h
     client.end_maintenance("tor-0-4")
 
 
+def test_a_request_without_as_of_that_a_proxy_has_held_undoes_nothing(desk, client):
+    with httpx.Client() as proxy:
+        held = proxy.build_request("DELETE", f"http://{desk.addresses[1]}/maintenance/tor-0-7")
+        plain(desk, "PUT", "/maintenance/tor-0-7")
+        time.sleep(2)
+        proxy.send(held)
+    stands = bool(client.maintenance())
+    client.end_maintenance("tor-0-7")
+    assert stands, "the late request ended it"
+
+
 def test_a_plain_acknowledgement_that_was_held_up_takes_no_later_alert(desk, held_up):
     desk.append("tor-0-5")
     wake = held_up("POST", "/alerts/tor-0-5/ack")

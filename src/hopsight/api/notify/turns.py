@@ -166,6 +166,7 @@ class Turns:
         if turn.position in self._refused_at:
             self._refused_at[turn.position], self.lanes[turn.switch].led[turn.position] = now, True
         else:
+            self.lanes[turn.switch].status = None  # so that it is no gate
             self.wait(turn.switch, now, RETRY_S)
 
     def wait(self, switch: str, now: float, seconds: float | None = None) -> None:

@@ -1,0 +1,12 @@
+# OPS1: One archived event stops a webhook for every switch
+
+- **State:** fixed
+- **Kind:** late or missed
+- **Test:** `tests/api/notify/test_refused_switch.py::test_nor_does_one_that_has_moved_to_an_archive_that_cannot_give_it`
+- **Found by:** an independent test of the archive
+
+**How it showed.** An event that the receiver had crashed on moved to the archive. With the archive away, or that file lost, no new page was sent.
+
+**Cause.** It was read before each new event of its switch, and the error ended the whole step.
+
+**Fix.** An event that cannot be read loses only its own turn. One whose file is lost is dropped, and the receiver is told.
