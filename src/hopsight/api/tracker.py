@@ -60,6 +60,7 @@ class Tracker:
         self._has_quorum, self._generation = True, 0
         self._restricted: Restricted | None = None
         self._changes_seen = 0  # of the controls
+        self._loss_seen: tuple[LostWrites | None, float] = None, -math.inf  # and when, if not at the first reading
         self._lost: dict[str, LostAlert] = {}
         self._advice: str | None = None  # what a person should do about the stores
         self._reading, self._pictures, self._confirmed_pictures = Reading(), Pictures(), Pictures()
@@ -125,9 +126,9 @@ class Tracker:
 
     @property
     def loss(self) -> LostWrites | None:
-        """If the ledger has lately gone on without some of its writes."""
-        loss = self._ledger.rollbacks.loss
-        return loss if loss and time.time() < loss.at + LOSS_TOLD_S else None
+        """If the ledger has lately gone on without some of its writes. A node that saw that happen needs no date."""
+        loss, is_news = self._ledger.rollbacks.loss, time.monotonic() < self._loss_seen[1] + LOSS_TOLD_S
+        return loss if loss and (is_news or time.time() < loss.at + LOSS_TOLD_S) else None
 
     def confirmed_alerts(self) -> AlertState:
         """Has every event confirmed before the call. Raises LedgerUnavailable."""
@@ -223,6 +224,8 @@ class Tracker:
             self._catch_up()
         if (now := time.monotonic()) >= due_at:
             lineage = self._ledger.rollbacks.check()
+            if (loss := self._ledger.rollbacks.loss) != self._loss_seen[0]:
+                self._loss_seen = loss, now if self._read_at > -math.inf else -math.inf
             found, last_alert = self._ledger.read_coverage()
             controls = self._ledger.read_controls()
             if not self._has_quorum or UNREAD_S < now - self._read_at < math.inf:

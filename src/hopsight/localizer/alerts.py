@@ -7,7 +7,7 @@ whenever the two differ: see journal/alert-writer.md.
 
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from functools import partial
 
@@ -20,6 +20,7 @@ REFRESH_S = 1.0
 RETRY_S = 0.1  # after a reading that failed
 FRESH_S = 3.0  # a refresh, and the time for which the ledger's client may wait out an election
 SEND_WITHIN_S = 1.0  # a decision that other calls, or a pause, have held up for longer is not sent
+EVENTS_KEPT = 32  # chosen: of each switch, which is several alerts
 RESOLVED_BEFORE = "it had been resolved, and the ledger lost that"
 
 log = structlog.get_logger()
@@ -43,6 +44,7 @@ class AlertWriter:
         self._reopened: dict[str, AlertEvent] = {}  # the event that the ledger went back to, from a resolution
         self._lost_open: dict[str, bool] = {}
         self._resolutions: dict[str, AlertEvent] = {}  # each switch's last, though it may have fired again since
+        self._learnt = defaultdict[str, deque[tuple[int, float]]](lambda: deque(maxlen=EVENTS_KEPT))  # `seq` and `at`
         self._writing: set[str] = set()
         self._in_doubt: set[str] = set()  # their last write failed, and the ledger has not been read since
         self._now = self._read_at = self._refresh_at = -math.inf
@@ -148,7 +150,8 @@ class AlertWriter:
         for known in [known for known in differing if not _leads_to(known, latest.get(known.switch))]:
             self._forget(known)
             kept, end = latest.get(known.switch), self._resolutions.pop(known.switch, None)
-            if kept and end and kept.state != "resolved" and kept.seq < end.seq and kept.at < end.at:
+            learnt = self._learnt.pop(known.switch, ())
+            if kept and end and kept.state != "resolved" and _came_before(kept, end, dict(learnt)):
                 self._reopened[kept.switch], self._lost_open[kept.switch] = kept, known.state != "resolved"
         for event in news:
             self._learn(event)
@@ -167,6 +170,7 @@ class AlertWriter:
         if last and event.seq <= last.seq:
             return
         self.latest[event.switch] = event
+        self._learnt[event.switch].append((event.seq, event.at))
         if event.state == "resolved":
             self._claims.pop(event.switch, None)
             self._own_open.discard(event.switch)
@@ -175,6 +179,12 @@ class AlertWriter:
             self._claims[event.switch] = event.as_claim()
             self._own_open.update(filter(self._owns, [event.switch]))
         self._changed(event)
+
+
+def _came_before(kept: AlertEvent, end: AlertEvent, learnt: dict[int, float]) -> bool:
+    """Or else another localizer has written it since the ledger went back. Their clocks are compared only if this one
+    never learnt of an event with that `seq`."""
+    return kept.seq < end.seq and (learnt[kept.seq] == kept.at if kept.seq in learnt else kept.at < end.at)
 
 
 def _leads_to(known: AlertEvent, last: AlertEvent | None) -> bool:
