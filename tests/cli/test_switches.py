@@ -241,11 +241,21 @@ def test_after_several_loads_any_one_undo_leaves_sonic_as_it_was(site: Site, bef
 
 def test_a_table_that_the_last_release_widened_is_narrowed_by_the_undo_before_anything_else(site: Site) -> None:
     before = loaded(CONFIG_DB, {"ACL_TABLE": {"EVERFLOW": {"ports": ["Ethernet16"]}}})
-    widened = loaded(before, site.sonic(*site.running(ON_EVERY_PORT)))
+    widened = loaded(
+        before, json.loads(site.run("spine", *site.running(ON_EVERY_PORT)).stdout.replace("_AS_BOUND", ""))
+    )
     widened["ACL_TABLE"]["EVERFLOW"]["ports"] += ["Ethernet0", "PortChannel1"]
     with pytest.raises(BadInput, match=r"EVERFLOW .* --undo"):
         site.sonic(*site.running(widened))
     assert undone(widened, site.run("spine", *site.running(widened), "--undo").stdout) == before
+
+
+def test_one_that_only_looks_so_keeps_its_ports(site: Site) -> None:
+    reordered = {"ACL_TABLE": {"EVERFLOW": {"ports": ["Ethernet16", "Ethernet0", "PortChannel1"]}}}
+    changed = loaded(loaded(ON_EVERY_PORT, site.sonic(*site.running(ON_EVERY_PORT))), reordered)
+    assert undone(changed, site.run("spine", *site.running(changed), "--undo").stdout) == loaded(
+        ON_EVERY_PORT, reordered
+    )
 
 
 def test_no_rule_stays_for_an_address_that_is_no_longer_a_probers(site: Site) -> None:
@@ -253,6 +263,7 @@ def test_no_rule_stays_for_an_address_that_is_no_longer_a_probers(site: Site) ->
     site.probers["station"] = "10.0.0.9"
     with pytest.raises(BadInput, match="10_0_0_1 is for no present prober"):
         site.sonic(*site.running(database))
+    assert "TUNNEL_DECAP_TABLE:HOPSIGHT_10_0_0_1" in site.run("spine", *site.running(database), "--undo").stdout
     earlier = "ip access-list hopsight\n   30 permit ip host 10.0.0.2 any dscp 1\n!\n"
     lines = site.eos(*site.running(earlier + RUNNING_CONFIG))
     assert "no 30" in lines[: lines.index("ip access-list hopsight-decap")]

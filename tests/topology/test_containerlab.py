@@ -103,14 +103,15 @@ def test_an_unknown_kind_is_judged_by_its_links_and_told(tmp_path: Path) -> None
     assert {"guessed: mail is a host", "guessed: spine-a is a switch"} < {note.partition(".")[0] for note in notes}
 
 
-def test_a_hosts_address_on_its_link_is_kept(tmp_path: Path) -> None:
+@pytest.mark.parametrize("own", ["10.2.0.1", "10.1.0.1", "10.0.0.1"])
+def test_a_hosts_address_on_its_link_is_kept(tmp_path: Path, own: str) -> None:
     lab = yaml.safe_load((file := changed(tmp_path, {"mail": {"kind": "linux"}})).read_text())
-    ends = [{"node": "rack-a", "interface": "eth5"}, {"node": "mail", "interface": "eth2", "ipv4": "10.2.0.1/24"}]
+    ends = [{"node": "rack-a", "interface": "eth5"}, {"node": "mail", "interface": "eth2", "ipv4": f"{own}/24"}]
     brief = {"endpoints": ["rack-a:eth4", "mail:eth1"], "ipv4": ["172.16.2.1/24", "172.16.2.30/24"]}
     lab["topology"]["links"] += [brief, {"endpoints": ends}]
     file.write_text(yaml.safe_dump(lab))
     described, notes = import_containerlab(file, [])
-    assert described.hosts["mail"] == ["172.16.2.30", "10.2.0.1"]
+    assert described.hosts["mail"] == ["172.16.2.30", own]
     assert any(note.startswith("left out: 172.16.2.1") for note in notes)
 
 

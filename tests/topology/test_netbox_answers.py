@@ -56,6 +56,8 @@ class NetBox(HTTPServer):
     def passes(self, row: dict, filters: dict[str, list[str]]) -> bool:
         if "mgmt_only" in filters and row.get("mgmt_only", False) != (filters["mgmt_only"] == ["True"]):
             return False
+        if "enabled" in filters and row.get("enabled", True) != (filters["enabled"] == ["True"]):
+            return False
         if "cabled" in filters and not row["connected_endpoints"]:
             return False
         return "role" not in filters or not self._with_parents(row["role"]["slug"]).isdisjoint(filters["role"])
@@ -233,6 +235,20 @@ def test_an_uplink_that_is_left_out_is_told_of(netbox: NetBox, why: str) -> None
     near["connected_endpoints_reachable"] = why == "disabled"
     near["connected_endpoints_type"] = None if why == "no interface" else "dcim.interface"
     assert any(near["name"] in note and why in note for note in import_netbox(netbox.url, "", SELECTION)[1])
+
+
+def test_so_is_one_that_is_disabled_at_both_ends(netbox: NetBox) -> None:
+    for end in (ends := ends_of_an_uplink(netbox)):
+        end["enabled"] = False
+    assert any(ends[0]["name"] in note and "disabled" in note for note in import_netbox(netbox.url, "", SELECTION)[1])
+
+
+def test_a_prober_never_gets_a_vip(netbox: NetBox) -> None:
+    [prober] = (row for row in netbox.tables["devices"] if row["name"] == min(TOPOLOGY.probers))
+    prober["primary_ip4"] = vip = {"id": 9000, "address": "10.99.0.1/32", "role": {"value": "vip"}}
+    netbox.tables["ip-addresses"].append(vip | {"assigned_object": {"id": 9000, "name": "dummy0"}})
+    with pytest.raises(BadInput, match="it has no IPv4 address"):
+        import_netbox(netbox.url, "", SELECTION)
 
 
 def test_a_cable_with_two_ends_on_each_side_is_two_links(netbox: NetBox) -> None:

@@ -3,7 +3,7 @@
 import os
 import re
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from ipaddress import IPv4Address, IPv4Interface
 from itertools import count
 from pathlib import Path
@@ -138,26 +138,30 @@ def import_containerlab(
     notes += [f"left out: {host}: it links to no switch" for host in servers if not cabled[host]]
     given = {end: address for link in wiring.links for end, address in link.addresses.items()}
     taken = {*given.values()}
-    nics = (address for number in count() if (address := str(FIRST_NIC + number)) not in taken)
+    for_probers, for_switches, nics = (_free_from(first, taken) for first in (FIRST_PROBER, FIRST_SWITCH, FIRST_NIC))
     notes += [
         f"left out: {given[end]}, at {':'.join(end)}: only hosts' are read" for end in given if end[0] not in servers
     ]
     if dells := [name for name in names if wiring.kind_of(name) == "dell_sonic"]:
         notes.append(f"guessed: eth2 is Ethernet1 at {', '.join(dells)}, as with Dell's default HwSKU")
     described = TopologyFile.model_construct(
-        switches=[_switch(name, wiring.kind_of(name), FIRST_SWITCH + n, ports[name]) for n, name in enumerate(names)],
+        switches=[_switch(name, wiring.kind_of(name), next(for_switches), ports[name]) for name in names],
         hosts={
-            host: [given.get((host, port)) or next(nics) for port in cables]
+            host: [given.get((host, port)) or str(next(nics)) for port in cables]
             for host, cables in cabled.items()
             if cables
         },
-        probers={name: str(FIRST_PROBER + number) for number, name in enumerate(probers or [ADDED_PROBER])},
+        probers={name: str(next(for_probers)) for name in probers or [ADDED_PROBER]},
     )
     try:
         fabric = build_fabric(described)
     except ValueError as error:
         raise BadInput("\n".join([*notes, f"{path}: is not a Clos: {error}"])) from error
     return described, notes + [f"not tested: {sentence}" for sentence in fabric.untested]
+
+
+def _free_from(first: IPv4Address, taken: set[str]) -> Iterator[IPv4Address]:
+    return (first + number for number in count() if str(first + number) not in taken)
 
 
 def _switch(name: str, kind: str, address: IPv4Address, ports: list[tuple[str, str]]) -> Switch:

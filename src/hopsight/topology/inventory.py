@@ -52,7 +52,8 @@ class Inventory:
         self._loopbacks: dict[int, str] = {}  # by device
         self._interface_of = {row["id"]: row["assigned_object"] for row in addresses}  # by address
         primary = {(device["primary_ip4"] or {}).get("id") for device in devices}
-        own = (row for row in addresses if (row.get("role") or {}).get("value") not in FLOATING_ROLES)
+        self._floating = {row["id"] for row in addresses if (row.get("role") or {}).get("value") in FLOATING_ROLES}
+        own = (row for row in addresses if row["id"] not in self._floating)
         for row in sorted(own, key=lambda row: (row["id"] in primary, -row["id"])):
             interface, address = row["assigned_object"], row["address"].partition("/")[0]
             self._addresses[interface["id"]] = address
@@ -86,6 +87,11 @@ class Inventory:
             return []
         self.notes.append(f"guessed: {self._name(near)} {near['name']}: its cable's ends pair off in order of ID")
         return [sorted(ends, key=lambda end: end["id"])[alike.index(near["id"])]]
+
+    def tell_of_disabled(self, cabled: list[Row]) -> None:
+        for interface in cabled:
+            if interface["device"]["id"] in self._devices and interface["id"] not in self._management:
+                self._tell_of_port(interface, "it has a cable, but is disabled")
 
     def _tell_of_port(self, near: Row, why: str) -> None:
         if near["device"]["id"] in self._switch_ids:
@@ -231,6 +237,7 @@ class Inventory:
             return address
         lack = f"{device['name']}: it has no IPv4 address on {self._selection.loopback or 'Loopback0, lo0 or the like'}"
         primary = device["primary_ip4"] or {}
+        primary = {} if primary.get("id") in self._floating else primary
         interface = self._interface_of.get(primary.get("id"), {})
         if primary.get("address") and interface.get("id") not in self._management:
             address = primary["address"].partition("/")[0]

@@ -90,6 +90,9 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
         management = _rows(api.dcim.interfaces, "id", site=selection.sites, mgmt_only=True)
         virtual = _rows(api.dcim.interfaces, "id,parent,bridge", site=selection.sites, kind="virtual", enabled=True)
         inventory = Inventory(selection, devices, interfaces, addresses, ids_of(switches), ids_of(management), virtual)
+        inventory.tell_of_disabled(
+            _rows(api.dcim.interfaces, "id,name,device", site=selection.sites, cabled=True, enabled=False)
+        )
         described = inventory.topology()
     if problems := inventory.problems + _mistakes(described):
         raise BadInput("\n".join(f"{url}: {problem}" for problem in problems))

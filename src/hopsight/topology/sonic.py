@@ -16,6 +16,7 @@ from hopsight.wire.erspan import ERSPAN_1_OR_2, ERSPAN_3, SPECTRUM
 PREFIX = NAME.upper()
 LEAST_PRIORITY = 9999  # that of the first rule that `acl-loader` writes
 MOST_PRIORITY = 999_999  # by SONiC's YANG model
+AS_BOUND = "_AS_BOUND"  # in the name of a rule in the operator's table, whose ports were left as they were
 DIALECT = Dialect(
     "SONiC", re.compile(r"Ethernet\d+(/\d+)*|PortChannel\d{1,4}"), "Ethernet0 or PortChannel1", sonic_name
 )
@@ -62,7 +63,7 @@ class Sonic:
             return f"its table {table} seems to have been given our ports, where its own rules then copy too"
         wanted = {_rule_name(*match) for match in self.setup.matches}
         for key in self.present.our_rules if self.present else ():
-            if key.partition("|")[2].partition("_WAS_")[0] not in wanted:
+            if key.partition("|")[2].partition("_WAS_")[0].removesuffix(AS_BOUND) not in wanted:
                 return f"its rule {key} is for no present prober and mark"
             if not any(rule.startswith(f"{key.partition('|')[0]}|") for rule in self._config_db["ACL_RULE"]):
                 return f"its rule {key} is in a table that is no longer used"
@@ -71,7 +72,9 @@ class Sonic:
     @cached_property
     def _widened(self) -> dict[str, list[str]]:
         """The operator's tables to which release 0.2.0 added all our ports, each with the ports that it had."""
-        shared = {key.partition("|")[0] for key in self.present.our_rules} if self.present else set()
+        shared = (
+            {key.partition("|")[0] for key in self.present.our_rules if AS_BOUND not in key} if self.present else set()
+        )
         return {table: own for table in sorted(shared) if (own := self._ports_before_ours(table))}
 
     def _ports_before_ours(self, name: str) -> list[str]:
@@ -89,7 +92,7 @@ class Sonic:
             return None
         has_ports = {*self._stages[stage]} <= {*self.present.ACL_TABLE[table].ports}
         has_own = f"{PREFIX}_{stage.upper()}" in self.present.ACL_TABLE
-        fits = has_ports and self._priority(table) <= MOST_PRIORITY and not self._ports_before_ours(table)
+        fits = has_ports and self._priority(table) <= MOST_PRIORITY
         return table if fits and not has_own else None
 
     @cached_property
@@ -159,10 +162,10 @@ class Sonic:
         return max([LEAST_PRIORITY, *(number + 1 for number in taken)])
 
     def _rules(self, table: str, action: str) -> Entries:
-        former = self._former_classes.items()
+        former, shared = self._former_classes.items(), "" if table.startswith(PREFIX) else AS_BOUND
         notes = {mark: f"_WAS_{before}_IN_{qos_map}" for (qos_map, mark), before in former if qos_map == self.qos_map}
         return {
-            f"{table}|{_rule_name(mark, end, prober)}{notes.get(mark, '')}": {
+            f"{table}|{_rule_name(mark, end, prober)}{shared}{notes.get(mark, '')}": {
                 "PRIORITY": str(self._priority(table)),
                 "DSCP": str(mark),
                 f"{end.upper()}_IP": f"{prober}/32",
@@ -171,10 +174,9 @@ class Sonic:
             for mark, end, prober in self.setup.matches
         }
 
-    @cached_property
-    def _tunnels(self) -> tuple[Entries, Entries]:
+    def _tunnels(self, probers: list[str]) -> tuple[Entries, Entries]:
         """The tunnels and their ends. A tunnel takes one source for each destination, so each prober has its own."""
-        names = {f"{PREFIX}_{prober.replace('.', '_')}": prober for prober in self.setup.probers}
+        names = {f"{PREFIX}_{prober.replace('.', '_')}": prober for prober in probers}
         ends = {
             f"TUNNEL_DECAP_TERM_TABLE:{name}:{self.setup.address}": {"term_type": "P2P", "src_ip": prober}
             for name, prober in names.items()
@@ -183,7 +185,7 @@ class Sonic:
 
     def _decapsulation(self) -> list[dict[str, Any]]:
         """For `swssconfig`, since config_db has no place for it."""
-        tunnels, ends = self._tunnels
+        tunnels, ends = self._tunnels(self.setup.probers)
         return [{key: fields, "OP": "SET"} for key, fields in (tunnels | ends).items()]
 
     def _undo(self) -> list[str]:
@@ -207,7 +209,8 @@ class Sonic:
         for (qos_map, mark), before in self._former_classes.items():
             place = f"DSCP_TO_TC_MAP|{qos_map}", str(mark)
             lines.append(_in_database("hdel", *place) if before == "NONE" else _in_database("hset", *place, before))
-        tunnels, ends = self._tunnels
+        earlier = re.findall(rf"\|{PREFIX}_\d+_SRC_(\d+_\d+_\d+_\d+)", " ".join(rules))
+        tunnels, ends = self._tunnels([*self.setup.probers, *(prober.replace("_", ".") for prober in earlier)])
         removals = json.dumps([{key: {}, "OP": "DEL"} for key in (*ends, *tunnels)])
         return [*lines, f"echo {shlex.quote(removals)} | docker exec -i swss swssconfig /dev/stdin"]
 
