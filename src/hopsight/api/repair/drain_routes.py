@@ -14,7 +14,7 @@ from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import CLIENT_GONE, LISTS, QUESTIONS
 from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
-from hopsight.api.repair.drains import check_drain, settled
+from hopsight.api.repair.drains import at_last, check_drain, settled
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.wiring import NotFound, Place
@@ -108,8 +108,7 @@ def _start_works(node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int,
     while time.monotonic() < give_up_at:
         read = read_works(etcd, now := time.time(), since)
         wanted = [read.begun(Work(switch=place.switch, peer=place.peer, at=now, **signed)) for place in places]
-        if (report := _check(node, places, read.in_force.values())).verdict == "safe" and not asked.force:
-            report = _check(node, places, read.in_force.values(), asked_at)
+        report = at_last(partial(_check, node, places, read.in_force.values()), asked_at)
         if read.changed.intersection(places):
             standing = [read.in_force[place] for place in places if place in read.in_force and place in read.changed]
             if [work.model_copy(update={"at": now}) for work in standing] != wanted:

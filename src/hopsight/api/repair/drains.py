@@ -21,6 +21,7 @@ from hopsight.base.records import Reason, Wait
 MOST_RACKS, MOST_NAMES = 20, 200
 VERDICTS = "unsafe", "unknown", "safe"  # the worst first
 HELD_BACK = Wait.maintenance.name, Wait.mirror.name, Wait.severity.name  # what a proved loss may still wait for
+MAY_BE_BACK = "hopsight cannot say that it is safe: a part that was out of service may be back. Ask again."
 NOT_IN_USE = "it is on no path that is in use"
 BUNDLES = " A bundle counts with all of its cables, though it is only known that one is up."
 
@@ -40,10 +41,21 @@ def check_drain(
 
 def settled(check: Callable[[float], DrainReport], asked_at: float, now: float) -> DrainReport | None:
     """The answer; or None, to wait, while only probes from before the question say `safe`. `check` takes `since`."""
-    if (lately := check(-np.inf)).verdict != "safe":
-        return lately
-    report = check(asked_at)
-    return report if report.verdict == "safe" or now > asked_at + EVIDENCE_S else None
+    report, is_final = _so_far(check, asked_at)
+    return report if is_final or now > asked_at + EVIDENCE_S else None
+
+
+def at_last(check: Callable[[float], DrainReport], asked_at: float) -> DrainReport:
+    """As `settled`, with no more time to wait."""
+    return _so_far(check, asked_at)[0]
+
+
+def _so_far(check: Callable[[float], DrainReport], asked_at: float) -> tuple[DrainReport, bool]:
+    if (lately := check(-np.inf)).verdict != "safe" or asked_at == -np.inf:
+        return lately, True
+    if (report := check(asked_at)).verdict == "unsafe":
+        report = lately.model_copy(update={"verdict": "unknown", "answer": MAY_BE_BACK})
+    return report, report.verdict == "safe"
 
 
 class _Drain:
@@ -63,14 +75,14 @@ class _Drain:
         self._absent = {place: why for place, why in absent.items() if place not in asked}
         # Each of these lacks more than the one before. A part in maintenance may still be in use, as may a silent
         # server, so neither hides whom this drain touches.
-        after = self._without(~parts.is_out, asked)
-        left = self._without(after, (place for place, why in self._absent.items() if why != "faulty"))
+        after = self._without(before := ~parts.still_out(since), asked)
+        left = self._without(after & ~parts.is_out, (place for place, why in self._absent.items() if why != "faulty"))
         sound = self._without(left, self._absent)
         seen = sound & self._may_be_relied_on()
         self._is_unseen = sound & ~seen
         self._whole, self._before, self._after, self._left, self._sound, self._seen = (
             Remains(wiring, tiers, is_there)
-            for is_there in (np.ones_like(seen), ~parts.is_out, after, left, sound, seen)
+            for is_there in (np.ones_like(seen), before, after, left, sound, seen)
         )
         self._is_rack = (wiring.has_hosts | fabric.is_empty_rack) & after[: len(fabric)]
         is_touched = self._is_rack & (self._after.paths < self._before.paths)

@@ -18,6 +18,7 @@ from hopsight.topology.fabric import addresses_of
 SHUT = "link_shut", "out_of_service"  # kinds of notice
 LATELY_S = 12.0  # derived: the census crosses a link of a large fleet twice a second, and under a budget a port in 4 s
 QUIET_S = 2.0  # derived: under the 3 s of silence before any notice of an absence. Traffic since then refutes it
+RETURN_S = 4.0  # measured: a switch that is back with no mirror may read as off for so long
 
 
 class Parts:
@@ -33,6 +34,10 @@ class Parts:
         is_so = self.carried_at > max(since, self.picture.made_after - LATELY_S)
         is_so[self.links] &= self.passes_both_ways & self.is_in_sight[self.wiring.lower]
         return np.asarray(is_so & ~self.is_out)
+
+    def still_out(self, since: float) -> np.ndarray:
+        """Whether it is out, by a view that would show if it had been back by then."""
+        return self.is_out & (self.picture.made_after > since + RETURN_S)
 
     @cached_property
     def carried_at(self) -> np.ndarray:
