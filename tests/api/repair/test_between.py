@@ -10,7 +10,7 @@ from hopsight.api.repair import between, happenings, timeline
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.schema import BetweenReport
-from hopsight.base.records import Reason
+from hopsight.base.records import Loss, Reason
 from hopsight.cli.between import hosts_given
 from hopsight.ledger.repairs.stretch import SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import WIDTHS, _tiles
@@ -201,3 +201,22 @@ def test_a_hostfile_from_windows_or_for_mpich_reads_as_a_clean_one_from_a_pipe_t
     saved = b"\xef\xbb\xbfgpu1:8\r\ngpu2 slots=8 # spare\r\n"
     monkeypatch.setattr("sys.stdin", io.TextIOWrapper(io.BytesIO(saved), "utf-8"))
     assert hosts_given(None, Path("-")) == ["gpu1", "gpu2"]
+
+
+def test_each_port_that_an_alert_named_keeps_its_own_time_in_the_past(scene):
+    recorder = Recorder(store := Store())
+    for number, state in enumerate(("firing", "updated", "updated")):
+        loss = Loss.measured(100 * (number + 1), 10_000)
+        scene.alert("tor-0-0", state, at=ZERO + 18 * number, peer=f"host-0-0-{number}", loss=loss)
+        watch(recorder, scene, 18 * number, 18 * number + 17)
+    asked = [(0, 1, 10), (2, 1, 10), (2, 40, 50)]
+    said = [past(store, scene, f"host-0-0-{number}", *span).verdict for number, *span in asked]
+    assert said == ["network", "unknown", "network"]
+
+
+@pytest.mark.parametrize("part", ["leaf-0-0:tor-0-1", "tor-0-1:host-0-1-0"])
+def test_the_past_is_not_clear_over_a_part_on_which_no_traffic_was_seen(scene, part):
+    watch(recorder := Recorder(store := Store()), scene, 0, 20)
+    scene.ages_s[part] = 14
+    watch(recorder, scene, 21, 40)
+    assert [past(store, scene, ONE_POD, 1, end).verdict for end in (15, 35)] == ["clear", "unknown"]

@@ -110,3 +110,9 @@ def test_a_pause_that_has_just_ended_outlasts_a_change_of_topology(scene, scene_
         restricted = Restricted.following(restricted, fabric, controls, at)
     assert restricted.is_unprobed.all()
     assert Restricted.following(restricted, grown, Controls(), 12) is None
+
+
+def test_it_also_waits_until_a_part_that_was_out_would_be_seen_to_be_back(scene):
+    scene.alert("tor-1-2", kind="down")
+    early, late = (settled(lambda since: check(scene, "tor-1-2", since=since), -age_s, 0) for age_s in (2, 5))
+    assert early is None and late.verdict == "safe"

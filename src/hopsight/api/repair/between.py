@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight.api.repair.happenings import is_in_service
+from hopsight.api.repair.happenings import is_in_service, within
 from hopsight.api.repair.labels import Labels, Selection
 from hopsight.api.repair.parts import SHUT
 from hopsight.api.repair.paths import Paths
@@ -12,7 +12,7 @@ from hopsight.api.web import host as host_page
 from hopsight.api.wording import counted, duration, listed, percent
 from hopsight.base.records import PORT_MEMORY_S, Reason
 from hopsight.ledger.repairs.happening import Happening, seconds_within
-from hopsight.ledger.repairs.stretch import REWIRED
+from hopsight.ledger.repairs.stretch import LINK_UNSEEN, REWIRED
 from hopsight.topology.names import dotted, interface_of_nic
 
 MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
@@ -33,6 +33,7 @@ UNTESTED = [
     *host_page.UNTESTED[1:],
 ]
 _WHY = {1 << reason: (reason.name, reason.sentence) for reason in Reason if reason != Reason.watched}
+_WHY[int(LINK_UNSEEN)] = "link_unseen", "no traffic was seen on one of its uplinks, which may have been shut or dead"
 _WHY[int(REWIRED)] = "rewired", "the topology then lacked it, or gave it other uplinks or hosts"
 
 
@@ -41,6 +42,7 @@ def answer(
 ) -> BetweenReport:
     """Without a `span`, `seen` is of the present."""
     fabric, found = paths.wiring.fabric, sorted(seen.happenings.values(), key=_urgency)
+    found = [*filter(paths.meets, (within(each, *span) for each in found))] if span else found
     crossed, (nics, port_floor) = seen.switches[paths.is_crossed], _nics(paths, seen, found)
     unrecorded_s = max(0.0, span[1] - span[0] - seconds_within(seen.recorded, *span)) if span else 0.0
     unrecorded_s *= unrecorded_s > UNRECORDED_S or not seen.recorded

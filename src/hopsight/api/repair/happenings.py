@@ -1,5 +1,6 @@
 """Alerts, notices, maintenance and rules in one form, so that the present and the past are asked alike. No I/O."""
 
+import math
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
@@ -11,7 +12,7 @@ from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.wording import describe_harm, describe_rule
 from hopsight.base.records import AlertEvent, Notice, Reason
 from hopsight.base.repairs import Work
-from hopsight.ledger.alerts.state import Alert
+from hopsight.ledger.alerts.state import CLAIMS, Alert
 from hopsight.ledger.codec import NOTICES_CACHED
 from hopsight.ledger.repairs.happening import Happening
 from hopsight.ledger.repairs.stretch import SWITCH
@@ -19,6 +20,7 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.names import dotted, interface_of_nic
 
 MITIGATED = "mitigated"
+UNNOTICED_S = 10.0  # the promise: a part may have been at fault for so long before an alert names it
 HEALTHY_ON_LINKS = Reason.watched, Reason.hosts_not_probed
 OUT_OF_SIGHT = [reason for reason in Reason if reason.coverage == "unobserved" and reason != Reason.maintenance]
 
@@ -63,7 +65,7 @@ def scope_of(claim: AlertEvent, fabric: Fabric) -> str:
 def of_alert(alert: Alert, wiring: Wiring, now: float, with_past: bool = False) -> Happening:
     """`with_past` is for the history, in which an alert that has eased must still show its worst."""
     claims = [alert.worst, alert.claim] if with_past else [alert.claim]
-    places = [place for claim in claims for place in _places_of(claim, wiring)]
+    places = _past_places(alert, wiring) if with_past else _places_of(alert.claim, wiring)
     end = alert.last.at if alert.state == "resolved" else now
     span, text = [alert.fired.at, max(end, alert.fired.at)], describe_harm(claims[0])
     if claims[0] is not alert.claim:
@@ -83,15 +85,31 @@ def is_in_service(happening: Happening) -> bool:
     return happening.source == "alert" and happening.kind != MITIGATED
 
 
+def _past_places(alert: Alert, wiring: Wiring) -> Iterable[tuple]:
+    """Each that it has ever named, with its worst loss, and from when until when it may have been at fault."""
+    claims, stood = [event for event in alert.events if event.state in CLAIMS], {claim.seq for claim in alert.stood}
+    found: dict[tuple, tuple[float | None, float, float]] = {}
+    for claim, until in zip(claims, [*(later.at for later in claims[1:]), math.inf], strict=False):
+        for *place, loss in _places_of(claim, wiring) if claim.seq in stood else ():
+            worst, since, _ = found.get(key := tuple(place), (None, claim.at - UNNOTICED_S, until))
+            found[key] = max(loss, worst, key=lambda share: share or 0), since, until
+    return [(*place, *said) for place, said in found.items()]
+
+
+def within(happening: Happening, since: float, until: float) -> Happening:
+    """Without the places that an alert named only at other times."""
+    places = [place for place in happening.places if not place[4:] or (place[4] <= until and since <= place[5])]
+    return happening._replace(places=places)
+
+
 def _places_of(claim: AlertEvent, wiring: Wiring) -> Iterator[tuple]:
     if claim.is_of_group:
         yield from ((switch, None, None, None) for switch in claim.suspects)
         return
     fabric = wiring.fabric
     for part in claim.all_parts:
-        nics = [
-            n for n in wiring.nics_at(Place(claim.switch, part.peer)) if interface_of_nic(fabric, n) == part.interface
-        ]
+        nics = wiring.nics_at(Place(claim.switch, part.peer)) if part.peer and part.peer not in fabric.number else []
+        nics = [nic for nic in nics if interface_of_nic(fabric, nic) == part.interface]
         address = dotted(fabric.nic_address[nics[0]]) if nics else None
         yield claim.switch, part.peer, address, part.share_lost if part.claims_loss else None
 

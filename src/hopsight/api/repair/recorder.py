@@ -14,8 +14,9 @@ from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, Spans, add_happenings, joined
-from hopsight.ledger.repairs.stretch import FLOORS, SWITCH, Stretch
+from hopsight.ledger.repairs.stretch import FLOORS, LINK_UNSEEN, SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import WIDTHS, TimelineStore
+from hopsight.topology.fabric import addresses_of
 
 MINUTE = WIDTHS[-1]
 MOST_UNSAVED = 30  # chosen: minutes. Without the ledger a node soon sees nothing anyway
@@ -53,9 +54,10 @@ class Recorder:
                 *self._ended(alerts, wiring, now),
                 *_open_alerts(picture, wiring, alerts, since, now),
             ]
+            parts = Parts(picture, wiring, alerts)
             for start in range(int(since // MINUTE) * MINUTE, int(now) + 1, MINUTE):
                 seen = Stretch(start, MINUTE, picture.fabric.fingerprint, np.zeros(0), untested=picture.untested)
-                seen.switches = happenings.coverage_of(picture, seen.slots_of(since, now))
+                seen.switches = _coverage_by_switch(parts, seen.slots_of(since, now))
                 seen.seen = [[max(since, start), min(now, start + MINUTE)]]
                 seen.happenings = {happening.key: happening for happening in found}
                 if start in self._unsaved:
@@ -103,6 +105,20 @@ class Recorder:
                         identities[stretch.topology] = self._store.identities(stretch.topology)
                     stretch.renumber(identities[stretch.topology], wiring.identities)
                 yield stretch
+
+
+def _coverage_by_switch(parts: Parts, slots: np.uint64) -> np.ndarray:
+    """The timeline has no row for a link or a port. So one that is unknown is a gap at its switch, unless it is kept
+    in another way: as the gap of the link's other end, or as the port's notice or rule."""
+    picture, wiring, fabric = parts.picture, parts.wiring, parts.wiring.fabric
+    switches, is_unknown = happenings.coverage_of(picture, slots), ~(parts.carrying() | parts.is_out)
+    is_whole = switches["gaps"] == 0
+    lowers = wiring.lower[is_unknown[parts.links] & is_whole[wiring.upper] & is_whole[wiring.lower]]
+    switches["gaps"][lowers], switches["reasons"][lowers] = slots, LINK_UNSEEN
+    is_named = np.isin(fabric.nic_address, addresses_of(port for notice in picture.notices for port in notice.ports))
+    is_named |= picture.restricted.restriction.is_apart if picture.restricted else False
+    switches["port_gaps"][fabric.nic_switch[is_unknown[parts.ports] & ~is_named]] = slots
+    return switches
 
 
 def _open_alerts(picture: Picture, wiring: Wiring, alerts: AlertState, since: float, now: float) -> Iterator[Happening]:

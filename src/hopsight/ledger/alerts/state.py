@@ -57,7 +57,12 @@ class Alert:
 
     @property
     def worst(self) -> AlertEvent:
-        """Its gravest claim, but for one that was only vague: the next put as much loss on a part not named before."""
+        """The gravest of the claims that stood."""
+        return max(self.stood, key=_gravity)
+
+    @property
+    def stood(self) -> list[AlertEvent]:
+        """Its claims, but for any that was only vague: the next put as much loss on a part not named before."""
         claims = [event for event in self.events if event.state in CLAIMS] or [self.fired]
         stood, named = claims[-1:], set[tuple]()
         for claim, after in pairwise(claims):
@@ -65,7 +70,7 @@ class Alert:
             is_narrowed = after.width < claim.width and after.place not in named and claim.kind != "down"
             if not (is_narrowed and after.share_lost >= claim.share_lost / 2):
                 stood.append(claim)
-        return max(stood, key=_gravity)
+        return stood
 
     @property
     def acknowledgement(self) -> AlertEvent | None:

@@ -28,7 +28,8 @@ class Happening(NamedTuple):
     kind: str  # an alert's severity, or a notice's kind
     text: str
     spans: Spans
-    places: Sequence[Sequence[Any]]  # each a switch; its peer or None; the NIC's address or None; the loss or None
+    # Each a switch; its peer or None; the NIC's address or None; the loss or None; and perhaps from when until when.
+    places: Sequence[Sequence[Any]]
 
     @property
     def key(self) -> tuple[str, str, str]:

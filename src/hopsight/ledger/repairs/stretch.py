@@ -18,6 +18,7 @@ STEPS_PER_DECADE = 10  # chosen: a stored bound is rounded up, by a quarter at m
 # ports had no bound. `reasons`: a bit for each Reason that it had. The floors are the highest outside those slots.
 BITS, FLOORS = ("gaps", "port_gaps", "reasons"), ("floor", "port_floor")
 SWITCH = np.dtype([*((name, "<u8") for name in BITS), *((name, "<f4") for name in FLOORS)])
+LINK_UNSEEN = np.uint64(1 << 62)  # among the `reasons`: an uplink was seen neither to carry traffic nor to be out
 REWIRED = np.uint64(1 << 63)  # among a switch's `reasons`: the topology then lacked it, or wired it otherwise
 
 
