@@ -16,7 +16,7 @@ def test_the_loss_is_news_though_whoever_noted_it_is_hours_behind(start_stores, 
     stores = start_stores(how_many=1)
     tracker = Tracker(stores.config, site.fabric, stores.ledger, stores.history())
     tracker._look()
-    monkeypatch.setattr(rollback, "time", SimpleNamespace(time=lambda: time.time() - 7200))
+    monkeypatch.setattr(rollback, "time", SimpleNamespace(time=lambda: time.time() - 7200, time_ns=time.time_ns))
     rollback.note_loss(stores.ledger.etcd, LostWrites(text="two disks were old"))
     time.sleep(0.5)  # until the next reading is due
     tracker._look()

@@ -4,7 +4,7 @@ import httpx
 import pytest
 from playwright.sync_api import expect
 
-from hopsight.api.notify.alertmanager import _annotations
+from hopsight.api.notify.pages import annotations_of
 from hopsight.base.records import Cause, Either
 from hopsight.cli.display import show_evidence
 from hopsight.ledger.alerts.state import Alert
@@ -25,7 +25,7 @@ def test_every_reader_gets_both_causes_and_no_loss_at_the_switch(page, desk, cap
     (listed,) = httpx.get(f"http://{desk.addresses[0]}/alerts").json()["events"]
     assert (listed["kind"], listed["either"]) == ("down", EITHER.model_dump())
 
-    told = _annotations(Alert((event,)))
+    told = annotations_of(Alert((event,)), None)
     assert (told["summary"], told["causes"], told["suspects"]) == (SENTENCE, "fault", "leaf-0-0 tor-0-0 tor-0-1")
 
     show_evidence(event)

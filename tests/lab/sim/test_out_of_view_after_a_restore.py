@@ -7,6 +7,8 @@ import pytest
 
 from hopsight.api.coverage import Picture
 from hopsight.api.notify import alertmanager
+from hopsight.api.notify.pages import Pages
+from hopsight.api.notify.posted import labels_for
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import AlertEvent, Loss, LostWrites, Publication
 from hopsight.ledger.alerts.state import AlertState
@@ -64,7 +66,7 @@ def test_a_lost_page_is_kept_while_its_fault_is_out_of_view(fault: dict, warned:
     alerts = AlertState(lineage=Lineage((Generation(), Generation(id=7, alerts=len(saved), lost=True))))
     held = [
         {
-            "labels": notifier._labels(alertmanager.FAULT, severity="critical", switch=switch),
+            "labels": labels_for(Notify(), alertmanager.FAULT, severity="critical", switch=switch),
             "annotations": {"seq": "2"},
         }
         for switch in (fault["switch"], "spine-0-0", "tor-1-0")
@@ -74,7 +76,7 @@ def test_a_lost_page_is_kept_while_its_fault_is_out_of_view(fault: dict, warned:
     def step(at: float, picture: Picture) -> None:
         monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: at))
         tracker.picture = lambda: picture
-        kept.append(notifier._kept(alerts.followed_by(saved), held))
+        kept.append(notifier._kept(Pages(Notify(), alerts.followed_by(saved), held)))
 
     restore(simulation, saved, step)
     assert (len(kept[0]), kept[-1]) == (len(held), {fault["switch"]})
