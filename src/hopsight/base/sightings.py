@@ -36,12 +36,13 @@ class Rows:
 
     def __init__(self, addresses: np.ndarray, starts: np.ndarray) -> None:
         self._spans, addresses = [*pairwise(starts.tolist())], addresses.astype("<u4")
+        self._slices = [slice(*span) for span in self._spans]
         self._keys = [zlib.crc32(addresses[start:stop].data).to_bytes(KEY_BYTES) for start, stop in self._spans]
 
     def packed(self, codes: np.ndarray) -> np.ndarray:
         """A row for each switch."""
         data = codes.astype(np.uint8).tobytes()
-        return np.array([key + data[a:b] for key, (a, b) in zip(self._keys, self._spans, strict=True)], object)
+        return np.fromiter(map(bytes.__add__, self._keys, map(data.__getitem__, self._slices)), object)
 
     def unpacked(self, rows: Sequence[bytes] | np.ndarray) -> np.ndarray:
         """The codes. A view of an older release has no rows."""

@@ -16,6 +16,7 @@ from hopsight.topology.schema import Switch, TopologyFile
 NAMES_SHOWN = 8
 OFF_LEVEL = "switches behind a rack or too deep, at another level than most racks', with those hosts"
 PAIRED = "switches that servers' bonds join otherwise than in pairs of ToRs, with their hosts"
+PEER_LINKS = "links between switches of one level"
 BONDED = "the ports of servers that are bonded otherwise than to a pair of ToRs, on"
 
 
@@ -49,7 +50,7 @@ class Watchable:
             PAIRED: self.paired,
             BONDED: self.with_unprobed_hosts,
             "single ports of hosts above the racks, which are tested only together, on": uppers,
-            "links between switches of one level": self.peer_links,
+            PEER_LINKS: self.peer_links,
         }
         return [f"{what}: {some(names)}" for what, names in gaps.items() if names]
 

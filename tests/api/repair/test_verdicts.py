@@ -15,10 +15,16 @@ LINK = "leaf-0-0:tor-0-1"
 
 
 def verify(
-    scene, lost: int = 0, sent: int = 64_000, by_control: int = 0, clean_s: float = 10, seen_s: float = 14
+    scene,
+    lost: int = 0,
+    sent: int = 64_000,
+    by_control: int = 0,
+    clean_s: float = 10,
+    seen_s: float = 14,
+    part: str = LINK,
 ) -> VerifyReport:
     asked, picture = (
-        plan(VerifyRequest(part=LINK, by="ada"), scene.wiring, scene.alerts, Promise(), Probing(), 0),
+        plan(VerifyRequest(part=part, by="ada"), scene.wiring, scene.alerts, Promise(), Probing(), 0),
         scene.picture,
     )
     seen = Seen.at_present(picture, scene.wiring, scene.alerts, happenings.of_picture(picture, [], 0, 14), matters, 14)
@@ -86,3 +92,10 @@ def test_it_does_not_pass_for_traffic_that_its_alert_is_about_and_that_it_did_no
 
     assert verdict("host-0-1-0", large_packets=True) == verdict(None, direction="across") == "unknown"
     assert verdict(None, large_packets=True) == "passed"
+
+
+def test_a_switch_whose_servers_get_no_probes_passes_only_while_it_is_healthy(scene_of):
+    scene = scene_of("probers-in-racks.yaml")
+    assert (found := verify(scene, part="tor2-1")).verdict == "passed" and "servers' ports on tor2-1" in found.answer
+    scene.reasons["tor2-1"] = Reason.last_hop_loss
+    assert verify(scene, part="tor2-1").verdict == "unknown"

@@ -83,7 +83,6 @@ class _Drain:
         self._whole, self._before, self._after, self._left, self._sound, self._seen = (
             Remains(wiring, tiers, is_there) for is_there in (np.ones_like(seen), before, after, left, sound, seen)
         )
-        self._may_be_back = (self._left.paths == 0) & (before & parts.is_out).any()  # for each switch
         self._is_rack = (wiring.has_hosts | fabric.is_empty_rack) & after[: len(fabric)]
         is_touched = self._is_rack & (self._after.paths < self._before.paths)
         racks = np.flatnonzero(is_touched)
@@ -204,8 +203,9 @@ class _Drain:
             return f"{self._fabric.names[switch]} has servers, and its other links are not known to work"
         if any(map(len, self._short_of(self._seen))):
             return f"it relies on parts that are not seen to be healthy and to carry traffic: {listed(unseen)}"
-        if pair := self._after.parted(self._before, self._racks, np.flatnonzero(self._is_rack & self._may_be_back)):
-            return f"{self._fabric.names[pair[1]]} may be back in service"
+        without_paths = np.flatnonzero(self._is_rack & (self._sound.paths == 0))
+        if pair := self._after.parted(self._before, self._racks, without_paths):
+            return "it may take the last way between {} and {}".format(*self._parts_at(np.array(pair)))
         # A rack with no seen path may be left with any one of its ways up, so each of them must do.
         is_end = (self._seen.paths > 0) | (self._sound.uplinks == 0)
         others = np.flatnonzero(self._sound.above(self._racks_with_paths(), is_end)[0] & is_end)

@@ -82,7 +82,12 @@ class Parts:
         """A server that does not answer may be at work. Its port is out only if its ToR is seen to send it nothing."""
         wiring, fabric, is_out = self.wiring, self.wiring.fabric, np.zeros(len(self.carried_at), bool)
         is_out[[at for place in self.shut | self.dead for at in wiring.positions(place)]] = True
-        is_out[self.links] |= is_out[wiring.lower]
+        # Of a switch that is off, it is only seen that its links from live switches on the probers' side are shut.
+        is_off = np.isin(np.arange(len(fabric)), [fabric.number[place.switch] for place in self.shut if not place.peer])
+        is_out[self.links] |= is_out[wiring.lower] & ~(is_off[wiring.lower] & is_off[wiring.upper])
+        may_be_up = ~is_out[self.links]
+        ends = np.append(wiring.lower[may_be_up], wiring.upper[may_be_up])
+        is_out[ends[is_off[ends]]] = False
         is_watched = self.is_in_sight[fabric.nic_switch] & ~self._is_port_excluded
         is_out[self.ports] = self._said_to_be_off() & is_watched & self._is_quiet[self.ports]
         return is_out
@@ -91,7 +96,8 @@ class Parts:
         """How many of its links to the switches below it may be up."""
         links = np.flatnonzero(self.wiring.upper == switch)
         is_stopped = (age_in(self._link_codes[links]) == STOPPED) & self.is_in_sight[self.wiring.lower[links]]
-        return int(np.count_nonzero(~self.is_out[self.links][links] & ~(is_stopped & self.is_out[switch])))
+        is_stopped &= Place(self.wiring.fabric.names[switch]) in self.shut
+        return int(np.count_nonzero(~self.is_out[self.links][links] & ~is_stopped))
 
     def _said_to_be_off(self) -> np.ndarray:
         """For each NIC. The two of a bond have one address, so its ToR counts too."""

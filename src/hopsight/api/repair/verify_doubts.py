@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair.happenings import OUT_OF_SIGHT, faulty_places
+from hopsight.api.repair.happenings import HEALTHY_ON_LINKS, OUT_OF_SIGHT, faulty_places
 from hopsight.api.repair.parts import SHUT, Parts
 from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.wiring import Wiring
@@ -15,6 +15,8 @@ from hopsight.base.repairs import Verification
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.ledger.repairs.stretch import REWIRED
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.watchable import PEER_LINKS
 from hopsight.wire.probe import IP_BYTES, MTU, TCP_BYTES
 
 CLEAN_S = 5.0  # derived: an alert's own probes meet its fault about once a second
@@ -29,6 +31,7 @@ class Doubts(NamedTuple):
     sizes: tuple[tuple[str, int], ...] = ()  # each way that its probes went, with their size there in bytes
     unused: tuple[str, ...] = ()  # its links over which routing sends nothing
     alerted: frozenset[str] = frozenset()  # every part that an open alert names
+    left_out: tuple[str, ...] = ()  # the ports and links of the part that got no probes, in words
 
 
 def matters(happening: Happening) -> bool:
@@ -62,9 +65,25 @@ def doubts_about(
         unproved.append(f"the probes that follow the alert on {listed(lossy)} do not show that its loss has ended")
     faults = (part for name in sorted(named) if named[name] & names for part in alerts.last[name].claim.all_parts)
     unproved += dict.fromkeys(filter(None, (_why_untested(fault, asked, wiring) for fault in faults)))
+    uppers, left_out = _left_out(asked.part, wiring.fabric)
+    if unsound := [name for name in uppers if picture.own_reasons[numbers[name]] not in HEALTHY_ON_LINKS]:
+        unproved.append(f"it cannot probe the servers' ports of {listed(unsound)}, which is not healthy either")
     is_alerted, is_carrying = any(places & (names | ends) for places in named.values()), parts.carrying()[parts.links]
     unused = tuple(name for name, link in links.items() if not is_carrying[link])
-    return Doubts(void, unproved, is_alerted, _sizes(asked, wiring), unused, frozenset().union(*named.values()))
+    return Doubts(
+        void, unproved, is_alerted, _sizes(asked, wiring), unused, frozenset().union(*named.values()), left_out
+    )
+
+
+def _left_out(part: str, fabric: Fabric) -> tuple[list[str], tuple[str, ...]]:
+    """The switches above the racks on which that switch or host has servers' ports; and all that gets no leg."""
+    nics = zip(fabric.upper_switches, fabric.upper_hosts, strict=True)
+    uppers = sorted({switch for switch, host in nics if part in (switch, host)})
+    words = [f"single servers' ports on {listed(uppers)}"] * bool(uppers)
+    words += ["the ports of its servers that are not probed"] * (part in fabric.with_unprobed_hosts)
+    if part in fabric.number and (fabric.left_out or any(text.startswith(PEER_LINKS) for text in fabric.untested)):
+        words.append("any link of it to a switch that is at its own level, or is not probed")
+    return uppers, tuple(words)
 
 
 def _why_untested(fault: Part, asked: Verification, wiring: Wiring) -> str | None:

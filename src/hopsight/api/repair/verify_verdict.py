@@ -46,7 +46,11 @@ def judge(
     larger = [
         f"packets of more than {size:,} bytes {way}" for way, size in (doubts.sizes if doubts else ()) if size < MTU
     ]
-    return VerifyReport.model_validate(asked.model_dump(exclude={"legs"}) | said | {"untested": UNTESTED + larger})
+    return VerifyReport.model_validate(
+        asked.model_dump(exclude={"legs"})
+        | said
+        | {"untested": [*UNTESTED, *larger, *(doubts.left_out if doubts else ())]}
+    )
 
 
 def _leg(leg: Leg, traffic: str, own: np.ndarray, beside: np.ndarray, under: float) -> LegReport:
@@ -108,6 +112,8 @@ def _verdict(asked: Verification, legs: list[LegReport], measured: str, doubts: 
     answer = f"Passed: {measured}, so {which} under {percent(loss.high)}, at 95% confidence."
     if sizes := ", ".join(f"{size:,} bytes {way}" for way, size in doubts.sizes):
         answer += f" That holds only for packets of up to {sizes}; larger ones were not tested."
+    if doubts.left_out:
+        answer += f" It did not test {', or '.join(doubts.left_out)}."
     if doubts.unused:
         answer += f" Routing sends no traffic over {listed([*doubts.unused])}: check on the switch that it is up."
     return "passed", answer
