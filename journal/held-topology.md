@@ -1,12 +1,31 @@
 # The cluster holds the topology
 
-`hopsight topology apply` stores a checked topology in the ledger, and every node takes it from there.
-An analyzer or a localizer with no prober on its topology follows the probers, and each machine keeps its built file, so a start no longer parses it.
+Every node runs the topology that one record in the ledger names. Only `hopsight topology apply`, or a node that has seen its own file change, writes that record.
+Each machine keeps its built file, so a start no longer parses it.
 [live-topology.md](live-topology.md) says how nodes take a change in without a restart.
 
-## Which topology a node runs
+## The record decides
 
-There are now two sources, the ledger and the machine's file, and machines may come back with old disks.
+The first design, below, worked out from the machines' files which topology was meant. It guessed wrongly twice: [DAT1](bugs/DAT1.md) and [DAT2](bugs/DAT2.md).
+A file's contents cannot say whether it is new or stale. Only a change that was seen can, so each node now remembers its file.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Where does a node remember its file? | On its own disk | In the ledger: a machine that returns with an old disk would seem to have been edited. In memory only: stop, edit and start would do nothing |
+| How long does a change ask? | Until it has met a running node without that file for 3 s. The last machine's change then applies it | For good: a half-done rollout would be applied, days later, by the failure of the machines that lack it |
+| Must every machine have seen a change? | No, having the file is enough; but after an `apply` it must have changed | Always: a machine that missed a change would block the rollback. Never: putting one machine's slip right would bring back the file that all have had since before many applies |
+| The file and the record both changed between two looks | The record stands | By the file's time: a wrong clock would undo an apply |
+| What is a change? | Other bytes, and another fingerprint | The fingerprint alone: a release that builds a stale file differently would apply it |
+| The first start | The first prober records its file, as number 0 | No record until the first change: nodes with different files would again have to guess |
+| An upgrade from 0.2.0, whose nodes could leave their record for a file | The last view says what was watched, once | Trusting that record would undo such a change |
+
+One wrong guess: going back to the remembered file first counted as no change at all. A test showed that this machine then blocked the others for good. It now agrees, without asking.
+
+**Cost.** A changed file takes 3 to 5 s longer. Five kinds of change by file now need `apply`: docs/topology.md lists them. Following the probers, with its three waits, is deleted.
+
+## The first design
+
+There were two sources, the ledger and the machine's file, and machines may come back with old disks.
 
 | which wins | why not, or why |
 | --- | --- |
