@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/cluster/test_following.py::test_the_longer_it_has_had_no_prober_the_fewer_it_follows`
+- **Test:** `tests/ledger/test_confirmed_topology.py`. Since [DAT1](DAT1.md) all nodes run the ledger's topology, and none follows another
 
 **Cause.** Analyzers that start before their own probers would join a stray one, and strand the rest. So they followed only over half, and never an older file.
 

@@ -15,7 +15,7 @@ from pydantic_core import to_json
 from hopsight.api.joined import joined
 from hopsight.api.restricted import Restricted
 from hopsight.api.schema import CoverageReport, State, Status, SwitchCoverage
-from hopsight.base.records import CUT_OFF, OVERLAID, Coverage, Notice, Publication, Reason, Suspect
+from hopsight.base.records import CUT_OFF, OVERLAID, OWN_TROUBLE, Coverage, Notice, Publication, Reason, Suspect
 from hopsight.topology.cells import Cells
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.steps import divided
@@ -116,7 +116,7 @@ def _unwatched(reading: Reading, cells: Cells, probers: Collection[str]) -> dict
         if any(notice.kind == "blind" for notice in view.notices) or (
             probers and view.nodes.keys().isdisjoint(probers)
         ):
-            unwatched[cell] = DEAF_CELL
+            unwatched[cell] = next((it.text for it in view.notices if it.text.startswith(OWN_TROUBLE)), DEAF_CELL)
     return unwatched
 
 

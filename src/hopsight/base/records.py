@@ -339,6 +339,9 @@ CUT_OFF = "no reply reaches it, so the others probe its racks; check its links" 
 PORT_MEMORY_S = 30.0  # chosen: the counts of each host's port fade over this long
 
 
+OWN_TROUBLE = "pages may be held back: "  # how a `blind` notice begins if its localizer does hear the probes
+
+
 class Notice(BaseModel):
     """Trouble that is not a switch alert."""
 

@@ -74,6 +74,7 @@ UNMARKED = 64  # the path is that of its repeat, and where on it the probe was l
 DEAD_FLOW = 128  # the repeat was lost too, after `last`
 SLOW_HOST = 256  # its NIC was reachable but slow, and may yet answer
 SILENT_HOST = 512  # its NIC showed no sign of life, so this is evidence against no switch
+BY_NEW_SWITCH = 2048  # its path is not the true one: see new_hops.py. Only a localizer sets this, for itself
 # In `moment`
 AMID_COPIES = 1  # its ToR copied one just before it, and one just after
 NEXT_LOST, NEXT_SPARED = 2, 4  # the very next, which is another flow, was lost in the same place; or got further

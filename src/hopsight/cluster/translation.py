@@ -2,6 +2,7 @@
 
 A row that names a switch, a link or a NIC that the other version lacks is left out. So a decider never hears of a loss
 that may belong to something that it does not know, and no probe is ordered for something that has gone.
+new_hops.py keeps the losses that only passed such a switch.
 """
 
 from dataclasses import replace
@@ -22,6 +23,7 @@ from hopsight.cluster.messages import (
     MirrorHealth,
     Orders,
 )
+from hopsight.cluster.new_hops import losses_in
 from hopsight.cluster.shared import Shared
 from hopsight.plan.rounds import NICS, RACKS, SEGMENT, Avoided, join, pick
 from hopsight.topology.graph import NONE, WAYS
@@ -40,7 +42,7 @@ def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int
             return message._replace(records=_rows(message.records, switch=fleet.nodes))
         case Evidence():
             return message._replace(
-                losses=with_paths(_rows(message.losses, nic=fleet.nics), path=fleet),
+                losses=losses_in(fleet, _rows(message.losses, nic=fleet.nics)),
                 crossings=_counts(message.crossings, cell, cell.places, WAYS * sorts),
                 looped=message.looped if cell.keeps_all else remaining(cell.ports, message.looped),
                 tallies=_counts(message.tallies, cell, cell.nodes, TALLIES),

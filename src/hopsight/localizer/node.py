@@ -1,8 +1,8 @@
 """A localizer node: holds its share of the cells, and runs a decider for each. It has no socket, and knows nothing of
 how a decider reaches its answers.
 
-Cells fail apart. One that raises an exception starts afresh by itself, and one that is overloaded gets only the time
-that the others leave. A change of topology reaches a cell through seat.py.
+Trials and cells fail apart. An exception ends the trial that raised it, or else starts its cell afresh. A cell that is
+overloaded gets only the time that the others leave. A change of topology reaches a cell through seat.py.
 """
 
 import math
@@ -19,6 +19,7 @@ from hopsight.cluster.versions import Version, Versions
 from hopsight.localizer.cell import site_of
 from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.fence import CellLedgerClient, Tenure
+from hopsight.localizer.holds import Holds
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
 from hopsight.localizer.seat import Seat, SeatLedgerClient
@@ -38,7 +39,7 @@ class HeldCell:
     """A cell's decider, the messages that wait for it, and what it has lately cost."""
 
     def __init__(self, tenure: Tenure) -> None:
-        self.number, self.tenure = tenure.owner.cell, tenure
+        self.number, self.tenure, self.holds = tenure.owner.cell, tenure, Holds()
         self.seated: list[tuple[Seat, Localizer]] = []  # its decider, and then any successor
         self.received: list[tuple[str, tuple, float, Version]] = []  # each with the time at which it came
         self.due_at = self.started_at = self.rests_until = self._charged_at = -math.inf
@@ -144,11 +145,26 @@ class LocalizerNode:
         if waiting and now - waiting[0][2] > STALE_S:  # as the transport does with what a pause has held up
             waiting = [letter for letter in waiting if now - letter[2] <= STALE_S]
         self._fill_seats(cell, now)
+        cell.holds.note_held(cell.seated[0][0].drift.held, now)
         letters = [(sender, aged(it, now - at) if at < now else it, version) for sender, it, at, version in waiting]
         cell.due_at = min(
-            decider.tick([(sender, seat.heard(message, version)) for sender, message, version in letters], now)
+            self._tick(cell, decider, [(sender, seat.heard(it, version)) for sender, it, version in letters])
             for seat, decider in cell.seated
         )
+
+    def _tick(self, cell: HeldCell, decider: Localizer, received: list[tuple[str, tuple]]) -> float:
+        try:
+            return decider.tick(received, self._now)
+        except Exception:
+            if not (self._survives_errors and (suspect := decider.end_failed_trial(self._now))):
+                raise
+            self._note_error(cell, "a trial met an error, and starts afresh", suspect=suspect)
+            return self._now
+
+    def _note_error(self, cell: HeldCell, event: str, **fields: str) -> None:
+        self.counters["inference_errors"] += 1
+        cell.holds.note_error(self._now)
+        log.exception(event, cell=self._site.cells.names[cell.number], **fields)
 
     def _fill_seats(self, cell: HeldCell, now: float) -> None:
         match cell.seated:
@@ -178,7 +194,7 @@ class LocalizerNode:
         peers = CellPeers(self._peers, self._holders, cell.number, self._share.holders, seat.said)
         cell_size = (site.probing.cell_size or 0) * (len(site.cells) > 1)
         ledger_clients = [
-            SeatLedgerClient(seat, CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver))
+            SeatLedgerClient(seat, CellLedgerClient(ledger_client, cell.tenure, cell_size, deliver), cell.holds)
             for ledger_client in self._ledger_clients
         ]
         own = site_of(site, cell.number, seat.version.folding)
@@ -194,6 +210,5 @@ class LocalizerNode:
         except Exception:
             if not self._survives_errors:
                 raise
-            self.counters["inference_errors"] += 1
-            log.exception("a cell met an error, and starts afresh", cell=self._site.cells.names[cell.number])
+            self._note_error(cell, "a cell met an error, and starts afresh")
             cell.rest(self._now)

@@ -12,17 +12,18 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from hopsight.base.records import Coverage, Reason
+from hopsight.base.records import Coverage, Notice, Reason
 from hopsight.cluster.messages import LedgerClient
 from hopsight.cluster.translation import view_in
 from hopsight.cluster.versions import Version, Versions
+from hopsight.localizer.holds import Holds
 from hopsight.localizer.tuning import SILENT_S, WINDOW_S
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE, UPPER, first_tor_of
 from hopsight.topology.renumbering import Renumbering, remaining
 
 LEARNING_S = WINDOW_S + 3.0  # measured: after so long a successor calls as many switches healthy as its forerunner
-HURRIED_S = SILENT_S  # chosen: the same for a misled forerunner. Pages wait so long, and a successor knows the mirrors
+HURRIED_S = SILENT_S  # chosen: the same where pages are held. They wait so long, and a successor knows the mirrors
 # Chosen: the least age of a decider at which it gets a successor, if only its hosts have changed; and if only other
 # cells have. Some notices need half a minute of evidence, and a successor doubles the cell's cost while it learns.
 HOSTS_CHANGED_S, OTHERS_CHANGED_S = 40.0, 300.0
@@ -37,7 +38,7 @@ class Drift(NamedTuple):
     names: list[str]  # of the cell's switches now
     with_new_hosts: set[str]
     unjudged: set[str]  # switches too many of whose probes go where the decider cannot follow
-    is_misled: bool = False  # see `_hides_many_paths`
+    held: frozenset[str] = frozenset()  # it may write no alert for these: see `_beside_many_new`
 
 
 class Seat:
@@ -71,8 +72,12 @@ class Seat:
         own, cell = self.version, self._cell
         old, new = (it.folding(cell).fabric if len(own.site.cells) > 1 else it.site.fabric for it in (own, current))
         back = self._versions.between(current, own, cell)
-        is_misled = _hides_many_paths(self._versions.between(current, own))
-        if back.keeps_all and not is_misled and old.fingerprint == new.fingerprint:
+        fleet = current.site.fabric
+        beside_new = _beside_many_new(self._versions.between(current, own))
+        held = frozenset(fleet.names[node] for node in beside_new).intersection(self._names)
+        # A decider tests the hosts above the racks only at the switches that had some when it began.
+        rehosted = ({*fleet.upper_switches} ^ {*own.site.fabric.upper_switches}).intersection(self._names)
+        if back.keeps_all and not (held or rehosted) and old.fingerprint == new.fingerprint:
             is_same = own.fingerprint == current.fingerprint
             return Drift(math.inf if is_same else OTHERS_CHANGED_S, self._names, set(), set())
         graph, unknown = back.source, np.append(0, np.cumsum(back.ports == NONE))
@@ -85,13 +90,14 @@ class Seat:
         # One that has kept its name but is another switch, as with a new address, is of no evidence to this decider.
         unjudged |= {new.names[node] for node in np.flatnonzero(back.switches == NONE)}.intersection(self._names)
         same_mirrors = np.array_equal(old.erspan, new.erspan) and np.array_equal(old.egress, new.egress)
-        only_hosts = back.keeps_links and same_mirrors and not (unjudged or is_misled)
-        return Drift(HOSTS_CHANGED_S * only_hosts, _names_in(current, cell), with_new_hosts, unjudged, is_misled)
+        unjudged |= held | rehosted
+        only_hosts = back.keeps_links and same_mirrors and not unjudged
+        return Drift(HOSTS_CHANGED_S * only_hosts, _names_in(current, cell), with_new_hosts, unjudged, held)
 
     @property
     def stays_s(self) -> float:
         """For how long it keeps the cell once its successor has begun."""
-        return HURRIED_S if self.drift.is_misled else LEARNING_S
+        return HURRIED_S if self.drift.held else LEARNING_S
 
     def owns(self, switch: str) -> bool:
         """The first cell answers for the alerts of switches that the topology no longer has."""
@@ -120,15 +126,16 @@ class Seat:
         return view_in(view, self._names, drift.names, topology)
 
 
-def _hides_many_paths(back: Renumbering) -> bool:
-    """Whether many uplinks of a switch above the racks lead to new switches. A decider hears of no loss whose path has
-    one, but still counts that probe further down. So faults there seem quieter, and seem to spare some links."""
+def _beside_many_new(back: Renumbering) -> list[int]:
+    """The switches above the racks with many links to new ones, if any has many such uplinks. A decider hears of no
+    loss next to a new switch, so their faults seem quieter, and seem to spare some links."""
     graph = back.source
     if not (is_new := back.nodes == NONE)[: (first_tor := first_tor_of(graph))].any():
-        return False
+        return []
     sides = graph.sides[: 2 * first_tor + 1]
     to_new = np.append(0, np.cumsum(np.isin(graph.peer[: sides[-1]], np.flatnonzero(is_new))))
-    return bool(((np.diff(to_new[sides]) > MOST_UNKNOWN * np.diff(sides))[UPPER::2] & ~is_new[:first_tor]).any())
+    has_many = (np.diff(to_new[sides]) > MOST_UNKNOWN * np.diff(sides)).reshape(-1, 2) & ~is_new[:first_tor, None]
+    return [*np.flatnonzero(has_many.any(axis=1) & has_many[:, UPPER].any()).tolist()]
 
 
 def _cell_of(site: Site, switch: str) -> int:
@@ -140,16 +147,19 @@ def _names_in(version: Version, cell: int) -> list[str]:
 
 
 class SeatLedgerClient:
-    def __init__(self, seat: Seat, ledger_client: LedgerClient) -> None:
-        self._seat, self._ledger_client = seat, ledger_client
+    def __init__(self, seat: Seat, ledger_client: LedgerClient, holds: Holds) -> None:
+        self._seat, self._ledger_client, self._holds = seat, ledger_client, holds
 
     def ask(self, method: str, *args: Any, then: Callable[[Any], None], by: float = math.inf) -> None:
         """A decider that hears of too few of a switch's losses may still alert on it, but may not call it mended.
-        One that is misled leaves every alert to its successor."""
+        It leaves the alerts of those that are `held` to its successor."""
         if method == "publish_coverage":
-            args = (self._seat.view(args[0]), *args[1:])
+            view = self._seat.view(args[0])
+            if why := self._holds.blindness:
+                view = replace(view, notices=[Notice(kind="blind", switch="", text=why), *view.notices])
+            args = (view, *args[1:])
         elif method == "append_alert":
             (event, _, is_rise), drift = args, self._seat.drift
-            if drift.is_misled or (event.switch in drift.unjudged and not (event.state == "firing" or is_rise)):
+            if event.switch in (drift.held if event.state == "firing" or is_rise else drift.unjudged):
                 return then(False)
         self._ledger_client.ask(method, *args, then=then, by=by)

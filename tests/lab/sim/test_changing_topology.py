@@ -7,7 +7,9 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from hopsight.base.records import Coverage, Reason
 from hopsight.localizer.evidence.policers import REPLIES
+from hopsight.localizer.seat import Seat
 from hopsight.topology.load import build_fabric
 from hopsight_lab.checks.catalogue import problems_in
 from hopsight_lab.network.churn import Edit, edited, steps_of
@@ -133,6 +135,72 @@ def test_faults_that_begin_just_after_a_planes_spines_became_new_ones_are_paged_
     record = run.run(lambda at, _: run._topologies.apply(build_fabric(told)) if at == 4 else None)
     assert {(alert.switch, alert.peer) for alert in record.alerts} == {("tor-1-1", None), ("leaf-0-1", None)}
     assert {alert.switch for alert in record.alerts if alert.severity == "critical"} == {"tor-1-1", "leaf-0-1"}
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.usefixtures("no_tail")
+def test_a_tors_loss_is_not_put_on_its_link_to_the_only_plane_that_is_not_new(seed: int):
+    fields = {"seed": seed, "duration": 7, "fabric": FABRIC | {"tors_per_pod": 6, "spines_per_plane": 2}}
+    fields |= {"cluster": {"analyzers": 1}, "probing": ONE_CELL, "topology_churn": {}}
+    run = Simulation(Scenario.model_validate(fields | {"events": [loss(4, 3, "tor-1-1") | {"eats_mirror": seed == 3}]}))
+    (told := topology_of(run.scenario)).switches.sort(key=lambda switch: switch.name.startswith("spine-0"))
+    record = run.run(lambda at, _: run._topologies.apply(build_fabric(told)) if at == 3 else None)
+    assert {(alert.switch, alert.peer) for alert in record.alerts} == {("tor-1-1", None)}
+    assert record.firing[0].seen_at < 6
+
+
+def while_spines_change_places(planes: dict[int, int], *faults: dict):
+    """`planes` has, by time, the one whose two spines are swapped in the file."""
+    fields = {"seed": 5, "duration": max(planes) + 9, "cluster": {"analyzers": 1}, "probing": ONE_CELL}
+    fields |= {"fabric": FABRIC | {"tors_per_pod": 5, "leaves_per_pod": 4, "spines_per_plane": 2, "hosts_per_tor": 8}}
+    run = Simulation(Scenario.model_validate(fields | {"topology_churn": {}, "events": faults}))
+    told = topology_of(run.scenario)
+
+    def swap(at, _) -> None:
+        if at in planes:
+            one, other = (n for n, switch in enumerate(told.switches) if switch.name.startswith(f"spine-{planes[at]}"))
+            told.switches[one], told.switches[other] = told.switches[other], told.switches[one]
+            run._topologies.apply(build_fabric(told))
+
+    return run.run(swap)
+
+
+def blind_at(record) -> list[float]:
+    return [it.seen_at for it in record.coverage if it.seen_at > 2 and any(kind == "blind" for kind, _ in it.notices)]
+
+
+@pytest.mark.usefixtures("no_tail")
+def test_spines_that_keep_changing_hold_no_tors_page():
+    record = while_spines_change_places({4: 0, 7: 1, 10: 2}, loss(5, 14, "tor-1-1", 0.05))
+    assert {(alert.switch, alert.peer) for alert in record.alerts} == {("tor-1-1", None)}
+    assert record.firing[0].seen_at < 8 and not blind_at(record)
+
+
+@pytest.mark.usefixtures("no_tail")
+def test_a_leaf_whose_pages_stay_held_makes_its_cell_blind_until_they_are_not():
+    run = simulation(20, ONE_CELL)
+    told = topology_of(run.scenario)
+
+    def replace_spine(at, _) -> None:
+        if at in range(2, 13, 2):
+            next(switch for switch in told.switches if switch.name == "spine-0-0").address = f"192.0.2.{at:.0f}"
+            run._topologies.apply(build_fabric(told))
+
+    times = blind_at(run.run(replace_spine))
+    assert times and 8 < min(times) <= 12 and max(times) < 20
+
+
+@pytest.mark.parametrize("probing", [ONE_CELL, THREE_CELLS], ids=["one cell", "three cells"])
+def test_a_leaf_that_gets_its_first_servers_is_not_healthy_until_a_decider_tests_their_ports(probing: dict):
+    run = simulation(1, probing)
+    told, versions, cells = topology_of(run.scenario), run._topologies.at_start(), run.site.cells
+    cell = int(cells.of_switch[number := run.site.fabric.number["leaf-0-0"]])
+    seat, leaf = Seat(versions, cell, 0), next(switch for switch in told.switches if switch.name == "leaf-0-0")
+    leaf.ports, leaf.chips, told.hosts["server"] = [*leaf.ports, "server"], [], ["192.0.2.1"]
+    run._topologies.apply(build_fabric(told))
+    versions.current = versions.build(run._topologies.latest)
+    view = seat.view(Coverage(*np.zeros((2, len(cells.switches(cell))), np.uint8)))
+    assert [*cells.switches(cell)[view.reasons != Reason.watched]] == [number] and not seat.drift.replaced_at_age_s
 
 
 @pytest.mark.usefixtures("no_tail")

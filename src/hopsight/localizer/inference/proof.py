@@ -15,7 +15,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopsight.base.records import Wait
-from hopsight.cluster.messages import CORRUPTED
+from hopsight.cluster.messages import BY_NEW_SWITCH, CORRUPTED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import SHOWN, take
 from hopsight.localizer.evidence.policers import COPIES
@@ -123,7 +123,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= ~were_lost_with_their_pod(evidence, weighing) & ~may_be_bound_for_bad_uplink(evidence, weighing)
     is_sure &= ~went_past_unseen(evidence, weighing) & ~would_die_on_any_link(evidence, weighing)
     is_sure &= ~may_be_its_probers(site, int(fault["node"]), rows["loss"], weighing.shares)
-    is_sure &= ~may_be_of_ended_fault(evidence, weighing)
+    is_sure &= ~may_be_of_ended_fault(evidence, weighing) & (rows["loss"]["flags"] & BY_NEW_SWITCH == 0)
     is_sure &= ~evidence.members.may_have_taken(rows["loss"], now)
     is_sure &= is_apart(evidence, weighing, is_sure, for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(LEAST_EVENTS, events / WIDE_MARGIN**2):

@@ -7,10 +7,10 @@ import numpy as np
 from hopsight.cluster.messages import PINNED, SCATTERED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, has_many_left
-from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.places import LEAVING, PROBES, RUNS, WAY
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import ENOUGH, LOSSY_MIRROR, LOUD, RECENT_S, SILENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import ENOUGH, LOUD, RECENT_S, SILENT_S, WIDE_MARGIN
 from hopsight.topology.graph import LOWER, UP, UPPER, is_above, ports_of
 
 
@@ -23,8 +23,8 @@ def may_have_gone_elsewhere(evidence: Evidence, rows: np.ndarray, hop: np.void, 
     tors = np.unique(rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]) if side == LOWER else ()
     if not all(is_above.py_func(graph, evidence.links.ancestors, node, tor) for tor in tors):
         return True  # no listed way leads from it to that rack
-    # The rest of a long run shows where it went, if the mirror there works.
-    is_copied = (evidence.mirrors.shares[peers, 0, ANY_COPY] < LOSSY_MIRROR) & evidence.mirrors.is_heard(now)[peers]
+    # The rest of a long run shows where it went, even if the mirror there misses half of its copies.
+    is_copied = (evidence.mirrors.shares[peers, 0, ANY_COPY] < LOSSY_SHARE) & evidence.mirrors.is_heard(now)[peers]
     if is_copied.all() and has_many_left.py_func(rows["loss"]).any():
         return True
     return rate > LOUD and _do_all_lose_alike(evidence, hop, graph.peer[ports_of(graph, peers[0], 1 - side)], now)
@@ -34,7 +34,7 @@ def went_past_unseen(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """The routed losses that it is to have eaten, though its working mirror copied none of the rest of their runs.
     It is then on their path only because no other listed switch could be."""
     fault, losses = weighing.fault, weighing.rows["loss"]
-    if fault["mode"] != EATEN or evidence.mirrors.shares[fault["node"], :, ANY_COPY].max() > LOSSY_MIRROR:
+    if fault["mode"] != EATEN or evidence.mirrors.shares[fault["node"], :, ANY_COPY].max() > LOSSY_SHARE:
         return np.zeros(len(losses), bool)
     at_ingress = np.arange(len(losses)), (2 * weighing.hops - 2).clip(0, losses["due"].shape[1] - 1)
     was_followed = (losses["flags"] & SCATTERED > 0) & (losses["arrived"] > losses["together"])

@@ -31,6 +31,7 @@ from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.inference.worse_leaf import weigh_as_worse_leaf
 from hopsight.localizer.search.doubt import is_explained
+from hopsight.localizer.search.in_turn import InTurn
 from hopsight.localizer.search.leads import (
     aim_at,
     are_two_links,
@@ -121,6 +122,7 @@ class Trials(dict[int, Trial]):
         self._behind_at = -math.inf
         self.area_of, self.is_crowded = _areas(evidence), self._site.scope.fleet_nodes > LARGE_FLEET
         self._layer_of = list(zip(self.area_of, self._site.graph.level.tolist(), strict=True))
+        self.in_turn = InTurn()
         self.changes = 0  # of what is known
         self.opens_weak = True  # a large fleet's standbys leave those suspects, and quiet ones, to the owner
         self.in_maintenance: Container[str] = ()
@@ -140,7 +142,7 @@ class Trials(dict[int, Trial]):
             order.sort(key=lambda trial: is_crowded and not trial.may_page and now - trial.weighed_at < ACTIVE_S)
         self._is_short, self._was_late = self._was_late, False
         is_short_of_cpu = self.is_overloaded(now) or self.is_starved(now)
-        for trial in order:
+        for _, trial in self.in_turn(order, now):
             if self.get(trial.node) is not trial:
                 continue
             if trial.stage is Stage.quiet and not trial.is_promising and self.is_overloaded(now):
@@ -233,6 +235,14 @@ class Trials(dict[int, Trial]):
         if self.pop(node).fault is not None:
             self._evidence.known.set(node, None)
         self._evidence.places.is_tried[node], self._screen.tables.suspected[node] = False, 0
+
+    def end_failed(self, now: float) -> int | None:
+        """After an exception: ends the trial that raised it, if one did, and returns its node."""
+        if (node := self.in_turn.rest_failed(now)) is not None:
+            self.doubted_at[node] = now
+            if node in self:
+                self.end(node)
+        return node
 
     def note_foreign(self, node: int, fault: np.void | None, now: float) -> None:
         """Another cell has proved that fault in one of its switches, or no longer sees it."""
