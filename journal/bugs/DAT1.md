@@ -10,6 +10,5 @@
 **Cause.** The first prober applied whichever file all running nodes had. It could not tell a rollback from a stale file. Analyzers also followed any prober that restarted with another file.
 
 **Fix.** The ledger's record alone says what runs, and a file counts only when a node sees it change: see [held-topology.md](../held-topology.md). That also ends the case of a prober that starts with a stale file before it hears the others.
-`import-netbox --apply --every` now applies again what a restore took back (`tests/cli/test_inventory.py`).
 
 **Cost.** A changed file is applied 3 to 5 s later than before.

@@ -11,6 +11,5 @@
 
 **Fix.** `topology/unstored.py` keeps that release's numbering as a stored format, and each plan's fingerprint proves the result. The first upgraded node stores it, so the file may then change. Later releases store their own tables.
 Plans that both releases made on each of their 19 sample topologies now name the same hosts and hops.
-One damaged file under `topologies/` failed every query that read a probe of its time. Now only those probes lack their hosts, and the query says so (`tests/api/test_old_topologies.py`).
 
 **Cost.** The first upgraded node parses its file once more. A file that was replaced before the upgrade cannot be brought back.

@@ -130,6 +130,19 @@ def test_a_damaged_copy_costs_only_its_own_probes_their_hosts(desk):
     assert answer.returncode == 3 and topologies.NOT_STORED in answer.stderr
 
 
+def test_a_damaged_copy_of_one_that_the_ledger_has_costs_nothing_and_is_mended(desk, monkeypatch):
+    index, kept = ArchiveIndex(load_config(desk.config_file), desk.ledger.etcd), former(desk, "kept")
+    store(desk, kept)
+    probe_id = lose_a_probe(desk, kept, "tor-1-3")
+    (mover := topologies.TopologyArchiver(desk.ledger.etcd, index)).step()
+    index.archive.write_file(index.prove().value.decode(), f"topologies/{kept.fingerprint}", b"damaged")
+    answer = host_of(desk, probe_id)
+    assert (answer.returncode, json.loads(answer.stdout)) == (0, {"host": kept.nic_host[0]}), answer.stderr
+    monkeypatch.setattr(topologies, "REREAD_S", 0, raising=False)
+    mover.step()
+    assert topologies.from_archive(index.archive, kept.fingerprint).fingerprint == kept.fingerprint
+
+
 def test_a_node_that_starts_later_has_the_whole_curve_of_an_alert(desk):
     def watch(curves: Curves, seconds: range) -> Curves:
         for second in seconds:

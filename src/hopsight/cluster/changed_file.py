@@ -42,6 +42,9 @@ class ChangedFile:
         history = self._history.after(record, file) if self._history else FileHistory.begun(record, file)
         step_s, self._looked_at = min(max(now - self._looked_at, 0), LONGEST_STEP_S), now
         if history != self._history:
+            has_changed = self._history and not file.is_same(self._history.file)
+            if has_changed and not history.is_asking and file.fingerprint != record.fingerprint:
+                log.warning("the changed topology file may be stale, and is not applied: use `hopsight topology apply`")
             self._keep(history)
             self._agreed_s = self._outvoted_s = step_s = 0.0
         self.filed = history.agrees_to(record)

@@ -74,7 +74,7 @@ class RunningTopology:
         record = self._ledger.applied_topology(self.applied) if self.applied else self._ledger.read_applied()
         if record and record.is_binding:
             return record
-        if self._unstored is None:
+        if self._unstored is None and not self._is_confirmed:  # parsing a large file would stall a node at work
             self._unstored = topologies.store_unstored(self._ledger.etcd, self._config.topology)
         own = self._file.fabric
         if self._unstored and self._unstored != own.fingerprint:  # the same file, of which more is now probed

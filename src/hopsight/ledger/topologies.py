@@ -44,6 +44,7 @@ LONGEST_DIFFERENCE = 16 << 10  # derived: the least is stored in all, if each ch
 EXPIRED_AT_ONCE = 10_000  # chosen: several times what an hour of changes retires
 KEPT_IN_LEDGER = 3  # so that an api node can follow a change, or its rollback, without the archive
 LATE_SEALS = 10_000  # chosen: far more than can be open, and so be sealed after their topology has left
+REREAD_S = 600.0  # chosen: how soon a damaged file is written again, if the ledger still has that topology
 RECHECK_S, RETRY_S = 5.0, 0.5  # a restore may take it out of the ledger again
 NOT_STORED = (
     "planned under an earlier topology that hopsight has no copy of, as for a change made before an upgrade,"
@@ -177,6 +178,7 @@ class TopologyArchiver:
         self._etcd, self._index = etcd, index
         # By the archive's ID and the revision at which one was stored: the whole that it needs, or 0.
         self._copied: dict[tuple[str, int], int] = {}
+        self._reread_at = time.monotonic()
 
     def step(self) -> None:
         """A topology leaves the ledger only just after its file has been read back. Raises LedgerUnavailable."""
@@ -186,6 +188,8 @@ class TopologyArchiver:
         last = codec.decode_model(Applied, applied[0].value) if applied else None
         identity = self._index.prove().value.decode() if listed else ""
         known, self._copied = self._copied, {}
+        if time.monotonic() >= self._reread_at + REREAD_S:
+            known, self._reread_at = {}, time.monotonic()
         for entry in sorted(listed, key=lambda entry: entry.create_revision):  # a whole before its differences
             if (whole := known.get(copy := (identity, entry.create_revision))) is None:
                 whole = self._copy(identity, keys.number_in(entry.key))
