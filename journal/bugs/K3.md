@@ -12,6 +12,7 @@
 **Fix.** A loss that only passed a new switch now counts (`cluster/new_hops.py`), though no alert lists it. Only the switches beside many new spines are held, and only their cells hurry. A hold of over 7 s makes the cell blind, which pages (`localizer/holds.py`).
 
 Two tries failed. Leaving a loopback's new hop unnamed raised an exception, since links are judged by whole routes. Keeping only the routed losses put a ToR's loss on one link in three runs.
-So on a loopback's path a switch with the same neighbours stands in.
+So on a loopback's path a switch with the same neighbours stands in, but not just before the last copy, where its link would be blamed.
+A leaf under new spines then had those losses without their probes, and explained away a ToR's. Its counts are now kept too (`Renumbering.places`).
 
 **Cost.** A fault of a new spine, or of a switch beside many, still waits 3 s for its successor.

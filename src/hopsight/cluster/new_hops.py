@@ -14,7 +14,7 @@ from hopsight.topology.renumbering import Renumbering, renumbered
 
 def losses_in(change: Renumbering, losses: np.ndarray) -> np.ndarray:
     """With their paths in the target's numbers. On a routed probe's, a new switch becomes a hop that no copy showed.
-    A loopback's must be whole, so there a switch with the same neighbours stands in."""
+    Links are judged by a loopback's whole route, so there a switch with the same neighbours stands in."""
     if change.keeps_links or not len(losses):
         return losses
     hops, last_hop = np.arange(losses["path"].shape[1]), (losses["last"] >> 1).astype(np.int64)[:, None]
@@ -26,6 +26,9 @@ def losses_in(change: Renumbering, losses: np.ndarray) -> np.ndarray:
     may_have_lost = (last_hop - is_at_tor <= hops) & (hops <= last_hop + 1) | (losses["flags"] & UNMARKED > 0)[:, None]
     is_kept = ~(is_new & (may_have_lost | is_tor)).any(axis=1) & ~change.lacks_a_link_of(paths)
     for row, hop in np.argwhere(is_new & (is_kept & (losses["nic"] < 0))[:, None]).tolist():
+        if hop == last_hop[row, 0] - 1:  # a stand-in's link would be blamed. An unnamed hop is taken for one above
+            is_kept[row] &= change.source.level[paths[row, hop]] < change.source.level[paths[row, hop + 1]]
+            continue
         path = found[row, : losses["hops"][row]]
         beside = [*path[max(hop - 1, 0) : hop], *path[hop + 1 : hop + 2]]
         path[hop] = _stand_in(change.target, change.source.level[paths[row, hop]], beside)

@@ -20,14 +20,13 @@ from hopsight.localizer.holds import Holds
 from hopsight.localizer.tuning import SILENT_S, WINDOW_S
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE, UPPER, first_tor_of
-from hopsight.topology.renumbering import Renumbering, remaining
+from hopsight.topology.renumbering import MOST_UNKNOWN, Renumbering, remaining
 
 LEARNING_S = WINDOW_S + 3.0  # measured: after so long a successor calls as many switches healthy as its forerunner
 HURRIED_S = SILENT_S  # chosen: the same where pages are held. They wait so long, and a successor knows the mirrors
 # Chosen: the least age of a decider at which it gets a successor, if only its hosts have changed; and if only other
 # cells have. Some notices need half a minute of evidence, and a successor doubles the cell's cost while it learns.
 HOSTS_CHANGED_S, OTHERS_CHANGED_S = 40.0, 300.0
-MOST_UNKNOWN = 0.25  # chosen: of the ports on one side of a switch. Loss is understated by at most that share
 NEW_PORTS = "the ports of hosts that the topology has gained in the last minute"
 
 

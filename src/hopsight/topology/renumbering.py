@@ -12,8 +12,10 @@ from hopsight.base.jit import hot, signed
 from hopsight.topology.cells import Cells
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.folding import Folding
-from hopsight.topology.graph import NONE, Graph, first_tor_of, same_ports
+from hopsight.topology.graph import NONE, UPPER, Graph, first_tor_of, same_ports
 from hopsight.topology.stretches import stretches
+
+MOST_UNKNOWN = 0.25  # chosen: of the ports on one side of a switch. Its loss is misjudged by at most that share
 
 
 class Renumbering:
@@ -65,8 +67,16 @@ class Renumbering:
 
     @cached_property
     def places(self) -> np.ndarray:
-        """For what `messages.crossing_key` counts by: the ports, and then the nodes."""
-        return np.append(self.ports, np.where(self.nodes == NONE, NONE, self.nodes + len(self.target.peer)))
+        """For what `messages.crossing_key` counts by: the ports, and then the nodes. Where many uplinks of a switch
+        above the racks lead to switches that the target lacks, they count as its first. Or it would seem to have lost
+        a far larger share of its probes than it has."""
+        graph, ports = self.source, self.ports.copy()
+        lacking = np.flatnonzero((ports == NONE) & (graph.peer < graph.owner) & (graph.owner < first_tor_of(graph)))
+        lacking = lacking[(self.nodes[graph.owner[lacking]] != NONE) & (self.nodes[graph.peer[lacking]] == NONE)]
+        owners = graph.owner[lacking]
+        is_many = np.bincount(owners)[owners] > MOST_UNKNOWN * np.diff(graph.sides)[2 * owners + UPPER]
+        ports[lacking[is_many]] = self.target.sides[2 * self.nodes[owners[is_many]] + UPPER]
+        return np.append(ports, np.where(self.nodes == NONE, NONE, self.nodes + len(self.target.peer)))
 
     @cached_property
     def keeps_nodes(self) -> bool:
