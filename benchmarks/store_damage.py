@@ -39,6 +39,7 @@ OWN_KEYS = (
     keys.COMPARED,
     keys.RECOVERED,
     keys.LOST,
+    keys.RULES_IN_DOUBT,
     keys.LAST_EPOCH,
     keys.GENERATION,
     keys.GENERATION_OCCASION,

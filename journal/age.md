@@ -1,8 +1,8 @@
 # Age costs nothing
 
 Resolved alerts move from the stores to files of 500 events, and the feed reads through to them. Open ones never leave.
-While the archive is away, the last two gigabytes of the backlog are filled with brief seals, which tell only of the network's losses.
-So probing and paging go on for hours, at the price of outcomes that read `insufficient_evidence`.
+While the archive is away, the last two gigabytes of the backlog are filled at a lower rate of probing, so every outcome stays true.
+The stores also keep [a compressed copy](whole-backups.md) of the moved alerts, which the figures below leave out.
 
 ## Old alerts
 
@@ -57,7 +57,7 @@ That is 0.1 MB/s. Full size has over ten times the baseline's probes and about f
 | compress better | zstd at level 9 saves 7% of the plans, and laying their rows out by column 9%. Their keys are random. The gaps between exceptions take under a byte each |
 | a quota of 16 GB or more | each minute the guards hash every store, and a store that is replaced copies it all. That endangers pages to save outcomes |
 | spool the files on the api nodes' disks | keeps every outcome, but is a second archive with its own copies, holes and reads between nodes. Not built; it is the next step if the outcomes matter that much |
-| **brief seals** | before, these outcomes did not exist at all, since probing had stopped. Under the defaults, every outcome that used to be kept whole still is |
+| brief seals, which release 0.2.0 had | before, these outcomes did not exist at all, since probing had stopped. Under the defaults, every outcome that used to be kept whole still is |
 
 Those seals were then written to a real etcd, each after its intent, with 100 shut links in each baseline plan:
 
@@ -69,3 +69,26 @@ Those seals were then written to a real etcd, each after its intent, with 100 sh
 Full size seals about 28 batches a second, so brief ones take 65 kB/s. We first gave them one gigabyte, going by their values, which would have been
 14 hours. The store's pages are left mostly empty by the deleted intents, which made it 4.6. So they get two, or about nine hours.
 No cluster has been run for that long, nor with stores of 3 GB.
+
+## Fewer probes in place of brief seals
+
+Brief seals saved known outcomes as `insufficient_evidence`, for good ([DAT5](bugs/DAT5.md)). A probe that is not sent loses nothing.
+
+| option | why not, or why |
+| --- | --- |
+| whole seals at the full rate until the ledger is full | nothing is paged after about 54 minutes |
+| the full rate in spells | every gap would page as blind, and probers would have to agree on the spells |
+| **a tenth of the lean pace, without watches** | probers already shed in this way when they fall behind, and coverage already shows the cost. Watches would be ordered for every switch, and their plans would fill the room |
+
+The first 36 s of `tenth-production` in the simulator, once each; rates are of the last 20 s:
+
+| | full rate | short of room |
+| --- | --- | --- |
+| probes a second | 8,550,000 | 503,000 |
+| seals, in kB a second | 278 | 40 |
+| a fault of 1% is paged after | 1.1 s | 1.6 s |
+| ten faults of 0.1% | all, in 0.7 to 3.4 s | six within 10 s, three in 11 to 15 s, one not at all |
+| sound switches paged | 0 | 0 |
+
+So the last two gigabytes last seven times the 36 minutes that they would at the full rate: about four hours, where brief seals gave nine.
+That is scaled from a tenth of the size. No cluster has been run for so long.

@@ -73,7 +73,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No api node can archive, and the ledger is {{ $value | humanizePercentage }} full. Outcomes lose their detail, and then probing stops."
+          summary: "No api node can archive, and the ledger is {{ $value | humanizePercentage }} full. Probing slows down, and then stops."
       - alert: HopsightLedgerFilling
         expr: max(hopsight_ledger_fullness_ratio) > 0.5
         for: 30s

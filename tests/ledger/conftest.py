@@ -5,8 +5,9 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -138,18 +139,18 @@ class Stores:
         log = self.config_file.parent / "logs" / f"{name}.log"
         self.eventually(lambda: words in log.read_text())
 
-    def open_batches(self, how_many: int, prober: str = "prober-0", probes: int = 50) -> list[Seal]:
+    def open_batches(self, how_many: int, prober: str = "prober-0", probes: int = 50, stamp: str = "") -> list[Seal]:
         """Commits intents under a new epoch, and returns a seal for each."""
         epoch, seals = self.eventually(lambda: self.ledger.new_epoch(prober)), []
         for number in range(how_many):
             intent = Intent(batch_id(epoch, number), probes, b"plan")
-            assert self.ledger.commit_intent(intent)
+            assert self.ledger.commit_intent(intent, stamp)
             lost, outcome = np.array([number % probes], np.uint32), np.array([Outcome.network_timeout], np.uint8)
             seals.append(Seal(intent, Outcome.answered, lost, outcome, b"paths"))
         return seals
 
-    def seal_batches(self, how_many: int) -> list[int]:
-        seals = self.open_batches(how_many)
+    def seal_batches(self, how_many: int, stamp: str = "") -> list[int]:
+        seals = self.open_batches(how_many, stamp=stamp)
         assert all(self.ledger.seal(seal) for seal in seals)
         return [seal.intent.batch for seal in seals]
 
@@ -175,6 +176,16 @@ class Stores:
                     return result
             time.sleep(0.02)
         raise TimeoutError
+
+
+@contextmanager
+def wrong_clock(skew_s: float) -> Iterator[None]:
+    """For this process's Python code. gRPC keeps the true time, since its C core reads that for deadlines."""
+    true_time = SimpleNamespace(**vars(time))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("grpc._channel.time", true_time)
+        patch.setattr(time, "time", lambda: true_time.time() + skew_s)
+        yield
 
 
 @pytest.fixture

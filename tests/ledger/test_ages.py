@@ -11,6 +11,7 @@ from hopsight.api.tracker import Tracker
 from hopsight.base.records import Coverage, Tally
 from hopsight.base.repairs import Label, Verification
 from hopsight.ledger import ages, keys
+from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.clock import ArchiveClock
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.etcd.calls import get_under
@@ -18,6 +19,8 @@ from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import TimelineStore
+from tests.ledger.conftest import wrong_clock
+from tests.ledger.test_going_back import back_up, restore
 
 YEAR_S = 365 * SECONDS_PER_DAY
 ONE_OF_EACH = {keys.TIMELINE: 3, keys.TIMELINE_SWITCHES: 1, keys.VERIFIED: 1, keys.CURVE: 1, keys.LABEL: 1}
@@ -99,6 +102,18 @@ def test_a_curve_goes_after_its_retention_unless_its_alert_is_open(node):
     node.tracker.curves.save(node.etcd, node.generation)
     assert node.names(keys.CURVE) == ["open", "recent"]
     assert [name for name in ("ended", "open", "recent") if node.tracker.curves.points(name, 1)] == ["open", "recent"]
+
+
+def test_a_file_that_a_restore_left_unlisted_stays_though_its_writers_clock_was_behind(node):
+    stores, now = node.stores, time.time()
+    back_up(stores)
+    stores.seal_batches(3)
+    with wrong_clock(-YEAR_S):
+        assert Archiver(stores.config, stores.ledger).archive_next()
+    restore(stores)
+    for days, files in ((0, 1), (6.9, 1), (7.1, 0)):
+        Archiver(stores.config, stores.ledger).expire(now + days * SECONDS_PER_DAY)
+        assert len([*stores.config.archive.path.rglob("*.parquet")]) == files
 
 
 def test_marks_do_not_pile_up(node):

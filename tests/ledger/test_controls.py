@@ -102,14 +102,14 @@ def test_a_node_that_returns_late_undoes_nothing_that_was_asked_for_after_the_re
     api = stores.connect(node="api-0")
     ask(api, "pause" if is_repeat else "resume")
     back_up(stores)
-    for action, *hosts in (["pause"], ["resume"], ["exclude", "a", "b", "c"]):
+    for action, *hosts in (["pause"], ["resume"], ["exclude", "a", "b", "c", "d"], ["lift", "d"]):
         ask(api, action, *hosts)
     restore(stores)
     ask(stores.ledger, "pause")
     ask(stores.ledger, "lift", "a")
-    ask(stores.ledger, "limit", "b", limit=50)
+    ask(stores.ledger, "limit", "b", "d", limit=50)
     assert stores.connect(node="api-0").read_controls().paused
-    assert rules_in(stores) == {("exclude", "b"), ("limit", "b"), ("exclude", "c")}
+    assert rules_in(stores) == {("exclude", "b"), ("limit", "b"), ("exclude", "c"), ("limit", "d")}
 
 
 @pytest.mark.parametrize("order", [("api-0", "prober-0"), ("prober-0", "api-0")])

@@ -27,7 +27,12 @@ def prepare_process(node: str) -> None:
     )
     for stop in (signal.SIGTERM, signal.SIGINT):
         signal.signal(stop, lambda *_: sys.exit(0))
-    threading.excepthook = lambda failed: end_process(failed.thread.name if failed.thread else "", failed.exc_value)
+    threading.excepthook = _end_for_thread
+
+
+def _end_for_thread(failed: threading.ExceptHookArgs) -> None:
+    if threading.main_thread().is_alive():  # or the process is ending already, which is why the thread has failed
+        end_process(failed.thread.name if failed.thread else "", failed.exc_value)
 
 
 def end_process(part: str, error: BaseException | None) -> NoReturn:

@@ -23,6 +23,7 @@ SEGMENT = b"hopsight/segment/"  # last position -> Segment, the archive's table 
 LAST_SEGMENT = b"hopsight/last-segment"  # a copy of the newest Segment
 ARCHIVE = b"hopsight/archive"  # the ID that the one true archive holds
 ARCHIVE_CLOCK = CHECKED + b"archive-clock"  # milliseconds: see archive/clock.py
+UNLISTED_SINCE = CHECKED + b"unlisted-since"  # seconds by that clock, at the first sweep after a founding or a loss
 AGE_MARK = b"hopsight/age-mark/"  # a time by that clock -> nothing; it was put before then: see ages.py
 ARCHIVE_OFFER = b"hopsight/archive-offer/"  # api node -> the ID that it left in its folder, before one was adopted
 HOLE = b"hopsight/hole/"  # last position -> a sentence, while that Segment's file is missing or damaged

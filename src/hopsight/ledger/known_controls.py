@@ -49,8 +49,12 @@ class KnownControls(BaseModel, frozen=True):
         for change in reversed(known):
             if _identity(change) in kept:
                 rivals.append(change.model_copy(update={"made_again": False}))  # it is known to be the later one
-            elif left := _not_overruled(change, rivals):
+                continue
+            if left := _not_overruled(change, rivals):
                 again.append(left.model_copy(update={"made_again": True}))
+            if change.action == "lift" and (skipped := set(change.places).difference(left.places if left else ())):
+                # Where a lift is not made again, neither are the rules that it ended.
+                rivals.append(change.model_copy(update={"places": tuple(skipped), "made_again": False}))
         return again[::-1]
 
     def _changes(self) -> list[Change]:

@@ -98,5 +98,5 @@ tests:
         alertname: HopsightArchiveBacklog
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No api node can archive, and the ledger is 30% full. Outcomes lose their detail, and then probing stops."}
+            exp_annotations: {summary: "No api node can archive, and the ledger is 30% full. Probing slows down, and then stops."}
       - {eval_time: 6m, alertname: HopsightArchiveBacklog, exp_alerts: []}

@@ -6,6 +6,7 @@ same positions with other events, overwrites nothing.
 
 import hashlib
 import re
+from contextlib import suppress
 
 import zstandard
 
@@ -47,7 +48,9 @@ class AlertFiles:
         return self._cached(name)
 
     def is_intact(self, name: str) -> bool:
-        return bool(self._intact(name))
+        with suppress(ArchiveUnavailable):  # as for a bad sector
+            return bool(self._intact(name))
+        return False
 
     def _lines(self, name: str) -> list[bytes]:
         if not (lines := self._intact(name)):

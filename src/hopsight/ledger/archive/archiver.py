@@ -20,7 +20,7 @@ from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts.mover import AlertMover
 from hopsight.ledger.archive import clock
 from hopsight.ledger.archive.alert_files import AlertFiles
-from hopsight.ledger.archive.files import ArchiveUnavailable, Hole, Segment
+from hopsight.ledger.archive.files import SECONDS_PER_DAY, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive.index import ArchiveIndex, Expired, as_read
 from hopsight.ledger.backlog import Backlog, Trimmed
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -203,7 +203,12 @@ class Archiver:
             self._topologies.expire()
 
     def _drop_unlisted(self, now: float) -> None:
-        """A ledger that was restored from a backup does not list the files that were written after that."""
+        """A ledger that was restored from a backup does not list the files that were written after that.
+
+        Their names have only their writers' wall clocks, so all of them stay for a whole retention from the restore.
+        """
+        if now - self._unlisted_since() < self._settings.retention_days * SECONDS_PER_DAY:
+            return
         (oldest,) = self._etcd.read(get_under(keys.SEGMENT, limit=1))
         listed_since = codec.from_json(Segment, oldest[0].value).archived_at if oldest else now
         present, (newest,) = self._index.archive.segments(), self._etcd.read(get(keys.LAST_SEGMENT))
@@ -214,6 +219,15 @@ class Archiver:
             is_unlisted = segment.archived_at < int(listed_since) and segment.file not in listed
             if is_unlisted and segment.is_older_than(self._settings.retention_days, now):
                 self._index.archive.remove(segment)
+
+    def _unlisted_since(self) -> float:
+        """By the archive's clock, when the ledger was founded or last lost writes."""
+        since, loss = self._etcd.read(get(keys.UNLISTED_SINCE), get(keys.LOST))
+        if since and not (loss and loss[0].mod_revision > since[0].mod_revision):
+            return keys.number_held(since)
+        now = int(self._clock.advance())
+        self._etcd.txn([as_read(keys.LOST, loss)], [put(keys.UNLISTED_SINCE, keys.checked_digits(now))])
+        return now
 
     def _forget_if_restored(self, hole: Message) -> bool:
         with contextlib.suppress(Hole, Expired):

@@ -28,10 +28,12 @@ class ArchiveIndex:
 
     def __init__(self, config: Config, etcd: Etcd) -> None:
         self.archive = Archive(config.archive)
-        self._etcd, self._apis, self._retention_days = etcd, list(config.apis), config.archive.retention_days
+        self._etcd, self._retention_days = etcd, config.archive.retention_days
+        is_folder = (config.archive.url or "file:").startswith("file:")
+        self._needs_two = is_folder and len(config.apis) > 1  # a path can mean another disk on each machine
 
     def found(self, api: str) -> bool:
-        """Whether the ledger has an archive. It adopts one once two api nodes, or its only one, are seen to have it.
+        """Whether the ledger has an archive. It adopts a folder only once two api nodes, or its only one, have it.
 
         Each node leaves a new ID in its folder and offers it in the ledger. One that finds another's adopts it.
         """
@@ -45,14 +47,14 @@ class ArchiveIndex:
         )
         visible = [offer for offer in offers if self.archive.reaches(offer.value.decode(), trimmed)]
         for offer in visible:
-            if offer.key != own_key or len(self._apis) == 1:
+            if offer.key != own_key or not self._needs_two:
                 self._etcd.txn([none_adopted, as_read(offer.key, [offer])], [put(keys.ARCHIVE, offer.value)])
                 return self.found(api)
         if visible:
             return False
         own, identity = [offer for offer in offers if offer.key == own_key], self.archive.new_identity(trimmed)
         self._etcd.txn([none_adopted, as_read(own_key, own)], [put(own_key, identity.encode())])
-        return len(self._apis) == 1 and self.found(api)
+        return not self._needs_two and self.found(api)
 
     def give_up(self) -> None:
         """Lets the api nodes adopt the place that they now share. The files that it lacks become holes."""
