@@ -80,3 +80,15 @@ def test_an_empty_rack_below_bundles_is_not_healthy_since_no_probe_spreads_over_
     scenario = Scenario.model_validate({"duration": 12, "fabric": {"wiring": wiring.model_dump(exclude_unset=True)}})
     reading = next(reading for reading in Simulation(scenario).run().coverage if reading.seen_at == 12)
     assert reading.partial == set(scenario.fabric.empty_racks) != set()
+
+
+def test_tors_below_bundles_earn_healthy_by_marked_loopbacks_where_the_baseline_is_cut() -> None:
+    fields = {"duration": 20, "fabric": FABRIC | {"parallel_links": 2}, "probing": {"max_gbit": 0.03}}
+    readings = Simulation(Scenario.model_validate(fields)).run().coverage
+    assert any(not reading.partial | reading.unobserved for reading in readings)
+
+
+def test_a_dead_member_in_each_of_a_tors_bundles_is_put_on_its_bundle() -> None:
+    dead = UP_FROM_TOR | {"at": 2, "member": 0, "rate": 1, "eats_mirror": True}
+    record = run(2, 14, dead, dead | {"switch": "leaf-0-1"})
+    assert links_named(record) == {frozenset((leaf, "tor-0-0")) for leaf in ("leaf-0-0", "leaf-0-1")}

@@ -6,7 +6,8 @@ what a proved fault explains. Only probes whose path is certain count: loopbacks
 Only large ones do, since what drops small packets drops those too; but a reply is always small.
 
 Pinned loopbacks may all take one member of a bundle. So where an uplink is a bundle, each loopback that is routed home
-from its lower end stands for the pinned ones too, and its loss counts for as many.
+from its lower end stands for the pinned ones too, and its loss counts for as many. Of marked loopbacks
+that leave that end upwards, only such count.
 """
 
 import math
@@ -136,7 +137,8 @@ class LossBounds:
         probes, fabric = self._probes[self._period % PERIODS], self._evidence.site.fabric
         probes[0] += self._telling(unmarked)
         looped, is_bundled = marked[..., 1, LARGE, RUNS].copy(), self._evidence.site.is_bundled_upwards
-        looped[is_bundled, BOUNCE] = marked[is_bundled, BOUNCE, :, 0, LARGE, RUNS]
+        for way in (BOUNCE, UP):
+            looped[is_bundled, way] = marked[is_bundled, way, :, 0, LARGE, RUNS]
         probes[1] += looped
         _add_runs_to_hosts(marked, self._evidence.baselines.telling, fabric.first_tor, probes[1])
         for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):

@@ -6,14 +6,23 @@ import math
 import numpy as np
 
 from hopsight.base.jit import kernel
-from hopsight.cluster.messages import UNMARKED
+from hopsight.cluster.messages import SILENT_HOST, UNMARKED
 from hopsight.localizer.coverage.healthy import PERIODS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
-from hopsight.localizer.evidence.losses import SHORT_ROW, LossLog, shortened
+from hopsight.localizer.evidence.losses import HOST, NEGLIGIBLE, SHORT_ROW, LossLog, shortened
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.policed import may_be_policed_further_on, may_be_policers
-from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, KNOWN_MARGIN, LINK_SHARE, LOUD, RECENT_S, WINDOW_S
+from hopsight.localizer.tuning import (
+    BACKGROUND,
+    HEALTHY_ODDS,
+    KNOWN_MARGIN,
+    LINK_SHARE,
+    LOUD,
+    RECENT_S,
+    WIDE_MARGIN,
+    WINDOW_S,
+)
 from hopsight.topology.graph import NONE, UPPER
 
 ROWS_KEPT = 1 << 12
@@ -25,13 +34,18 @@ class LossyLinks:
     def __init__(self, evidence: Evidence, now: float) -> None:
         self._evidence, self._log = evidence, LossLog(ROWS_KEPT, SHORT_ROW)
         self._moments = now - RECENT_S * np.arange(PERIODS + 2)[::-1]  # of the last reviews
-        # The links that have lately lost a probe, in order; and the marked loopbacks that had crossed each by then.
+        # The links that have lately lost a probe, in order; and the marked probes that had crossed each by then:
+        # pinned loopbacks, or on a bundle all the others.
         self._links, self._crossed = np.zeros(0, np.int64), np.zeros((0, len(self._moments)))
         self.lossy: list[int] = []  # those that seem to lose what is due an alert
 
     def add(self, rows: np.ndarray) -> None:
-        """Only loopbacks count. What a host drops seems lost further up whenever its ToR's copies go missing."""
-        is_placed = (rows["loss"]["flags"] & UNMARKED == 0) & (rows["loss"]["nic"] < 0)
+        """What a host drops seems lost further up whenever its ToR's copies go missing. So routed probes count only on
+        bundles, of which loopbacks test one member, and only those that their hosts can hardly have lost."""
+        is_placed = rows["loss"]["nic"] < 0
+        if any(self._evidence.site.rates.bundled):
+            is_placed |= rows["path"]["weights"][..., HOST].max(axis=1, initial=0) < NEGLIGIBLE * WIDE_MARGIN
+        is_placed &= rows["loss"]["flags"] & (UNMARKED | SILENT_HOST) == 0
         self._log.add(shortened(rows, is_placed & (rows["explained"] < LOUD)))
 
     def review(self, now: float) -> None:
@@ -49,6 +63,10 @@ class LossyLinks:
         places, crossed = self._evidence.places, np.zeros((len(links), len(self._moments)))
         crossed[np.isin(links, self._links), :-1] = self._crossed[np.isin(self._links, links), 1:]
         rates = places.summed_rates(places.of_port[links, 0] + LEAVING, PROBES, now, routed=False)
+        if (is_bundle := self._are_bundles(links)).any():
+            rates[is_bundle] = places.summed_rates(
+                places.of_port[links[is_bundle], 0] + LEAVING, PROBES, now, pinned=False
+            )
         crossed[:, -1] = crossed[:, -2] + rates * (now - self._moments[-1])
         self._links, self._crossed, self._moments = links, crossed, np.append(self._moments[1:], now)
 
@@ -60,7 +78,11 @@ class LossyLinks:
         links = np.stack([np.where(has_come_in, graph.far_port[ports[:, ENTERING]], NONE), ports[:, LEAVING]], axis=1)
         is_known = (links != NONE) & (np.maximum(graph.owner[links], graph.peer[links]) < switches)
         is_known &= ~(may_be_policers(self._evidence, rows) | may_be_policed_further_on(self._evidence, rows))[:, None]
+        is_known &= (rows["loss"]["nic"] < 0)[:, None] | self._are_bundles(links)
         return np.flatnonzero(is_known) // 2, links[is_known]
+
+    def _are_bundles(self, links: np.ndarray) -> np.ndarray:
+        return np.asarray(self._evidence.places.is_bundle[links] & any(self._evidence.site.rates.bundled))
 
     def _due(self, links: np.ndarray) -> np.ndarray:
         """The loss from which each is due an alert."""

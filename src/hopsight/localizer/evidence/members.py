@@ -42,6 +42,11 @@ class Choice:
     may_be_a_member: bool = True  # or they are too few to be all that one carries
 
 
+def has_bundle(site: Site, node: int) -> bool:
+    """Whether a switch has one. In a cell's own fabric, links to several switches of one stand-in look like one."""
+    return any(site.rates.bundled) and bool((site.cables[ports_of(site.graph, node)] > 1).any())
+
+
 def is_on_bundle(places: Places, fault: np.void) -> bool:
     return bool(fault["port"] != NONE and places.is_bundle[fault["port"]])
 

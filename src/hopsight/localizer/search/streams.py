@@ -12,7 +12,7 @@ from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.members import is_on_bundle, way_over_link
+from hopsight.localizer.evidence.members import has_bundle, is_on_bundle, way_over_link
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY, PROBES, WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
@@ -227,6 +227,8 @@ class Streams:
         """Probes like the aim's that spread over a bundle's members: the aim's own, or with no port, one of the
         switch's. There are none if it has no such bundle."""
         graph, is_bundle = self._site.graph, self._evidence.places.is_bundle
+        if not has_bundle(self._site, node):
+            return []
         if aim.port != NONE:
             ports = range(aim.port, aim.port + 1)
         else:
@@ -393,7 +395,12 @@ class Streams:
         is_mute = is_routed and self._evidence.baselines.is_mute(node)
         aim = Aim(way, SORTS * traffic + LARGE + PINNED * (not is_routed))
         rate = WATCH_RATE / (max(self._evidence.baselines.passing, SMALL_SHARE) if is_routed and not is_mute else 1)
-        return [self._aimed(node, aim, rate, RUN if is_mute else 1)] if is_routed or self._can_loop(node) else []
+        if not (is_routed or self._can_loop(node)):
+            return []
+        stream = self._aimed(node, aim, rate, RUN if is_mute else 1)
+        if is_routed or not self._site.is_bundled_upwards[node]:
+            return [stream]
+        return [Stream(HOMEWARD, node, rate, aim.cell & ~PINNED, 1)] + [stream] * (not self._is_tor(node))
 
     def _detours(self, port: int, cell: int) -> list[Stream]:
         """Over that link, and as a control over another of its switch. Both start from the other's far end."""

@@ -66,6 +66,7 @@ class TopUps:
         is_looped, racks, traffic = np.unravel_index(wanted, odds.shape)
         streams = KINDS.take(is_looped)
         streams["first"], streams["traffic"] = racks + is_looped * self._tors.start, traffic
+        streams["routed_home"] = is_looped & self._site.is_bundled_upwards[self._tors][racks]
         return streams
 
     def _note_covered(self, are_possible: np.ndarray) -> None:

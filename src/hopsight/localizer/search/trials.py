@@ -13,6 +13,7 @@ from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, take
+from hopsight.localizer.evidence.members import has_bundle
 from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, LEAVING, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.candidates import best_weighing
@@ -647,6 +648,8 @@ class Trials(dict[int, Trial]):
             return
         is_top = trial.aim.way == BOUNCE and node < self._site.fabric.first_tor
         counts = self._evidence.places.own(node)[SIDE + UPPER if is_top else WAY + trial.aim.way]
+        if not trial.aim.cell & PINNED and has_bundle(self._site, node):  # pinned ones may all miss a bad member
+            counts = counts * (np.arange(len(counts)) & PINNED == 0)[:, None]
         cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         bar = CLEAR_ODDS * (1 + (trial.is_strong and tier == LOUDER))  # once cleared, its loss is taken for noise

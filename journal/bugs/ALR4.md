@@ -1,0 +1,13 @@
+# ALR4: A drained link is paged in place of a dead member of another bundle
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_bundles.py::test_a_dead_member_is_not_put_on_the_drained_bundle_beside_it`
+
+**How it showed.** In an independent test on real processes, one of a ToR's two bundles was drained, and then a member of the other died. The sound leaf at the drained one was paged.
+
+**Cause.** Replies that vanished at the ToR were counted against the only uplink that stopped loopbacks. But loopbacks clear just one member of the other. The drained link so came to read as dead.
+
+**Fix.** Beside a bundle, such runs count only if routed probes also die on the links that stopped together with this one (`other_ways.dying_elsewhere`). And where every other link is shut, the lost runs are put on the one that is left.
+
+**Cost.** The page takes 3 to 5 s in the simulator, since the shut link is first given time to show that it is dead.

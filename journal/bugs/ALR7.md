@@ -1,0 +1,12 @@
+# ALR7: With a dead member in each of a ToR's bundles, the second is missed or put on the ToR
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_bundles.py::test_a_dead_member_in_each_of_a_tors_bundles_is_put_on_its_bundle`
+
+**How it showed.** In the simulator, one member of each of a ToR's two bundles stopped receiving. The first was paged. The second was paged rightly in one run of three, and not at all in another.
+In the third the sound ToR was paged, with its bundles as the other cause.
+
+**Cause.** `evidence/members.py` puts all the runs that vanish at a switch on one bundle, or on none.
+
+**Left to try.** Share them out by what each bundle lacks. No single probe could then be listed as surely one bundle's.
