@@ -169,8 +169,8 @@ def test_what_operators_set_and_verified_reads_as_it_did(tmp_path: Path) -> None
         assert as_far_as(verified, site.get(f"/verifications/{verified['id']}")) == verified
         assert as_far_as(applied, site.get("/topology")["applied"]) == applied
         until(lambda: site.get("/topology")["fingerprint"] == applied["fingerprint"])
-        events = said["timeline"]["events"]
-        assert events and as_far_as(events, site.get(f"/timeline?{said['span']}")["events"]) == events
+        events, since, end = (said["timeline"][part] for part in ("events", "since", "until"))
+        assert events and as_far_as(events, site.get("/timeline", since=since, until=end)["events"]) == events
 
 
 def test_a_webhook_gets_just_the_events_that_it_had_not_accepted(site: Upgraded) -> None:
