@@ -130,7 +130,9 @@ def test_a_damaged_copy_costs_only_its_own_probes_their_hosts(desk):
     assert answer.returncode == 3 and topologies.NOT_STORED in answer.stderr
 
 
-def test_a_damaged_copy_of_one_that_the_ledger_has_costs_nothing_and_is_mended(desk, monkeypatch):
+def test_a_damaged_copy_of_one_that_the_ledger_has_costs_nothing_and_is_mended(desk, monkeypatch, request):
+    desk.supervisor.kill("api-0", "api-1")  # or their archivers might mend it first
+    request.addfinalizer(desk.await_ready)
     index, kept = ArchiveIndex(load_config(desk.config_file), desk.ledger.etcd), former(desk, "kept")
     store(desk, kept)
     probe_id = lose_a_probe(desk, kept, "tor-1-3")

@@ -11,7 +11,7 @@ FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 3, "spines_per_plane":
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 300]}
 
 
-def named(unlisted: str, fault: dict, monkeypatch: pytest.MonkeyPatch, noise: dict = NOISE) -> set[str]:
+def named(unlisted: str, fault: dict, monkeypatch: pytest.MonkeyPatch, **more: dict) -> set[str]:
     def as_told(scenario: Scenario) -> TopologyFile:
         told = topology_of(scenario)
         told.switches = [switch for switch in told.switches if switch.name != unlisted]
@@ -22,7 +22,7 @@ def named(unlisted: str, fault: dict, monkeypatch: pytest.MonkeyPatch, noise: di
 
     monkeypatch.setattr(simulation, "topology_as_told", as_told)
     mistakes = [{"kind": "hosts_swapped", "name": "host-0-0-0", "other": "host-0-0-1"}]  # so that it is asked for
-    fields = {"seed": 1, "duration": 7, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": noise}
+    fields = {"seed": 1, "duration": 7, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE} | more
     scenario = Scenario.model_validate(fields | {"topology_mistakes": mistakes, "events": [fault | {"at": 1}]})
     return {alert.switch for alert in simulation.Simulation(scenario).run().firing}
 
@@ -33,9 +33,17 @@ def test_its_neighbours_are_not_named_for_what_it_loses(unlisted: str, fault: di
     assert not named(unlisted, fault | {"switch": unlisted}, monkeypatch)
 
 
+REPLY_LOSS = {"kind": "loss", "switch": "leaf-1-1", "rate": 0.02, "direction": "up"}
+
+
 def test_nor_are_they_while_the_mirrors_miss_many_copies(monkeypatch: pytest.MonkeyPatch) -> None:
-    fault = {"kind": "loss", "switch": "leaf-1-1", "rate": 0.02}
-    assert not named("leaf-1-1", fault, monkeypatch, NOISE | {"mirror_loss": 0.3})
+    fields = {"fabric": FABRIC | {"tors_per_pod": 2}, "noise": NOISE | {"mirror_loss": 0.3}}
+    assert not named("leaf-1-1", REPLY_LOSS, monkeypatch, **fields)
+
+
+def test_nor_are_they_beside_a_listed_leaf_with_no_mirror(monkeypatch: pytest.MonkeyPatch) -> None:
+    paged = named("leaf-1-1", REPLY_LOSS, monkeypatch, fabric=FABRIC | {"unmirrored": ["leaf-1-0"]})
+    assert not paged, f"paged: {' '.join(sorted(paged))}"
 
 
 def test_one_that_loses_replies_itself_is(monkeypatch: pytest.MonkeyPatch) -> None:
