@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from hopsight.api.coverage import Picture, Reading
+from hopsight.api.repair.absences import mitigations
 from hopsight.api.repair.drain_schema import EVIDENCE_S
 from hopsight.api.repair.drains import settled
 from hopsight.api.repair.parts import Parts
@@ -116,3 +117,22 @@ def test_it_also_waits_until_a_part_that_was_out_would_be_seen_to_be_back(scene)
     scene.alert("tor-1-2", kind="down")
     early, late = (settled(lambda since: check(scene, "tor-1-2", since=since), -age_s, 0) for age_s in (2, 5))
     assert early is None and late.verdict == "safe"
+
+
+def test_a_leaf_that_seems_off_is_in_use_if_its_racks_answer_and_have_no_other(scene):
+    for leaf in ("leaf-0-0", "leaf-0-1"):
+        scene.notice("out_of_service", leaf)
+        scene.ages_s[leaf] = np.inf
+    assert check(scene, "leaf-0-0").verdict == "unsafe"
+
+
+def test_no_alert_is_mitigated_by_a_part_that_may_only_have_lost_its_mirror_and_ip_in_ip(scene):
+    scene.alert("leaf-0-0")
+    scene.alert("leaf-1-0", peer="tor-1-0")
+    scene.notice("link_shut", "leaf-1-0", "tor-1-0")
+    for place in scene.wiring.named(["leaf-0-0:*"]):
+        scene.notice("link_shut", *place)
+    assert len(mitigations(scene.picture, scene.wiring, scene.alerts)) == 2
+    scene.notice("ambiguous_loss", "tor-0-1")
+    scene.reasons["tor-1-0"] = Reason.mirror_silent
+    assert not mitigations(scene.picture, scene.wiring, scene.alerts)

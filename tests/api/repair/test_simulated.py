@@ -24,6 +24,7 @@ from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim import simulation
 from hopsight_lab.sim.ports import SimulatedWire
 from hopsight_lab.sim.simulation import Simulation
+from tests.api.repair.test_drains import TOPOLOGIES
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 6}
 CABLE, LINK = {"switch": "leaf-0-0", "peer": "tor-0-1"}, "leaf-0-0:tor-0-1"
@@ -217,3 +218,14 @@ def test_servers_that_limit_their_resets_or_are_busy_fail_neither_their_ports_no
         monkeypatch, [(3, {"part": p, "seconds": 12}) for p in ("host-0-1-3", "tor-1-0")], duration=19, events=events
     )
     assert night.verdicts == {"host-0-1-3": "unknown", "tor-1-0": "unknown"}
+
+
+@pytest.mark.parametrize("rate", [0.02, 0.0001])
+def test_a_leaf_that_is_back_without_its_mirror_and_ip_in_ip_is_not_mitigated(monkeypatch, rate):
+    kinds = [(0, "loss", {"rate": 0.02, "for": 10}), (10, "loss", {"rate": rate}), (3, "switch_off", {"for": 13})]
+    kinds += [(15, "mirror_off", {}), (15, "decap_limit", {"per_second": 0})]
+    events = [{"at": at, "kind": kind, "switch": "leaf1"} | fields for at, kind, fields in kinds]
+    night = Night(monkeypatch, [], duration=30, events=events, fabric={"file": TOPOLOGIES / "unlike-depth.yaml"})
+    mitigated = [at for at, names in night.mitigated.items() if names]
+    assert 15 in mitigated
+    assert max(mitigated) <= 16 + 4, f"mitigated for {max(mitigated) - 16} s after its return"

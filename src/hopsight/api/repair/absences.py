@@ -12,6 +12,7 @@ from hopsight.ledger.alerts.state import AlertState
 
 # By the kind of their notice. The ports of a server that answers on none are not among them: they are unknown.
 PORTS = {"last_hop_loss": "faulty", "host_port_silent": "down", "hosts_off": "down"}
+UNPLACED_LOSS = "ambiguous_loss", "unobserved_loss"
 
 
 def absences(parts: Parts, works: Iterable[Work]) -> dict[Place, str]:
@@ -66,6 +67,14 @@ def _why_unused(place: Place, parts: Parts) -> str:
             continue  # a ToR that is off has taken its rack with it, and may have died
         links = range(*wiring.uplinks[number : number + 2])
         is_cut_off = Place(end) in parts.shut or (links and parts.shut.issuperset(map(wiring.place_of_link, links)))
-        if is_cut_off and parts.links_left_below(number) < 2:
+        if is_cut_off and parts.links_left_below(number) < 2 and not _has_loss_beside(number, parts):
             return f"{end} is out of service"
     return ""
+
+
+def _has_loss_beside(switch: int, parts: Parts) -> bool:
+    """A switch that is back with no mirror and no IP-in-IP still seems to be off. What it drops shows only as loss
+    near its neighbours that nothing accounts for."""
+    wiring = parts.wiring
+    near = {switch, *wiring.lower[wiring.upper == switch].tolist(), *wiring.upper[wiring.lower == switch].tolist()}
+    return any(n.kind in UNPLACED_LOSS and wiring.fabric.number.get(n.switch) in near for n in parts.picture.notices)

@@ -75,13 +75,14 @@ class _Drain:
         self._absent = {place: why for place, why in absent.items() if place not in asked}
         # Each of these lacks more than the one before. A part in maintenance may still be in use, as may a silent
         # server, so neither hides whom this drain touches.
-        after = self._without(before := ~parts.still_out(since), asked)
+        self._whole = Remains(wiring, tiers, np.ones_like(parts.is_out))
+        after = self._without(before := self._may_be_in_use(tiers), asked)
         left = self._without(after & ~parts.is_out, (place for place, why in self._absent.items() if why != "faulty"))
         sound = self._without(left, self._absent)
         seen = sound & self._may_be_relied_on()
         self._is_unseen = sound & ~seen
-        self._whole, self._before, self._after, self._left, self._sound, self._seen = (
-            Remains(wiring, tiers, is_there) for is_there in (np.ones_like(seen), before, after, left, sound, seen)
+        self._before, self._after, self._left, self._sound, self._seen = (
+            Remains(wiring, tiers, is_there) for is_there in (before, after, left, sound, seen)
         )
         self._is_rack = (wiring.has_hosts | fabric.is_empty_rack) & after[: len(fabric)]
         is_touched = self._is_rack & (self._after.paths < self._before.paths)
@@ -95,6 +96,16 @@ class _Drain:
         is_there = is_there.copy()
         is_there[[at for place in places for at in self._wiring.positions(place)]] = False
         return is_there
+
+    def _may_be_in_use(self, tiers: Tiers) -> np.ndarray:
+        """For each part. If a rack answers though all its ways seem to be out, any of them may be back."""
+        parts, fabric = self._parts, self._fabric
+        is_so = ~parts.still_out(self._since)
+        paths = Remains(self._wiring, tiers, is_so).paths
+        tors = fabric.nic_switch[~parts.is_quiet[parts.ports]]
+        if len(tors := tors[paths[tors] + paths[fabric.partner[tors]] == 0]):
+            is_so[: parts.ports.start] |= np.concatenate(self._whole.above(tors))
+        return np.asarray(is_so)
 
     def _may_be_relied_on(self) -> np.ndarray:
         """For each part. A switch above the racks must be healthy but for what its alert names. A ToR matters only as

@@ -11,6 +11,7 @@ import numpy as np
 from hopsight.api.coverage import Picture
 from hopsight.api.repair.happenings import OUT_OF_SIGHT
 from hopsight.api.repair.wiring import Place, Wiring
+from hopsight.base.records import Reason
 from hopsight.base.sightings import STOPPED, WENT_DOWN, WENT_UP, age_in, ages_of
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.topology.fabric import addresses_of
@@ -89,7 +90,7 @@ class Parts:
         ends = np.append(wiring.lower[may_be_up], wiring.upper[may_be_up])
         is_out[ends[is_off[ends]]] = False
         is_watched = self.is_in_sight[fabric.nic_switch] & ~self._is_port_excluded
-        is_out[self.ports] = self._said_to_be_off() & is_watched & self._is_quiet[self.ports]
+        is_out[self.ports] = self._said_to_be_off() & is_watched & self.is_quiet[self.ports]
         return is_out
 
     def links_left_below(self, switch: int) -> int:
@@ -110,10 +111,14 @@ class Parts:
         """A notice or an alert outlasts its evidence. It counts only while probes go on, and none gets through."""
         ends = [self.wiring.fabric.number.get(end) for end in place if end]
         is_probed = all(end is not None and not self.picture.is_unprobed[end] for end in ends)
-        return is_probed and bool(self._is_quiet[self.wiring.positions(place)].all())
+        if is_probed and place.peer and (lower := ends[1]) is not None and not self.is_in_sight[lower]:
+            # Without its copies, a switch that ends no IP-in-IP looks just as if its links were shut.
+            is_probed = self.picture.own_reasons[lower] == Reason.out_of_service
+        return is_probed and bool(self.is_quiet[self.wiring.positions(place)].all())
 
     @cached_property
-    def _is_quiet(self) -> np.ndarray:
+    def is_quiet(self) -> np.ndarray:
+        """Whether no traffic has been seen on it in the last moments."""
         return np.asarray(self.carried_at < self.picture.made_after - QUIET_S)
 
     @cached_property
