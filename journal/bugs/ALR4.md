@@ -10,4 +10,6 @@
 
 **Fix.** Beside a bundle, such runs count only if routed probes also die on the links that stopped together with this one (`other_ways.dying_elsewhere`). And where every other link is shut, the lost runs are put on the one that is left.
 
+**A mistake on the way.** Loopbacks that are routed home were at first left out of all that concerns shut links, though their way down is pinned. On real processes some died on the drained link, and got it paged.
+
 **Cost.** The page takes 3 to 5 s in the simulator, since the shut link is first given time to show that it is dead.

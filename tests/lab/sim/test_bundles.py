@@ -1,5 +1,6 @@
 """Faults on one member of a bundle. All the pinned loopbacks of one prober take the same member."""
 
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -24,12 +25,18 @@ OF_PAGES = [
 UP_FROM_TOR = {"kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-0", "stage": "ingress"}
 
 
-def run(members: int, duration: int, *events: dict) -> Record:
+def run(members: int, duration: int, *events: dict, **others: dict) -> Record:
     fields = {"seed": 1, "duration": duration, "fabric": FABRIC | {"parallel_links": members}, "noise": NOISE}
-    simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events} | others))
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(simulation, "_length_s", lambda: duration)
         return simulation.run()
+
+
+def run_on_three_levels(members: int, duration: int, *events: dict) -> Record:
+    fabric = {"file": str(Path(__file__).parent / "wirings" / f"bundles-of-{members}.yaml")}
+    noise = NOISE | {"mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+    return run(members, duration, *events, fabric=fabric, noise=noise)
 
 
 def links_named(record: Record) -> set[frozenset[str | None]]:
@@ -43,23 +50,27 @@ def test_a_member_that_drops_large_packets_on_their_way_up_is_paged(member: int,
     assert findings_of(record, OF_PAGES).problems == []
 
 
-@pytest.mark.parametrize("prober", ["prober-0", "prober-1"])
-def test_the_alerts_for_members_stay_open_when_a_prober_dies(prober: str) -> None:
-    faults = [
-        {"at": 1, "kind": "corruption", "switch": f"tor-0-{n}", "peer": f"leaf-0-{n % 2}", "member": n // 2}
-        | {"stage": "egress", "rate": 0.1, "min_bytes": 1000}
-        for n in range(4)
-    ]
-    record = run(2, 46, *faults, {"at": 7, "kind": "kill", "process": prober})
-    assert record.firing
+def test_the_alerts_for_members_stay_open_when_a_prober_dies() -> None:
+    corrupts = {"at": 2, "kind": "corruption", "switch": "spine0", "peer": "leaf10", "member": 0, "rate": 0.1}
+    drops = {"at": 2, "kind": "loss", "switch": "leaf01", "peer": "tor00", "member": 0, "rate": 0.1, "min_bytes": 1000}
+    record = run_on_three_levels(4, 62, corrupts, drops, {"at": 8, "for": 54, "kind": "pause", "process": "prober-0"})
     assert [str(alert) for alert in record.alerts if alert.state == "resolved"] == []
+    assert len(record.firing) == 2
 
 
 def test_a_dead_member_is_not_put_on_the_drained_bundle_beside_it() -> None:
-    drain = {"at": 1, "kind": "link_down", "switch": "tor-0-0", "peer": "leaf-0-1"}
-    record = run(2, 18, drain, UP_FROM_TOR | {"at": 6, "member": 0, "rate": 1, "eats_mirror": True})
-    assert links_named(record) == {frozenset(("leaf-0-0", "tor-0-0"))}
+    drain = {"at": 3, "kind": "link_down", "switch": "tor10", "peer": "leaf11"}
+    dead = {"at": 12, "kind": "loss", "switch": "leaf10", "peer": "tor10", "member": 0, "rate": 1, "eats_mirror": True}
+    record = run_on_three_levels(2, 28, drain, dead)
+    assert links_named(record) == {frozenset(("leaf10", "tor10"))}
     assert findings_of(record, OF_PAGES).problems == []
+
+
+def test_loopbacks_that_were_to_be_routed_home_prove_nothing_by_dying_on_a_drained_bundle() -> None:
+    drain = {"at": 1, "kind": "link_down", "switch": "tor10", "peer": "leaf11"}
+    lossy = {"at": 6, "kind": "loss", "switch": "leaf10", "peer": "tor10", "member": 2, "rate": 0.5, "min_bytes": 1000}
+    record = run_on_three_levels(4, 20, drain, lossy)
+    assert links_named(record) == {frozenset(("leaf10", "tor10"))}
 
 
 def test_a_drained_bundle_that_comes_back_dead_is_paged() -> None:

@@ -30,9 +30,16 @@ def test_the_alert_for_a_link_to_a_prober_stays_open_when_that_prober_dies(resta
 
 
 def test_a_dead_tor_is_paged_though_it_is_the_only_one_of_its_pod() -> None:
-    record = run(15, {"at": 4, "kind": "switch_down", "switch": "tor-1-0"}, tors_per_pod=1)
+    excluded = {"at": 0, "kind": "rack_excluded", "switch": "tor-1-1"}
+    record = run(15, excluded, {"at": 4, "kind": "switch_down", "switch": "tor-1-0"}, pods=4)
     assert [alert.switch for alert in record.firing] == ["tor-1-0"]
     assert findings_of(record, OF_PAGES).problems == []
+
+
+def test_so_is_one_whose_leaves_drop_everything_for_it() -> None:
+    drops = {"at": 4, "kind": "loss", "rate": 1, "direction": "down", "stage": "egress"}
+    record = run(15, drops | {"switch": "leaf-1-0"}, drops | {"switch": "leaf-1-1"}, pods=4, tors_per_pod=1)
+    assert record.firing and findings_of(record, OF_PAGES).problems == []
 
 
 def test_a_dead_spine_is_not_taken_for_one_that_is_off_where_no_host_answers() -> None:

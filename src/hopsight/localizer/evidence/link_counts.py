@@ -21,7 +21,7 @@ from hopsight.cluster.messages import (
     UNDELIVERED,
     UNMARKED,
 )
-from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
+from hopsight.localizer.evidence.losses import NEAR_HOPS, SHOWN, is_placed
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import AHEAD, LEAVING, RUNS
 from hopsight.localizer.tuning import (
@@ -200,9 +200,13 @@ def note_passed(links, ports, sent_at):
 
 
 @inner
-def _is_run_of_loopbacks(row):
-    """Whether the row is of pinned loopbacks that were all lost, in one place."""
-    return row["loss"]["nic"] == NONE and is_placed(row) and not row["loss"]["flags"] & (SCATTERED | TAIL | CORRUPTED)
+def _pinned_until(row):
+    """For a run of loopbacks that were all lost in one place: the first hop that they were not to leave by a pinned
+    link. For any other row, 0."""
+    loss = row["loss"]
+    if loss["nic"] >= 0 or not is_placed(row) or loss["flags"] & (SCATTERED | TAIL | CORRUPTED):
+        return 0
+    return signed(row["hops"]) - 1 if loss["nic"] == NONE else signed(row["hops"]) >> 1
 
 
 @inner
@@ -214,7 +218,7 @@ def _may_end_on_link(row, at):
 def may_be_shut_out(links, row):
     """A run of loopbacks is evidence only once each link that it may have died on has passed another, or is dead.
     Nor is it if it was bound for a link that is in trouble: then all that is odd about it is a missing copy."""
-    for at in range(row["seen_at"], row["hops"] - 1 if _is_run_of_loopbacks(row) else 0):
+    for at in range(row["seen_at"], _pinned_until(row)):
         link, is_likely = links[row["path"][at]["ports"][LEAVING]], _may_end_on_link(row, at)
         is_likely &= at == row["seen_at"] or not link["is_eaten"]
         if is_likely and link["dead_at"] > row["sent_by"] - SHUT_S:
@@ -229,7 +233,7 @@ def may_be_shut_out(links, row):
 def worst_link(links, row):
     """The state of the worst link that a run of loopbacks was still to cross."""
     state = State.passing.value
-    for at in range(row["seen_at"], row["hops"] - 1 if _is_run_of_loopbacks(row) else 0):
+    for at in range(row["seen_at"], _pinned_until(row)):
         link = links[row["path"][at]["ports"][LEAVING]]
         state = max(state, link["state"] * (link["deaths"] >= BLOCKING_DEATHS))
     return state
@@ -307,7 +311,7 @@ def note_eaten(links, missing, rows):
     """A run that left no copy at a link's own switch counts by how likely it was to leave one, and one that did counts
     against. Whatever a policer takes, some copies get through it."""
     for row in rows:
-        for at in range(row["seen_at"], min(row["seen_at"] + 2, row["hops"] - 1) if _is_run_of_loopbacks(row) else 0):
+        for at in range(row["seen_at"], min(row["seen_at"] + 2, _pinned_until(row))):
             hop, loss = row["path"][at], row["loss"]
             link = links[hop["ports"][LEAVING]]
             if not (link["deaths"] or link["is_eaten"]):
@@ -329,7 +333,7 @@ def note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hits
         loss, last = row["loss"], row["path"][row["seen_at"]]
         if loss["nic"] == NONE and not loss["flags"] & UNMARKED:
             lost[2 * last["node"] + (last["way"] & 1)] += loss["runs"]
-        for at in near_hops(row) if _is_run_of_loopbacks(row) else range(0):
+        for at in range(row["seen_at"], min(row["seen_at"] + NEAR_HOPS, _pinned_until(row))):
             port, onward = (
                 row["path"][at]["ports"][LEAVING],
                 row["path"][min(at + 1, row["hops"] - 2)]["ports"][LEAVING],
@@ -337,7 +341,7 @@ def note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hits
             link = links[port]
             if not _may_end_on_link(row, at) or link["passed_at"] >= sent_at or link["is_eaten"]:
                 continue
-            is_doomed = onward != port and links[onward]["state"] == State.shut
+            is_doomed = NONE != onward != port and links[onward]["state"] == State.shut
             if not link["deaths"] and is_doomed and not has_vanished[graph.owner[onward]]:
                 continue  # it would have died there, and only a copy is missing
             if not link["deaths"]:
