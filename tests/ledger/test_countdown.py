@@ -95,3 +95,23 @@ def test_what_an_earlier_release_left_is_deleted_too(machines):
     machines.start("api")
     machines.lasts(7)
     assert not etcd.read(get_under(keys.LINK_MAINTENANCE))[0]
+
+
+def test_a_node_that_never_counted_it_does_not_end_it_by_its_clock_while_the_other_is_paused(machines):
+    machines.start("right")
+    machines.lasts(5)
+    machines.begin()
+    machines.lasts(5)
+    del machines.running["right"]
+    machines.start("wrong", HOUR_S)
+    assert machines.lasts(50) and not machines.lasts(8)
+
+
+@pytest.mark.parametrize(("starts_after_s", "ends_after_s"), [(0, 61), (100, 112)])
+def test_with_no_api_node_to_end_it_a_localizer_does(stores, machines, monkeypatch, starts_after_s, ends_after_s):
+    monkeypatch.setattr("hopsight.ledger.client.time", machines._clock(0))
+    machines.begin()
+    machines.now += starts_after_s
+    lasted_s = sum(machines.lasts(1) for _ in range(70))
+    assert starts_after_s + lasted_s == pytest.approx(ends_after_s, abs=2)
+    assert stores.ledger.append_alert(stores.alert("a", 1))

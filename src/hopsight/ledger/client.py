@@ -52,6 +52,7 @@ from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.ledger.owners import write_as
 from hopsight.ledger.remembered import Memory, MemoryWrites, memory_name, read_memories
 from hopsight.ledger.repairs import delays, verifications
+from hopsight.ledger.repairs.uncounted import Uncounted
 from hopsight.ledger.rollback import Rollbacks, in_generation
 from hopsight.ledger.room import Room, measure_room
 
@@ -93,7 +94,7 @@ class Ledger:
         self._latest = _Latest()  # replaced whole, so any thread's is good
         self._last_alert_position = 0  # only a guess: a wrong one costs a retry
         self._seals_seen = 0  # likewise
-        self._memory_writes = MemoryWrites()
+        self._memory_writes, self._uncounted = MemoryWrites(), Uncounted()
 
     def close(self) -> None:
         self.etcd.close()
@@ -229,7 +230,9 @@ class Ledger:
                 return True
             is_fenced = fence and self.rollbacks.check().current.id != generation
             theirs = [codec.decode_alert(stored.value) for each in others[len(ends) :] for stored in each]
-            is_barred = any(map(_in_force, others[: len(ends)])) or any(other.names_link_of(event) for other in theirs)
+            is_barred = any(map(self._in_force, others[: len(ends)])) or any(
+                other.names_link_of(event) for other in theirs
+            )
             if is_fenced or times_written(latest) != event.seq - 1 or is_barred:
                 return any(stored.value == value for stored in latest)
             revisions = [each[0].mod_revision if each else 0 for each in others]
@@ -280,7 +283,15 @@ class Ledger:
 
     def maintenance(self) -> list[Maintenance]:
         """What has neither ended nor expired."""
-        return _in_force(*self.etcd.read(get_under(keys.MAINTENANCE)))
+        stored, notes = self.etcd.read(get_under(keys.MAINTENANCE), get_under(keys.MAINTENANCE_LEFT, keys_only=True))
+        works = [codec.from_json(Maintenance, work.value) for work in stored]
+        noted = max((note.mod_revision for note in notes), default=0)
+        self._uncounted.note(works, noted, time.monotonic(), time.time())
+        return self._in_force(stored)
+
+    def _in_force(self, stored: Sequence[Message]) -> list[Maintenance]:
+        works = (codec.from_json(Maintenance, work.value) for work in stored)
+        return [work for work in works if work.is_in_force(time.time()) and not self._uncounted.is_over(work)]
 
     def revision(self) -> int:
         """A moment in the ledger's order, no earlier than any confirmed write. Its high bits mark the generation."""
@@ -302,7 +313,8 @@ class Ledger:
         as_of = self.revision() if as_of is None else as_of
         untouched = unchanged_since(changed, self.revision_at(as_of))
         result = get(keys.named(keys.MAINTENANCE, switch))
-        return _in_force(found(self.etcd.txn([untouched], [change, put(changed), deadline, result], [result]))[-1])
+        reply = self.etcd.txn([untouched], [change, put(changed), deadline, result], [result])
+        return self._in_force(found(reply)[-1])
 
     def register(self, name: str, address: str) -> None:
         """Gives way to a registration that comes between. A node checks its own from time to time."""
@@ -381,11 +393,6 @@ def _in_a_row(position: int, stored: Sequence[Message]) -> list[AlertEvent]:
     return [
         codec.decode_alert(own.value) for at, own in enumerate(stored, position + 1) if keys.number_in(own.key) == at
     ]
-
-
-def _in_force(stored: Sequence[Message]) -> list[Maintenance]:
-    works = (codec.from_json(Maintenance, work.value) for work in stored)
-    return [work for work in works if work.is_in_force(time.time())]
 
 
 def _publication(reply: Message) -> Publication:

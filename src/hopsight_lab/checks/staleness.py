@@ -28,7 +28,7 @@ def no_blind_all_clear(record: Record) -> Iterator[str]:
     hand its alert to the faulty one."""
     for fault in record.faults:
         for before, after in (step for end in sorted(fault.ends) for step in pairwise(record.history_of(end))):
-            heir = record.open_alert(fault.spec.switch, after.seen_at)
+            heir = record.open_alert(fault.spec.switch, after.seen_at) if after.switch != fault.spec.switch else None
             if after.state == "resolved" and names(before, fault) and not (heir and names(heir, fault)):
                 moments = _may_have_been_taken_at(record, after)
                 if all(fault.start + fault.spec.within < at < fault.end for at in moments):

@@ -212,3 +212,28 @@ def test_a_restarted_peer_is_given_the_first_labels_though_the_servers_have_chan
     desk.await_ready()
     desk.until(lambda: len(held()) == 3, PATIENCE_S)
     assert held() == first
+
+
+def test_an_alert_that_a_node_of_the_last_release_paged_and_cleared_is_not_paged_late(desk, tools, notify):
+    peer = tools.alertmanager(pager := tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.until(lambda: peer.alerts("HopsightHeartbeat"), PATIENCE_S)
+    desk.supervisor.kill(*APIS)
+    post_as_released(peer, desk.append("spine-0-0", page=1))
+    desk.until(lambda: pager.pages("spine-0-0"), PATIENCE_S)
+    desk.append("spine-0-0", "resolved", page=1)
+    httpx.post(f"{peer.url}/api/v2/alerts", json=[as_resolved(peer.alerts()["spine-0-0"], time.time())])
+    desk.append("spine-0-1", page=1)
+    desk.await_ready()
+    desk.until(lambda: "spine-0-1" in peer.alerts(), PATIENCE_S)
+    assert "spine-0-0" not in peer.alerts(), "it is paged again"
+
+
+def test_an_alert_that_nodes_of_both_releases_post_at_once_is_one_page(desk, tools, notify):
+    peer = tools.alertmanager(tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    fired = desk.append("spine-1-0", page=1)
+    desk.until(peer.alerts, PATIENCE_S)
+    post_as_released(peer, fired)  # which had read the peer just before
+    held = httpx.get(f"{peer.url}/api/v2/alerts", params={"filter": "switch=spine-1-0"}).json()
+    assert len(held) == 1, "it is paged twice"

@@ -73,3 +73,14 @@ def test_nor_do_requests_that_hang(desk, tools, notify):
         time.sleep(1.3)
     receiver.rejects = None
     desk.until(lambda: accepted("tor-0-0") == [1, 2, 3], 40)
+
+
+@pytest.mark.cluster
+def test_but_no_node_repeats_or_overtakes_an_event_whose_answer_is_only_slow(desk, tools, notify):
+    receiver = tools.receiver()
+    receiver.rejects, receiver.rejects_with, receiver.rejects_after_s = b"corruption", 200, 3
+    hook_up(desk, notify, "slow", receiver)
+    seqs = [desk.append("tor-0-1").seq]
+    seqs += [desk.append("tor-0-1", "updated", kind=kind).seq for kind in ("corruption", "loss") * 2]
+    desk.until(lambda: len(receiver.requests) >= len(seqs), 40)
+    assert [json.loads(request.body)["data"]["seq"] for request in receiver.requests] == seqs

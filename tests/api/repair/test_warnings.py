@@ -127,3 +127,12 @@ def test_a_notice_that_is_gone_for_want_of_evidence_is_neither_resolved_nor_left
     scene.reasons, scene.ages_s, scene.age_s = {}, {}, 0
     desk.run(14)
     assert sorted(desk.resolved) == ["hosts_off", "link_shut"]
+
+
+def test_a_shut_link_of_a_switch_without_a_mirror_is_resolved_though_no_traffic_is_seen(scene, monkeypatch):
+    desk, scene.reasons = Desk(scene, monkeypatch), {"tor-0-0": Reason.no_mirror_session}
+    scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+    desk.run(3)
+    scene.notices = []
+    desk.run(14)
+    assert desk.resolved == ["link_shut"]

@@ -46,7 +46,9 @@ class Sight:
         ends = [self._fabric.number[end] for end in place if end in self._fabric.number]
         if not self._is_watched[ends].all() or (kind == "last_hop_loss" and self._picture.port_floor(ends[0]) >= 1):
             return False
-        return kind not in (*SHUT, *OF_PORTS) or bool(self._is_accounted_for[self._parts.wiring.positions(place)].all())
+        if kind not in (*SHUT, *OF_PORTS) or Reason.no_mirror_session in self._picture.own_reasons[ends]:
+            return True  # without a mirror, no traffic is ever seen there
+        return bool(self._is_accounted_for[self._parts.wiring.positions(place)].all())
 
     def _places_of(self, subject: Subject) -> list[Place]:
         """All that it may have named."""

@@ -9,6 +9,7 @@ so causes a repeat, with the same `webhook-id`. Where the ledger began a generat
 
 import json
 import math
+import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -78,6 +79,7 @@ class WebhookNotifier(Notifier):
         self._seen: Progress | None = None
         self._seen_at, self._reached = 0.0, tuple[object, ...]()
         self._landed: tuple[Turn, Answer] | None = None  # until the ledger has it
+        self._flown_at: dict[tuple[str, str], float] = {}  # when it first saw each of the record's `flying`
         self._had_answer = True  # this node's last request
         self._missed_due_at = self._refill_at = -math.inf
 
@@ -103,6 +105,7 @@ class WebhookNotifier(Notifier):
     def _note(self, progress: Progress, now: float) -> None:
         if progress != self._seen:
             self._seen, self._seen_at = progress, now
+        self._flown_at = {flight: self._flown_at.get(flight, now) for flight in progress.flying.items()}
         reached = progress.position, progress.held, progress.told, progress.closed, progress.rejected
         is_newest_aside = any(old.position == progress.position or old.is_in_doubt for old in progress.rejected)
         if reached != self._reached and not is_newest_aside:
@@ -154,7 +157,9 @@ class WebhookNotifier(Notifier):
 
     @property
     def _flying(self) -> set[str]:
-        return self._flights.switches if self._flights else set()
+        """From any node. Another's word is taken for as long as its claim would be."""
+        theirs = {switch for (switch, _), at in self._flown_at.items() if self._clock.monotonic() - at < CLAIM_S}
+        return theirs | self._flights.switches if self._flights else theirs
 
     def _idle(self, progress: Progress, due_at: float) -> None:
         if progress.missed and (now := self._clock.monotonic()) >= self._missed_due_at:
@@ -223,7 +228,9 @@ class WebhookNotifier(Notifier):
         is_history = not turn.is_repeat and set_aside.is_history(claim, turn.position, event)
         request = partial(self._ask, message.as_history() if is_history else message, event, claim.generation)
         answer = self._flights.ask(turn, request) if self._flights else request()
-        return self._after(turn, answer, claim) if answer else claim
+        if answer:
+            return _landed(self._after(turn, answer, claim), turn)
+        return claim.model_copy(update={"flying": claim.flying | {turn.switch: secrets.token_hex(4)}})
 
     def _ask(self, message: Message, event: AlertEvent, generation: int) -> Answer:
         return Answer(event, message.type.startswith("history."), generation, *self._attempt(message))
@@ -232,7 +239,8 @@ class WebhookNotifier(Notifier):
         """Unless another node has settled that event meanwhile."""
         self._landed, is_first = None, self._backlog.firsts(claim).get(turn.switch) == turn.position
         is_awaited = turn.is_repeat or is_first or set_aside.entry_at(claim, turn.position)
-        return self._after(turn, answer, claim) if is_awaited and answer.generation == claim.generation else claim
+        counts = is_awaited and answer.generation == claim.generation
+        return _landed(self._after(turn, answer, claim) if counts else claim, turn)
 
     def _after(self, turn: Turn, answer: Answer, claim: Progress) -> Progress:
         """Raises the answer's error if the receiver could not be reached: every event then waits."""
@@ -373,3 +381,8 @@ class WebhookNotifier(Notifier):
 
     def _pause(self, seconds: float) -> None:
         self._clock.sleep(seconds)
+
+
+def _landed(progress: Progress, turn: Turn) -> Progress:
+    flying = {switch: token for switch, token in progress.flying.items() if switch != turn.switch}
+    return progress.model_copy(update={"flying": flying})

@@ -43,6 +43,7 @@ class Progress(BaseModel, frozen=True):
     rejected: tuple[StoredRejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
     held: tuple[tuple[int, str], ...] = ()  # the position and switch of the others that wait
     spilled: dict[str, Spilled] = {}
+    flying: dict[str, str] = {}  # switches with a request that may be unanswered, each with a token drawn for it
     missed: tuple[tuple[int, int], ...] = ()  # the first and last of events that are lost, until the receiver is told
     put_off: tuple[int, ...] = ()  # of the rejected, those that got 401, 429 or 503 while a later event was accepted
     accepted: int = 0  # of the event that it accepted last, if that may be repeated

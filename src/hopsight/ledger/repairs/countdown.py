@@ -52,9 +52,9 @@ class Countdown:
         for note in notes.values():
             self._shorten(note.left_s, now)
         if now - self._first_at >= ALONE_S or notes != self._first_notes:
-            if notes == self._first_notes:
-                own = notes.get(self._key)
-                self._shorten({span: _left_after_gap(works[span], own) for span in self._inherited & timed}, now)
+            if notes == self._first_notes and (own := notes.get(self._key)):
+                left_s = {span: own.left_s[span] for span in self._inherited & own.left_s.keys()}
+                self._shorten(left_s, now - (time.time() - own.at))
             self._inherited = set()
         over = (record for record, work in records if self._due[_span_of(work)] <= now)
         drop_unchanged(self._etcd, over, in_generation(generation))
@@ -69,9 +69,3 @@ class Countdown:
 def _span_of(work: Work) -> str:
     """The same for the parts of one request."""
     return f"{work.at}+{work.for_s}"
-
-
-def _left_after_gap(work: Work, own: Note | None) -> float:
-    if own and (left_s := own.left_s.get(_span_of(work))) is not None:
-        return left_s - (time.time() - own.at)
-    return work.until - time.time()
