@@ -104,3 +104,21 @@ A drill that fills a large machine now keeps the probers, the lab and the other 
 One rule is wider: a rack that changes probers counts as probed for 1.5 s in a fleet of several cells, as it already did in one cell. It must still pass the test of its loss.
 
 `test_routed_runs_measure_a_mirror` was itself new when `LEAST_CUT` went from 4 to 8, and its run then went from 8 probes to 12. A second reader found that it still asserts exact counts on both sides of that bar.
+
+## Since 37749f4b
+
+Read by someone who wrote none of these changes. It was reading only. The changes to the notifiers' own tests were that reader's, and are not judged here.
+
+| what | verdict |
+| --- | --- |
+| `checks/staleness.no_blind_all_clear` | stricter at a link's far end. But its new exception for an alert that is handed over also excused a switch whose own alert resolved and fired again in one reading. The reader narrowed it to the far end |
+| `benchmarks/repair_load.py` | weaker: `drain-check` may take 7 s more, for which it now waits for evidence. Nothing bounds its computing at 1 s any longer |
+| `test_reload_failures`, a dead prober's batches | its change was replaced after it failed. As strict: the old change no longer restarts the analyzer, the new one does, both by file and by `apply`, and the limits are the same |
+| `test_following`, and the following analyzer of `test_two_topologies` | removed with the guessing that they required |
+| `test_applying`, a restart with a file of its own; `test_quota`, seals in a shortage; `test_switches`, the operator's table and unguarded decapsulation | each required a bug, and now forbids it, on the same input |
+| `test_moved_alerts` | as strict. Its holes are now those of a ledger as 0.2.0 left it. The test of curves moved to `test_ages` |
+| `checks/downtime`, `coverage._disturbed` | new excuses, but only for pauses and exclusions, which no earlier scenario has. One excluded rack counts as fewer probes for the whole fleet, which is wider than it need be |
+| `checks/precision`, `paging`, `catalogue`; expected failures | stricter. A vague alert is labelled, and still fails |
+| `test_checks`, a vague warning | its update now says that it grew, as a new check demands |
+| `benchmarks/store_damage.py` | it leaves out one new key, which a restore writes. All that it compared, it still does |
+| hand-made views, `test_drains`, `test_between`, `test_rounds`, `test_newcomer`, `test_stored_samples`, the simulations' `assert_none` | new inputs and signatures; the same assertions |

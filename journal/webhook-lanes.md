@@ -11,7 +11,7 @@ Retries, patience and order are kept for each switch. Switches whose last reques
 | a thread for each switch | not built: the ledger's order is lost even for a sound receiver, and one that is down is flooded |
 | **one sender, with a lane for each switch** | beside 1, 300 or 12,000 refused events, another switch's page takes under 0.5 s of made-up time; under 2.5 s if the answer is 401 or 503 |
 
-- A request with no answer after half a second goes on in the background. Another api node may then send the same event, with the same `webhook-id`.
+- A request with no answer after half a second goes on in the background. The record says so, and other api nodes leave that switch alone ([BRP9](bugs/BRP9.md)).
 - After 401, 429 or 503, the oldest event is tried just before any other. So a receiver that was only busy still gets the ledger's order, unless it returns between those two requests.
 - Past 2,000 waiting events, the record keeps only where each switch's begin. A node of 0.2.0 that rewrites the record drops that field, so such a backlog must drain before a downgrade.
 

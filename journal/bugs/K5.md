@@ -11,4 +11,4 @@
 
 **Fix.** A maintenance is in force for as long as the ledger holds it. The api nodes count its time and delete it: see [counted-maintenance.md](../counted-maintenance.md).
 
-**Cost.** It ends up to 2 s late, and not while every api node is down. Each api node writes a small record each second while any lasts. One that a node of 0.2.0 began still goes by each reader's clock.
+**Cost.** It ends up to 2 s late; see also [BRP5](BRP5.md) and [BRP7](BRP7.md). Each api node writes a small record each second while any lasts. One that a node of 0.2.0 began still goes by each reader's clock.
