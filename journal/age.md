@@ -92,3 +92,6 @@ The first 36 s of `tenth-production` in the simulator, once each; rates are of t
 
 So the last two gigabytes last seven times the 36 minutes that they would at the full rate: about four hours, where brief seals gave nine.
 That is scaled from a tenth of the size. No cluster has been run for so long.
+
+On a small cluster of real processes whose store was filled to 1,062 MB, the rate fell from 33,000 probes a second to 2,600, and `status` said why.
+A ToR's 1% loss was alerted in about a second, and the other switches read `partial`. The rate came back once the store was emptied.
