@@ -12,12 +12,13 @@ A file's contents cannot say whether it is new or stale. Only a change that was 
 | question | chosen | not chosen, and why |
 | --- | --- | --- |
 | Where does a node remember its file? | On its own disk | In the ledger: a machine that returns with an old disk would seem to have been edited. In memory only: stop, edit and start would do nothing |
-| How long does a change ask? | Until it has met a running node without that file for 3 s. The last machine's change then applies it | For good: a half-done rollout would be applied, days later, by the failure of the machines that lack it |
+| What if a machine lacks the new file? | It is awaited, even once it has failed | Only the running ones: a half-done rollout would be applied, days later, by a failure. Giving up after 3 s was built first, and lost a rollout whose last machine was set up anew: [BRD2](bugs/BRD2.md) |
+| A node that remembers nothing | It asks only for a topology that the cluster has never had, where files gave the last one, and awaits every node | Never asking lost a file that came with an upgrade |
 | Must every machine have seen a change? | No, having the file is enough; but after an `apply` it must have changed | Always: a machine that missed a change would block the rollback. Never: putting one machine's slip right would bring back the file that all have had since before many applies |
 | The file and the record both changed between two looks | The record stands | By the file's time: a wrong clock would undo an apply |
 | What is a change? | Other bytes, and another fingerprint | The fingerprint alone: a release that builds a stale file differently would apply it |
 | The first start | The first prober records its file, as number 0 | No record until the first change: nodes with different files would again have to guess |
-| An upgrade from 0.2.0, whose nodes could leave their record for a file | The last view says what was watched, once | Trusting that record would undo such a change |
+| An upgrade from 0.2.0, whose nodes could leave their record for a file | The last view says what was watched, if 0.2.0 wrote it: [BRD1](bugs/BRD1.md) | Trusting that record would undo such a change |
 
 One wrong guess: going back to the remembered file first counted as no change at all. A test showed that this machine then blocked the others for good. It now agrees, without asking.
 

@@ -101,8 +101,8 @@ def fleet(start_stores, tmp_path: Path, monkeypatch) -> Fleet:
 
 @pytest.mark.parametrize("seed", range(4))
 def test_whatever_happens_it_changes_only_when_asked_and_always_when_all_files_ask(fleet: Fleet, tmp_path, seed: int):
-    draw, confirmed = random.Random(seed), 0
-    edits: dict[int, int] = {}  # by machine: an operator's change of its file, which the cluster has yet to weigh
+    draw, confirmed, had = random.Random(seed), 0, set[int]()
+    edits: dict[int, int] = {}  # by machine: an operator's change of its file, since the topology last changed
     fleet.start(*MACHINES)
     assert fleet.settled() == confirmed
     acts = ["apply", "one file", "every file", "fail", "start", "start", "snapshot", "old disk", "new machine", "cold"]
@@ -130,11 +130,13 @@ def test_whatever_happens_it_changes_only_when_asked_and_always_when_all_files_a
             fleet.start(machine)
         elif act in ("start", "cold"):
             fleet.start(*(MACHINES if act == "cold" else [machine]))
-        allowed = {confirmed, *edits.values()} if due is None else {due}
-        confirmed = fleet.settled()
+        files = {fleet.file(each) for each in MACHINES}
+        asked = {*edits.values(), *(files - had if len(files) == 1 else ())}
+        allowed = {due} if due is not None else {confirmed} if act in ("fail", "snapshot") else {confirmed, *asked}
+        before, confirmed = confirmed, fleet.settled()
         assert confirmed in allowed, (step, act)
-        if len(fleet.running) > 1:
-            edits = {each: edit for each, edit in edits.items() if each not in fleet.running}
+        had = {VERSION_OF[each] for each in fleet.ledger.read_applied().supersedes}
+        edits = edits if confirmed == before else {}
 
 
 def test_a_machine_that_missed_a_change_does_not_undo_it_nor_block_its_rollback(fleet: Fleet):
@@ -170,6 +172,17 @@ def test_files_that_change_while_all_is_down_are_applied(fleet: Fleet):
     assert fleet.settled() == 1
 
 
+@pytest.mark.parametrize("edited", [(0, 1), ()], ids=["the last machine", "every machine"])
+def test_a_new_file_is_applied_once_it_has_come_with_an_empty_disk_to(fleet: Fleet, edited: tuple[int, ...]):
+    fleet.start(*MACHINES), fleet.settled(), fleet.write(1, *edited)
+    for machine in sorted({*MACHINES} - {*edited}):
+        assert fleet.settled() == 0
+        fleet.stop(machine), shutil.rmtree(fleet.home(machine))
+        assert fleet.settled() == 0
+        fleet.write(1, machine), fleet.start(machine)
+    assert fleet.settled() == 1
+
+
 def test_a_restore_takes_back_an_apply_but_the_files_ask_again(fleet: Fleet):
     fleet.start(*MACHINES), fleet.settled()
     backup = fleet.ledger.read_applied()
@@ -180,14 +193,26 @@ def test_a_restore_takes_back_an_apply_but_the_files_ask_again(fleet: Fleet):
 
 
 @pytest.mark.parametrize(("last", "watched", "stands"), [(None, 1, 1), (2, 1, 2), (2, 3, 3)])
-def test_an_upgraded_node_with_a_stale_file_keeps_what_was_watched(fleet: Fleet, monkeypatch, last, watched, stands):
+@pytest.mark.parametrize("is_binding", [False, True], ids=["at first", "after a rollback"])
+def test_an_upgraded_node_with_a_stale_file_keeps_what_was_watched(
+    fleet, monkeypatch, last, watched, stands, is_binding
+):
     """0.2.0 kept no record until the first apply, and could leave its record for a changed file."""
     for fabric in FABRICS:
         topologies.store(fleet.ledger.etcd, fabric.fingerprint, topologies.encode(fabric))
     if last:
         replaced = (FABRICS[1].fingerprint,)
-        fleet.restore(Applied(by="ada", at=1, number=1, fingerprint=FABRICS[last].fingerprint, supersedes=replaced))
+        fleet.restore(
+            Applied(
+                by="ada",
+                at=1,
+                number=1,
+                fingerprint=FABRICS[last].fingerprint,
+                supersedes=replaced,
+                is_binding=is_binding,
+            )
+        )
     view = Coverage(FABRICS[0].level, FABRICS[0].level, topology=FABRICS[watched].fingerprint)
     monkeypatch.setattr(fleet.ledger, "read_first_view", lambda: (Publication(1, view), 0))
-    fleet.start(*MACHINES)
+    fleet.start(0, 1)
     assert fleet.settled() == stands

@@ -12,6 +12,7 @@ from hopsight.base.controls import Applied, Signed
 from hopsight.cluster import topology_cache
 from hopsight.cluster.file_history import FileHistory
 from hopsight.cluster.messages import ANALYZER, PROBER
+from hopsight.cluster.transport import configured_transports
 from hopsight.ledger import applied, topologies
 from hopsight.ledger.client import Ledger
 from hopsight.topology.reload import Contents
@@ -19,7 +20,6 @@ from hopsight.topology.steps import is_small_step
 
 AGREED_S = 3.0  # chosen: after its start or a pause, ample time for a node to hear one that has another file
 PROBERS_LEAD_S = 2.0  # chosen: so that a large fleet's other nodes need not all do the same work
-OUTVOTED_S = 3.0  # chosen: two nodes whose files change at one moment have long heard of each other's by then
 LONGEST_STEP_S = 1.0  # chosen: any more between two looks was a pause, in which it heard nobody
 
 log = structlog.get_logger()
@@ -33,32 +33,36 @@ class ChangedFile:
         self._history: FileHistory | None = None
         with suppress(OSError, ValueError):  # then it has seen no change
             self._history = FileHistory.model_validate_json(self._place.read_bytes())
-        self._agreed_s = self._outvoted_s = 0.0
+        self._agreed_s = 0.0
+        self._all_nodes = [label for label in configured_transports(config) if label.startswith((PROBER, ANALYZER))]
         self._looked_at = math.inf
         self.filed = 0  # as `FileHistory.agrees_to`
 
     def look(self, record: Applied, file: Contents, files: Callable[[], dict[str, int]], now: float) -> None:
         """Call it often. It may take seconds. `files` is as in `Transport`. Raises LedgerUnavailable or BadInput."""
-        history = self._history.after(record, file) if self._history else FileHistory.begun(record, file)
+        history = (
+            self._history.after(record, file) if self._history else FileHistory.first(record, file, self._all_nodes)
+        )
         step_s, self._looked_at = min(max(now - self._looked_at, 0), LONGEST_STEP_S), now
         if history != self._history:
             has_changed = self._history and not file.is_same(self._history.file)
             if has_changed and not history.is_asking and file.fingerprint != record.fingerprint:
                 log.warning("the changed topology file may be stale, and is not applied: use `hopsight topology apply`")
             self._keep(history)
-            self._agreed_s = self._outvoted_s = step_s = 0.0
+            self._agreed_s = step_s = 0.0
         self.filed = history.agrees_to(record)
-        awaited = self._lacking(files(), file.fingerprint) if history.is_asking else None
+        awaited = self._lacking(files(), history, record) if history.is_asking else None
         self._agreed_s = self._agreed_s + step_s if awaited == [] else 0.0
-        self._outvoted_s += step_s * bool(awaited)
-        if self._outvoted_s >= OUTVOTED_S and awaited:
+        if awaited and tuple(awaited) != history.awaited:
             log.info("keeping the old topology until more nodes have the new file", waiting_for=awaited)
-            self._keep(history.outvoted())
+            self._keep(history.awaiting(awaited))
         elif self._agreed_s >= self._needed_s:
             self._apply(record, file.fingerprint)
 
-    def _lacking(self, others: dict[str, int], filed: int) -> list[str] | None:
-        return lacking(others | {self._label: filed}, filed, len(self._config.analyzers))
+    def _lacking(self, heard: dict[str, int], history: FileHistory, record: Applied) -> list[str] | None:
+        filed = history.file.fingerprint
+        files = dict.fromkeys(history.awaited, record.fingerprint) | heard | {self._label: filed}
+        return lacking(files, filed, len(self._config.analyzers))
 
     def _keep(self, history: FileHistory) -> None:
         self._history = history

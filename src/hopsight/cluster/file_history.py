@@ -4,6 +4,8 @@ A file that merely differs from the cluster's topology asks for nothing. It must
 last topology was applied. journal/held-topology.md has the reasons.
 """
 
+from collections.abc import Iterable
+
 from pydantic import BaseModel
 
 from hopsight.base.controls import Applied
@@ -19,10 +21,19 @@ class FileHistory(BaseModel, frozen=True):
     settled: Contents  # the file as it was when this node learnt of that record
     since: tuple[Contents, ...] = ()  # what it has held since then, the present last
     is_asking: bool = False  # for the present one to be applied
+    awaited: tuple[str, ...] = ()  # nodes that must be heard to have it. Their failure is no consent
 
     @classmethod
     def begun(cls, record: Applied, file: Contents) -> "FileHistory":
         return cls(number=record.number, fingerprint=record.fingerprint, at=record.at, settled=file)
+
+    @classmethod
+    def first(cls, record: Applied, file: Contents, all_nodes: Iterable[str]) -> "FileHistory":
+        """For a node that remembers nothing. If the files once held the cluster's topology, and now all hold one that
+        it has never had, then they were changed."""
+        if not record.from_files or file.fingerprint in (record.fingerprint, *record.supersedes):
+            return cls.begun(record, file)
+        return cls.begun(record, Contents(record.fingerprint, ""))._with_file(record, file).awaiting(all_nodes)
 
     @property
     def file(self) -> Contents:
@@ -48,11 +59,10 @@ class FileHistory(BaseModel, frozen=True):
             return self
         is_replaced = not record.from_files and file.fingerprint in record.supersedes  # a copy that came late
         is_asking = file.fingerprint != record.fingerprint and not is_replaced and not file.is_same(self.settled)
-        return self.model_copy(update={"since": (*self.since[-1:], file), "is_asking": is_asking})
+        return self.model_copy(update={"since": (*self.since[-1:], file), "is_asking": is_asking, "awaited": ()})
 
-    def outvoted(self) -> "FileHistory":
-        """Other machines lack the file. The last of them to get it will ask for it; the loss of one must not."""
-        return self.model_copy(update={"is_asking": False})
+    def awaiting(self, nodes: Iterable[str]) -> "FileHistory":
+        return self.model_copy(update={"awaited": tuple(nodes)})
 
     def agrees_to(self, record: Applied) -> int:
         """The topology to which this machine would let the files take the cluster. After `topology apply` nobody need
