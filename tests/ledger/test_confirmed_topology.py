@@ -183,6 +183,14 @@ def test_a_new_file_is_applied_once_it_has_come_with_an_empty_disk_to(fleet: Fle
     assert fleet.settled() == 1
 
 
+def test_an_apply_that_was_held_up_does_not_undo_a_later_repeat_of_the_last(fleet: Fleet):
+    fleet.start(*MACHINES), fleet.apply(1)
+    since = fleet.ledger.revision_at(fleet.ledger.revision())
+    fleet.apply(1)
+    assert not applied.apply(fleet.ledger.etcd, FABRICS[2], Signed(by="late", at=0), [], since)
+    assert fleet.settled() == 1 == fleet.ledger.read_applied().number
+
+
 def test_a_restore_takes_back_an_apply_but_the_files_ask_again(fleet: Fleet):
     fleet.start(*MACHINES), fleet.settled()
     backup = fleet.ledger.read_applied()

@@ -73,7 +73,9 @@ class RunningTopology:
     def _read_record(self) -> Applied | None:
         record = self._ledger.applied_topology(self.applied) if self.applied else self._ledger.read_applied()
         if record and record.is_binding:
-            return record if self._is_confirmed else applied.settle(self._ledger, self._name, None)
+            with suppress(LedgerUnavailable):  # a damaged view must keep no node from starting
+                return record if self._is_confirmed else applied.settle(self._ledger, self._name, None)
+            return record
         if self._unstored is None and not self._is_confirmed:  # parsing a large file would stall a node at work
             self._unstored = topologies.store_unstored(self._ledger.etcd, self._config.topology)
         own = self._file.fabric

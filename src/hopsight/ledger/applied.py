@@ -34,7 +34,9 @@ def apply(
             ::-1
         ]
         if last and (last.fingerprint, last.from_files, last.is_binding) == (fingerprint, from_files, True):
-            return last
+            if from_files or _write(etcd, last, stored[0].mod_revision):  # a repeat too overtakes earlier requests
+                return last
+            continue
         if last and last.number and stored[0].mod_revision > since:
             return None
         number = last.number + 1 if last else 1
