@@ -121,4 +121,5 @@ Read by someone who wrote none of these changes. It was reading only. The change
 | `checks/precision`, `paging`, `catalogue`; expected failures | stricter. A vague alert is labelled, and still fails |
 | `test_checks`, a vague warning | its update now says that it grew, as a new check demands |
 | `benchmarks/store_damage.py` | it leaves out one new key, which a restore writes. All that it compared, it still does |
+| `test_unlisted_switch`, lossy mirrors; `test_old_topologies`, a damaged copy | both are newer than `37749f4b`. The first got a smaller fabric and one-way loss, so that it fails without its fix; its first case is no longer run. The second stops two archivers that raced with it |
 | hand-made views, `test_drains`, `test_between`, `test_rounds`, `test_newcomer`, `test_stored_samples`, the simulations' `assert_none` | new inputs and signatures; the same assertions |

@@ -28,3 +28,17 @@ def test_an_operator_pauses_resumes_and_adds_and_lifts_rules(page, desk):
     page.locator("[name=place]").fill("nowhere")
     page.get_by_role("button", name="Add the rule").click()
     expect(page.get_by_text("Not confirmed: the topology has no probed rack nowhere")).to_be_visible()
+
+
+def test_an_earlier_requests_confirmation_does_not_cover_a_later_ones_refusal(page, desk):
+    page.goto(f"http://{desk.addresses[0]}/#/probing")
+    page.get_by_label("Your name").fill("ada")
+    page.locator("[name=scope]").select_option("rack")
+    with page.expect_response(lambda reply: reply.request.method == "POST" and reply.ok):
+        for rack in ("tor-0-3", "nowhere"):
+            page.locator("[name=place]").fill(rack)
+            page.get_by_role("button", name="Add the rule").click()
+    page.wait_for_timeout(300)
+    expect(page.get_by_text("Not confirmed: the topology has no probed rack nowhere")).to_be_visible()
+    page.get_by_role("button", name="Lift").click()
+    expect(page.get_by_text("None: every host is probed.")).to_be_visible()

@@ -23,12 +23,15 @@ export function probingView() {
   const [state, rules, changes, status] = [h("div"), h("div"), h("div"), h("p.quiet", { role: "status" })];
   const note = h("input", { maxlength: 2000, autocomplete: "off" });
 
+  let asked = 0; // a confirmation is slow, and must not be taken for that of a later request
   async function send(fields) {
     const by = document.querySelector("#by");
     if (!by.reportValidity()) return;
     fill(status, "Asking…");
+    const own = ++asked;
     try {
       await change(PATH, { method: "POST", body: { ...fields, by: by.value, note: note.value } });
+      if (own !== asked) return;
       note.value = "";
       fill(status, "Confirmed. It is in effect within 2 s.");
     } catch (error) {
