@@ -12,5 +12,5 @@ It read mitigated while it dropped 2%, and was safe to drain as its pod's only l
 **Fix.** If a rack answers though all its ways seem out, a drain takes each of them to be in use. A link is not out while its lower end is out of sight.
 A switch is not mitigated while loss beside it has a notice.
 
-**Left.** It reads mitigated until that notice comes: for 7.4 s at 2% loss, and for good at 0.01%. See `tests/known_failures/BRS4.txt`.
+**Left.** It reads mitigated whenever there is no such notice: in the simulator for 7.4 s at 2% loss, and for good at 0.01%. On real processes it still did after 15 s at 2%. See `tests/known_failures/BRS4.txt`.
 Not tried: counting, for each rack, the answered probes that no switch of that tier copied.

@@ -99,3 +99,9 @@ def test_a_switch_whose_servers_get_no_probes_passes_only_while_it_is_healthy(sc
     assert (found := verify(scene, part="tor2-1")).verdict == "passed" and "servers' ports on tor2-1" in found.answer
     scene.reasons["tor2-1"] = Reason.last_hop_loss
     assert verify(scene, part="tor2-1").verdict == "unknown"
+
+
+def test_a_links_pass_does_not_cover_east_west_traffic(scene):
+    assert "did not test east-west traffic" in verify(scene).answer
+    scene.alert("leaf-0-0", direction="across")
+    assert verify(scene).verdict == "unknown"

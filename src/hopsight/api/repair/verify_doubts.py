@@ -63,9 +63,12 @@ def doubts_about(
     named = {switch: {*map(str, faulty_places(alerts.last[switch].claim, wiring))} for switch in alerts.open}
     if lossy := sorted(name for name in named if named[name] & names and picture.clean_s.get(name, 0) < CLEAN_S):
         unproved.append(f"the probes that follow the alert on {listed(lossy)} do not show that its loss has ended")
-    faults = (part for name in sorted(named) if named[name] & names for part in alerts.last[name].claim.all_parts)
+    near = (name for name in sorted(named) if named[name] & (names | ends))
+    faults = (part for name in near for part in alerts.last[name].claim.all_parts)
     unproved += dict.fromkeys(filter(None, (_why_untested(fault, asked, wiring) for fault in faults)))
     uppers, left_out = _left_out(asked.part, wiring.fabric)
+    if legs and all(leg.kind != "across" for leg in asked.legs):
+        left_out += ("east-west traffic",)
     if unsound := [name for name in uppers if picture.own_reasons[numbers[name]] not in HEALTHY_ON_LINKS]:
         unproved.append(f"it cannot probe the servers' ports of {listed(unsound)}, which is not healthy either")
     is_alerted, is_carrying = any(places & (names | ends) for places in named.values()), parts.carrying()[parts.links]
