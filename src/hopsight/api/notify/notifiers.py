@@ -17,10 +17,12 @@ def notifiers_for(
     settings: Notify, ledger: Ledger, history: History, tracker: Tracker, repairs: RepairKeeper
 ) -> list[Notifier]:
     """Not yet started. Raises BadInput if a secret or a certificate cannot be read."""
-    deliveries = Deliveries(ledger.etcd)
+    deliveries, peers = Deliveries(ledger.etcd), len(settings.alertmanagers)
     return [
         *(
-            AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, Owed(ledger, repairs.is_held_back))
+            AlertmanagerNotifier(
+                name, peer, settings, history, tracker, repairs, Owed(ledger, repairs.is_held_back, peers)
+            )
             for name, peer in settings.alertmanagers.items()
         ),
         *(
