@@ -1,10 +1,15 @@
-# BRP11: With two clustered Alertmanagers, a late page comes twice
+# BRP11: With two clustered Alertmanagers, a page can come again after its all-clear
 
-- **State:** fixed
-- **Kind:** other
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_a_late_page_outlasts_the_turn_of_a_clusters_second_peer`
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** `tests/api/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`
 - **Found by:** an independent attempt to break the fix of [PAGE1](PAGE1.md)
 
-**Cause.** The page was resolved after 15 s, just as the second peer's turn came. That peer then found no firing alert in their shared log, and sent its own.
+**How it showed.** Both peers were away while an alert came and went. The pager then got firing, resolved, firing and resolved. Once it happened to an ordinary page too.
 
-**Fix.** A late page stays for 15 s for each configured peer. A cluster with a longer `--cluster.peer-timeout` than the default can still repeat it.
+**Likely cause.** The second peer takes its copy of a group, waits 15 s, and only then reads the shared log. If the first has sent the all-clear meanwhile, the old copy looks like news.
+With the shipped `group_interval` of 1 s, that may be so at the end of any alert.
+
+**An attempt that failed.** Keeping a late page for 30 s, not 15, changed nothing, and was undone.
+
+**Left to try.** A `--cluster.peer-timeout` below `group_interval`.

@@ -237,16 +237,3 @@ def test_an_alert_that_nodes_of_both_releases_post_at_once_is_one_page(desk, too
     post_as_released(peer, fired)  # which had read the peer just before
     held = httpx.get(f"{peer.url}/api/v2/alerts", params={"filter": "switch=spine-1-0"}).json()
     assert len(held) == 1, "it is paged twice"
-
-
-def test_a_late_page_outlasts_the_turn_of_a_clusters_second_peer(desk, tools, notify):
-    peers = [tools.alertmanager(tools.receiver()) for _ in range(2)]
-    notify(alertmanagers={name: {"url": peer.url} for name, peer in zip("ab", peers, strict=True)})
-    desk.until(lambda: peers[0].alerts("HopsightHeartbeat"), PATIENCE_S)
-    desk.supervisor.kill(*APIS)
-    for state in ("firing", "resolved"):
-        desk.append("spine-1-1", state, page=1)
-    desk.supervisor.start(*APIS)
-    desk.until(peers[0].alerts, PATIENCE_S)
-    time.sleep(20)  # that turn comes after 15 s
-    assert all("spine-1-1" in peer.alerts() for peer in peers)

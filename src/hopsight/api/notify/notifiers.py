@@ -17,12 +17,10 @@ def notifiers_for(
     settings: Notify, ledger: Ledger, history: History, tracker: Tracker, repairs: RepairKeeper
 ) -> list[Notifier]:
     """Not yet started. Raises BadInput if a secret or a certificate cannot be read."""
-    deliveries, peers = Deliveries(ledger.etcd), len(settings.alertmanagers)
+    deliveries = Deliveries(ledger.etcd)
     return [
         *(
-            AlertmanagerNotifier(
-                name, peer, settings, history, tracker, repairs, Owed(ledger, repairs.is_held_back, peers)
-            )
+            AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, Owed(ledger, repairs.is_held_back))
             for name, peer in settings.alertmanagers.items()
         ),
         *(

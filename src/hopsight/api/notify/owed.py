@@ -19,7 +19,6 @@ from hopsight.ledger.client import Ledger
 
 SHOWN_S = 15.0  # chosen: a peer that has just started sends nothing until its cluster has settled, in about 10 s
 LEAST_SHOWN_S = 1.0  # given: the shipped route's `group_interval`
-PEER_TIMEOUT_S = 15.0  # given: each clustered peer waits so much longer, and then repeats a page that has ended
 READINGS = 3  # chosen: the peer may have been paused for all the time between two
 LOOK_S = LEAST_SHOWN_S / (READINGS - 1)
 TOO_OLD_S = 86_400.0  # chosen: for an alert that had ended when this node started
@@ -33,8 +32,7 @@ class _Seen(NamedTuple):
 class Owed:
     """For one notifier's thread. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, ledger: Ledger, is_held_back: Callable[[Alert, AlertState], bool], peers: int = 1) -> None:
-        self._late_shown_s = SHOWN_S + (peers - 1) * PEER_TIMEOUT_S
+    def __init__(self, ledger: Ledger, is_held_back: Callable[[Alert, AlertState], bool]) -> None:
         self._ledger, self._is_held_back = ledger, is_held_back
         self._paged: dict[str, int] = {}  # as last read. Within a generation they only rise
         self._generation: int | None = None
@@ -97,7 +95,7 @@ class Owed:
             is_too_old = claimed <= self._first_cursor and time.time() - alert.last.at > TOO_OLD_S
             if is_too_old or self._is_held_back(alert, alerts):
                 return True
-            needed_s = LEAST_SHOWN_S if _name(alert) in self._in_time else self._late_shown_s
+            needed_s = LEAST_SHOWN_S if _name(alert) in self._in_time else SHOWN_S
         seen = self._seen.get(_name(alert))
         return seen is not None and seen.readings >= READINGS and time.monotonic() - seen.since >= needed_s
 
