@@ -191,6 +191,14 @@ def test_an_apply_that_was_held_up_does_not_undo_a_later_repeat_of_the_last(flee
     assert fleet.settled() == 1 == fleet.ledger.read_applied().number
 
 
+def test_a_former_file_that_is_found_at_a_start_needs_every_machine(fleet: Fleet):
+    fleet.start(*MACHINES), fleet.settled(), fleet.write(1, *MACHINES), fleet.settled()
+    fleet.stop(*MACHINES), fleet.write(0, 0, 1), fleet.start(0, 1)
+    assert fleet.settled() == 1
+    fleet.write(0, 2), fleet.start(2)
+    assert fleet.settled() == 0
+
+
 def test_a_restore_takes_back_an_apply_but_the_files_ask_again(fleet: Fleet):
     fleet.start(*MACHINES), fleet.settled()
     backup = fleet.ledger.read_applied()

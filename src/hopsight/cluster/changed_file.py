@@ -43,6 +43,8 @@ class ChangedFile:
         history = (
             self._history.after(record, file) if self._history else FileHistory.first(record, file, self._all_nodes)
         )
+        if self._looked_at == math.inf and history.is_asking:  # at a start, those that would object may not be up yet
+            history = history.awaiting(self._all_nodes)
         step_s, self._looked_at = min(max(now - self._looked_at, 0), LONGEST_STEP_S), now
         if history != self._history:
             has_changed = self._history and not file.is_same(self._history.file)
