@@ -91,7 +91,10 @@ class Inventory:
     def tell_of_disabled(self, cabled: list[Row]) -> None:
         for interface in cabled:
             if interface["device"]["id"] in self._devices and interface["id"] not in self._management:
-                self._tell_of_port(interface, "it has a cable, but is disabled")
+                peers = [end["device"]["name"] for end in interface["connected_endpoints"] or () if end.get("device")]
+                self._tell_of_port(
+                    interface, "it is disabled, though cabled" + "".join(f" to {to}" for to in peers[:1])
+                )
 
     def _tell_of_port(self, near: Row, why: str) -> None:
         if near["device"]["id"] in self._switch_ids:

@@ -91,7 +91,9 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
         virtual = _rows(api.dcim.interfaces, "id,parent,bridge", site=selection.sites, kind="virtual", enabled=True)
         inventory = Inventory(selection, devices, interfaces, addresses, ids_of(switches), ids_of(management), virtual)
         inventory.tell_of_disabled(
-            _rows(api.dcim.interfaces, "id,name,device", site=selection.sites, cabled=True, enabled=False)
+            _rows(
+                api.dcim.interfaces, f"id,name,device,{CABLE_FIELDS}", site=selection.sites, cabled=True, enabled=False
+            )
         )
         described = inventory.topology()
     if problems := inventory.problems + _mistakes(described):
