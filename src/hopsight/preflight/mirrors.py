@@ -9,6 +9,7 @@ from hopsight.preflight.report import Report
 from hopsight.preflight.survey import BURST, TRIES, Survey
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.schema import Mirror
+from hopsight.wire.probe import ACK, RST
 
 LEAST_OF_BURST = 0.8  # chosen: with more of a burst than this, what is missing may be chance
 LEAST_PASSED = (
@@ -64,7 +65,7 @@ def _lacks(survey: Survey) -> dict[str, list[str]]:
     for probe in (probe for probe in survey.probes if probe.answer):
         if probe.test == Test.unwrap:
             turned[survey.fabric.names[probe.route[0]], probe.dscps[0]] += 1
-        if probe.test == Test.host:
+        if probe.test == Test.host and (probe.answer, probe.answer_dscp) == (RST | ACK, probe.dscps[0]):
             legs.update({(seen.switch, seen.is_reply) for seen in probe.sightings})
         copied.update((seen.switch, probe.dscps[0]) for seen in probe.sightings)
     lacks = defaultdict[str, list[str]](list)
