@@ -28,6 +28,20 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 0cda59c5, against 37749f4b, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails,** since over 5% of the switches read `partial`. None had a false alert.
+The fixes cost nothing that these runs can show: `partial` follows the CPU time that the host withheld. Some later changes to deciding, for COR1, COR4, ALR6 and ALR10, were not in it, and no simulated campaign was scored.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | CPU-seconds withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 37749f4b | 62201 | 300 | 3.2, 7.0, 8.3 | 38% | 25.4 | 17.5 | 394; some lab events were late too |
+| 37749f4b | 62202 | 300 | 2.9, 6.9, 8.9 | 13% | 28.7 | 18.8 | 90 |
+| 37749f4b | 62203 | 299 | 3.0, 7.1, 12.8 | 17% | 27.7 | 18.8 | 112 |
+| 0cda59c5 | 62201 | 300 | 2.9, 7.2, 7.9 | 9.2% | 29.2 | 19.3 | 8 |
+| 0cda59c5 | 62202 | 300 | 3.1, 6.4, 7.6 | 20% | 26.9 | 18.7 | 115 |
+| 0cda59c5 | 62203 | 300 | 2.8, 7.4, 9.9 | 12% | 29.7 | 19.2 | 16 |
+
 ### 91ab07e6, against 148eb055, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails.** None had a false alert.

@@ -43,6 +43,8 @@ The first eight runs of `bonds` had a mistake in the campaign: the ToR that was 
 
 It found ALR1 and ALR3 again unaided, an exception ([SRCH1](bugs/SRCH1.md)), a false page under a large fleet's rules ([SRCH2](bugs/SRCH2.md)), and needless second pages.
 
+After ALR1 to ALR4, the seeds 62000008 to 62000019 of `bonds` and `bundles` named no sound switch and called no faulty one healthy; five of those 24 runs still said something false. The mends had seen these seeds.
+
 ## The tests' simulations on one other seed
 
 Of 790 tests, 38 failed these checks. About 16 of those do so by the test's own making: it patches the wire, removes the faulty switch, or names a host that the seed lacks. That count is by reading, since the run on their own seeds was cut short.

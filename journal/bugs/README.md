@@ -3,16 +3,27 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (56)
+## Open, or partly fixed (72)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
+| [ALR5](ALR5.md) | Sound ToRs are paged for a faulty leaf that has left the topology (partly fixed) | wrong answer | `lab/sim/test_unlisted_switch.py` |
+| [ALR7](ALR7.md) | With a dead member in each of a ToR's bundles, the second is missed or put on the ToR | wrong answer | `lab/sim/test_bundles.py` |
+| [ALR8](ALR8.md) | A sound spine gets a warning where every switch loses the most that counts as background | wrong answer | `lab/sim/test_production_seeds.py` |
+| [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue | wrong answer | `lab/sim/test_production_seeds.py` |
+| [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | none yet |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
+| [BRP6](BRP6.md) | A new api node that returns pages again what a node of 0.2.0 had paged and cleared | wrong answer | `api/notify/test_distinct_pages.py` |
+| [BRP10](BRP10.md) | Beside an api node of 0.2.0, each new alert pages twice | other | `api/notify/test_distinct_pages.py` |
+| [BRP11](BRP11.md) | With two clustered Alertmanagers, a page can come again after its all-clear | wrong answer | `api/notify/test_clustered_peers.py` |
+| [BRS3](BRS3.md) | A ToR without IP-in-IP is paged for what its last leaf drops in maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
+| [BRS4](BRS4.md) | A leaf that boots with no mirror and no IP-in-IP still counts as off (partly fixed) | wrong answer | `api/repair/test_parts.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
+| [COR2](COR2.md) | A sound ToR is paged for what its leaves drop in their maintenance (partly fixed) | wrong answer | `lab/sim/test_held_for_maintenance.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE4](CORE4.md) | A page for outages lists probes that the switch's policer dropped | wrong answer | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
@@ -57,14 +68,19 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | none yet |
 | [OUT23](OUT23.md) | The audit's checks need over 37 GB at 12,000 switches | other | none yet |
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [SRCH2](SRCH2.md) | With a large fleet's rules, a ToR that ends no IP-in-IP is paged as a black hole | wrong answer | `lab/sim/test_searched_seeds.py` |
+| [SRCH3](SRCH3.md) | A fault that has not grown pages a second time | wrong answer | `lab/sim/test_searched_seeds.py` |
+| [SRCH4](SRCH4.md) | A top switch that is switched off can be paged as down | wrong answer | `lab/sim/test_searched_seeds.py` |
 | [TRU17](TRU17.md) | Outages and heavy loss are called a black hole, and a whole switch is put on one link | wrong answer | none yet |
+| [U9](U9.md) | A request without `as_of` that a proxy holds back can undo later maintenance | wrong answer | `api/test_late_requests.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
+| [WIRE8](WIRE8.md) | While a racked prober is down, its pod is not watched | late or missed | `lab/sim/test_searched_seeds.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (648)
+## Fixed (731)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -85,6 +101,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [A15](A15.md) | Settings that passed validation ended a node | crash or hang | `cli/test_careless_commands.py` |
 | [A16](A16.md) | A `promise.loss` of 1e-9 overflowed in the localizer | crash or hang | `cli/test_careless_commands.py` |
 | [A17](A17.md) | One rerouted run marks a hop as sprayed until a restart | other | `analyzer/test_evidence.py` |
+| [ALR1](ALR1.md) | A bundle's member that drops large packets on their way up reads healthy | wrong answer | `lab/sim/test_bundles.py` |
+| [ALR2](ALR2.md) | A paused prober gets a member's alert resolved while its fault lasts | wrong answer | `lab/sim/test_bundles.py` |
+| [ALR3](ALR3.md) | A ToR of a bonded pair that is off is paged when its partner dies | wrong answer | `lab/sim/test_bonded_pairs.py` |
+| [ALR4](ALR4.md) | A drained link is paged in place of a dead member of another bundle | wrong answer | `lab/sim/test_bundles.py` |
+| [ALR6](ALR6.md) | A dead spine reads as switched off where no host answers | wrong answer | `lab/sim/test_untested_parts.py` |
+| [ALR10](ALR10.md) | An alert for two links pages for the second after both have stopped losing | wrong answer | `lab/sim/test_production_seeds.py` |
 | [AUD1](AUD1.md) | With one damaged disk the stores restart slowly, and meanwhile advise giving up writes that they are saving | wrong answer | `ledger/store/test_log_read_again.py`, `ledger/store/test_store_rules.py` |
 | [B-F1](B-F1.md) | An api node replays every past alert as it starts | late or missed | `api/test_old_alerts.py` |
 | [B-F2](B-F2.md) | A ToR that cuts off its rack during maintenance is never paged, if a localizer restarts meanwhile | late or missed | `lab/sim/test_held_for_maintenance.py` |
@@ -111,6 +133,21 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [B-V3](B-V3.md) | An alert gives a kind or a rate that was not shown | wrong answer | `localizer/test_black_holes.py`, `localizer/test_rise_to_critical.py` |
 | [B-V4](B-V4.md) | Notices have no cause | wrong answer | `localizer/test_notices.py` |
 | [B-V5](B-V5.md) | An alert is still open a minute after its fault | wrong answer | `localizer/test_all_clear.py` |
+| [BRD1](BRD1.md) | After a canary was rolled back, the upgrade brings back an old topology | lost data | `ledger/test_confirmed_topology.py` |
+| [BRD2](BRD2.md) | A new file on every machine is never taken up | lost page | `ledger/test_confirmed_topology.py` |
+| [BRD3](BRD3.md) | An apply that was held up undoes a later, repeated one | lost data | `ledger/test_confirmed_topology.py` |
+| [BRD4](BRD4.md) | An analyzer that returns with its former file before the probers start applies it | lost data | `ledger/test_confirmed_topology.py` |
+| [BRP1](BRP1.md) | `import-containerlab` refuses a lab whose server has an address that it makes up | wrong answer | `topology/test_containerlab.py` |
+| [BRP2](BRP2.md) | SONiC's undo takes ports off a table that nobody widened | wrong answer | `cli/test_switches.py` |
+| [BRP3](BRP3.md) | SONiC's undo leaves a retired prober's tunnel | leak | `cli/test_switches.py` |
+| [BRP4](BRP4.md) | `import-netbox` omits a switch's disabled ports untold, and gives a prober a VIP | wrong answer | `topology/test_netbox_answers.py` |
+| [BRP5](BRP5.md) | With only api nodes of 0.2.0 left, a newer node's maintenance never ends | late or missed | `ledger/test_countdown.py` |
+| [BRP7](BRP7.md) | An api node whose clock is ahead deletes a maintenance that it never counted | wrong answer | `ledger/test_countdown.py` |
+| [BRP8](BRP8.md) | A `link_shut` warning never resolves if a switch has no mirror | other | `api/repair/test_warnings.py` |
+| [BRP9](BRP9.md) | One slow answer lets another api node send a webhook that switch's next event first | other | `api/notify/test_refused_switch.py` |
+| [BRS1](BRS1.md) | `verify` passes a prober's ToR that drops 30% to each of its servers | wrong answer | `api/repair/test_verdicts.py` |
+| [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain | wrong answer | `api/repair/test_wirings.py` |
+| [BRS5](BRS5.md) | `verify` passes a link that drops east-west packets | wrong answer | `api/repair/test_verdicts.py` |
 | [C1](C1.md) | Anyone, with no token, can fill an api node's memory | security | `api/test_strangers.py` |
 | [C2](C2.md) | After a restore or lost writes, a switch's next fault pages nobody | lost data | `api/notify/test_lost_pages.py` |
 | [C3](C3.md) | An acknowledgement in flight across a restore loops for ever, and then takes a later alert | wrong answer | `ledger/test_acknowledging_after_a_loss.py` |
@@ -144,14 +181,26 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CELL4](CELL4.md) | At full size, an alert named the wrong classes | wrong answer | `localizer/test_shown_details.py` |
 | [CELL6](CELL6.md) | In a large fleet, a fault that was proved just as an analyzer failed was never paged | late or missed | `localizer/test_rise_to_critical.py` |
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
-| [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `cluster/test_following.py` |
+| [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `ledger/test_confirmed_topology.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late | late or missed | `prober/test_caps.py` |
 | [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | `cluster/test_versions.py` |
 | [CHG7](CHG7.md) | An update gave a quiet fault nine times its rate, just after its prober had died | wrong answer | `localizer/test_undercount.py` |
+| [COR1](COR1.md) | A dead prober gets the alert for a top switch's link to it resolved | wrong answer | `lab/sim/test_untested_parts.py` |
+| [COR3](COR3.md) | An unchanged fault of a line chip pages again, without its chip | wrong answer | `lab/sim/test_other_wirings.py` |
+| [COR4](COR4.md) | A dead ToR gets no page if it is its pod's only probed one | late or missed | `lab/sim/test_untested_parts.py` |
 | [CORE2](CORE2.md) | A black hole for replies at a ToR without IP-in-IP is not paged | late or missed | `lab/sim/test_hard_to_place.py` |
 | [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged | late or missed | `lab/sim/test_nearly_dead.py` |
+| [DAT1](DAT1.md) | A failed machine takes the cluster back to another's old topology file | lost data | `ledger/test_confirmed_topology.py`, `topology/test_applying.py` |
+| [DAT2](DAT2.md) | The 1,001st apply undoes them all | lost data | `ledger/test_confirmed_topology.py` |
+| [DAT3](DAT3.md) | After an upgrade from 5743450, old outcomes lose their host, ToR and hops | lost data | `upgrade/test_stored_plans.py`, `ledger/test_unstored_topology.py` |
+| [DAT4](DAT4.md) | One api node whose clock is ahead deletes the timeline, results of `verify` and loss curves | lost data | `ledger/test_ages.py` |
+| [DAT5](DAT5.md) | The defaults lose old alerts, known outcomes and a pause | lost data | `ledger/test_whole_backups.py`, `ledger/test_quota.py`, `ledger/test_controls.py`, `base/test_archive_settings.py`, `ledger/test_long_histories.py` |
+| [DOC1](DOC1.md) | A step of the deployment guide exits 2, and the changelog lacks the client's move | other | `cli/test_guide.py` |
 | [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details.py` |
+| [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
+| [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
+| [HALF1](HALF1.md) | A node goes on without a thread or task that has failed | hang | `base/test_failing_threads.py` |
 | [I1](I1.md) | A dead ToR in a fabric of two levels is never alerted | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I2](I2.md) | Replies that the only live prober drops page for sound top switches | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I3](I3.md) | Loss on a link that is all of one side of a switch is never alerted | late or missed | `lab/sim/test_ordinary_fabrics.py` |
@@ -181,6 +230,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [I28](I28.md) | A damaged `authority.key` gave a traceback | crash or hang | `cli/test_careless_commands.py` |
 | [I29](I29.md) | A path that cannot be written gave a traceback | crash or hang | `cli/test_careless_commands.py` |
 | [I30](I30.md) | A huge `decode --port` gave a traceback | crash or hang | `cli/test_careless_commands.py` |
+| [K3](K3.md) | While spines keep changing, no alert is written anywhere | lost page | `lab/sim/test_changing_topology.py` |
+| [K4](K4.md) | An exception that one suspect always raises holds every page of its cell | lost page | `lab/sim/test_failing_trials.py` |
+| [K5](K5.md) | One machine's clock ends a maintenance early, or holds pages back after it | late or missed | `ledger/test_countdown.py` |
+| [K6](K6.md) | Two machines' clocks decide whether a page is held back, or an all-clear repeated | late or missed | `api/notify/test_distinct_pages.py` |
+| [K7](K7.md) | One switch's refused events delay every other's at a webhook | late or missed | `api/notify/test_refused_switch.py` |
+| [K14](K14.md) | Expired maintenance stays for ever, and is parsed every second | other | `ledger/test_countdown.py` |
 | [L1](L1.md) | Every border is paged for a prober's own loss | wrong answer | `lab/sim/test_lone_prober.py` |
 | [L2](L2.md) | A sound leaf is paged above ToRs that police IP-in-IP | wrong answer | `localizer/test_policed_neighbours.py` |
 | [L3](L3.md) | Acknowledging a warning can cancel its page for good | late or missed | `localizer/test_rise_to_critical.py` |
@@ -201,6 +256,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L22](L22.md) | No `hosts_silent` for a dead rack | late or missed | `lab/sim/test_what_is_told.py` |
 | [L23](L23.md) | No `hosts_off` or `hosts_silent` for a rack while nodes fail | late or missed | `lab/sim/test_what_is_told.py` |
 | [L24](L24.md) | A 0.1% black hole goes to and fro between `loss` and `blackhole` | wrong answer | `localizer/test_black_holes.py` |
+| [LEAK1](LEAK1.md) | `mirror-config` binds the operator's SONiC mirror table to more ports | leak | `cli/test_switches.py` |
+| [LEAK2](LEAK2.md) | On EOS, `mirror-config` opens ways past the operator's ACLs | leak | `cli/test_switches.py` |
 | [M1](M1.md) | A line chip that drops on both of its sides is never alerted | late or missed | `localizer/test_loud_faults.py`, `lab/sim/test_simulation.py` |
 | [M2](M2.md) | Sound ToRs read `partial` for ten seconds beside a dead border | late or missed | `lab/sim/test_total_loss.py`, `lab/sim/test_simulation.py` |
 | [M3](M3.md) | A switch that drops all that leaves by one side is never alerted | late or missed | `lab/sim/test_total_loss.py` |
@@ -597,6 +654,14 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [O11](O11.md) | An alert on a ToR that polices IP-in-IP was still open 90 s after its fault | wrong answer | `localizer/test_all_clear.py` |
 | [O12](O12.md) | A probe that was read as answered comes again as insufficient_evidence | wrong answer | `api/notify/test_after_a_loss.py` |
 | [O13](O13.md) | `hopsight compile` misses one form of a loop, which a running localizer then compiles | late or missed | `localizer/test_crowding.py` |
+| [OPS1](OPS1.md) | One archived event stops a webhook for every switch | late or missed | `api/notify/test_refused_switch.py` |
+| [OPS2](OPS2.md) | After a restore, `query` lacks alerts that are whole in the archive | wrong answer | `ledger/test_whole_backups.py` |
+| [OPS3](OPS3.md) | Nothing notices a damaged file of old alerts | lost data | `ledger/test_whole_backups.py` |
+| [OPS4](OPS4.md) | After a change of keys, an earlier alert's pcapng has packets that were never sent | wrong answer | `api/web/test_evidence.py` |
+| [OPS5](OPS5.md) | One damaged file under `topologies/` fails every query of probes' targets | lost data | `api/test_old_topologies.py` |
+| [OPS6](OPS6.md) | `import-netbox` omits links and picks addresses without a word | wrong answer | `topology/test_netbox_answers.py` |
+| [OPS7](OPS7.md) | `preflight` passes a network that drops a class, or mirrors none of it | wrong answer | `preflight/test_in_the_lab.py` |
+| [OPS8](OPS8.md) | `import-netbox --apply --every` does not recover from a restore | lost page | `cli/test_inventory.py` |
 | [OUT1](OUT1.md) | An alert for a link or its switch is put aside by the link alone | wrong answer | `api/repair/test_drains.py` |
 | [OUT2](OUT2.md) | A warning that turns critical in its link's maintenance is held back | wrong answer | `api/repair/test_drains.py` |
 | [OUT3](OUT3.md) | An import gives a ToR's owner to all of its servers | wrong answer | `api/notify/test_repair_desk.py` |
@@ -615,7 +680,10 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | `localizer/test_undercount.py`, `localizer/test_notices.py`, `lab/sim/test_notices_at_a_takeover.py` |
 | [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | `lab/test_relay_process.py` |
 | [OUT19](OUT19.md) | For 12 s after spines are added, a sound switch can be paged, and a faulty one late | wrong answer | `lab/sim/test_changing_topology.py` |
-| [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | `api/repair/test_timeline_store.py` |
+| [PAGE1](PAGE1.md) | An alert never reaches the pager if Alertmanager missed the end of the one before | late or missed | `api/notify/test_distinct_pages.py` |
+| [PAGE3](PAGE3.md) | `probing pause` pages a critical `HopsightBlind` through Prometheus | wrong answer | `api/notify/test_distinct_pages.py` |
+| [PAGE4](PAGE4.md) | An api node pages a link that is in maintenance | wrong answer | `api/notify/test_distinct_pages.py` |
+| [PAGE5](PAGE5.md) | The console says "Confirmed" of a probing rule that was refused | wrong answer | `api/web/test_probing_page.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |
@@ -630,6 +698,14 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [R13](R13.md) | 5% loss from a top switch to the only prober is missed half of the time | late or missed | `lab/sim/test_ordinary_fabrics.py` |
 | [R14](R14.md) | Every alert gives the same sentence for what was ruled out | wrong answer | `localizer/test_ruled_out.py` |
 | [R15](R15.md) | An alert's chart of loss stays empty for ten seconds | other | `lab/sim/test_rechecks.py` |
+| [REC1](REC1.md) | After one clustered Alertmanager restarts, an open alert pages every 15 s | wrong answer | `api/notify/test_distinct_pages.py` |
+| [REC2](REC2.md) | A leaf that is back from the dead is on no path that is in use | wrong answer | `api/repair/test_parts.py` |
+| [REC3](REC3.md) | A drain is safe over a lossy uplink of a ToR in maintenance | wrong answer | `api/repair/test_parts.py` |
+| [REC4](REC4.md) | A `resume` that was held up undoes a later, repeated `pause` | lost data | `ledger/test_controls.py` |
+| [REC5](REC5.md) | After Alertmanager restarts, a grown alert's earlier page is never resolved | other | `api/notify/test_distinct_pages.py` |
+| [REC6](REC6.md) | `verify` fails a sound ToR or cable for what its servers drop | wrong answer | `api/repair/test_simulated.py` |
+| [REC7](REC7.md) | A paged port vanishes from the past once its alert gets graver elsewhere | wrong answer | `api/repair/test_between.py` |
+| [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | `api/repair/test_timeline_store.py` |
 | [S1](S1.md) | A store with one flipped bit is never replaced | lost data | `ledger/store/test_spreading_damage.py` |
 | [S2](S2.md) | A restart spreads one flipped bit to all three disks | lost data | `ledger/store/test_spreading_damage.py` |
 | [S3](S3.md) | A restore that is overtaken undoes later writes at the next outage | lost data | `ledger/store/test_restore_races.py` |
@@ -654,8 +730,23 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [S22](S22.md) | An api node whose clock jumps ahead deletes the archive | lost data | `ledger/archive/test_retention.py` |
 | [S24](S24.md) | A trial of store failures ends without a verdict | other | `ledger/store/test_failures_in_turn.py` |
 | [S25](S25.md) | A loss of writes can pass unnoticed | lost data | `ledger/test_after_going_back.py` |
+| [SAFE1](SAFE1.md) | `drain-check` calls the only ToR of silent servers safe | wrong answer | `api/repair/test_parts.py` |
+| [SAFE2](SAFE2.md) | `drain-check` calls a rack's last uplink safe | wrong answer | `api/repair/test_parts.py` |
+| [SAFE3](SAFE3.md) | `drain-check` calls an excluded server's last port safe | wrong answer | `api/repair/test_parts.py` |
+| [SAFE4](SAFE4.md) | Two reservations leave two racks no common spine | wrong answer | `api/repair/test_wirings.py` |
+| [SAFE5](SAFE5.md) | `between` is clear across an alerted spine | wrong answer | `api/repair/test_wirings.py` |
+| [SAFE6](SAFE6.md) | A glob leaves out the hosts of a prober's ToR | wrong answer | `api/repair/test_wirings.py` |
+| [SAFE7](SAFE7.md) | `verify` passes what it did not test | wrong answer | `api/repair/test_verdicts.py` |
+| [SAFE8](SAFE8.md) | A lossy leaf reads mitigated while it still joins its racks | wrong answer | `api/repair/test_simulated.py` |
+| [SAFE9](SAFE9.md) | A notice is resolved at Alertmanager because its switch is out of sight | wrong answer | `api/repair/test_warnings.py` |
+| [SAFE10](SAFE10.md) | A leaf reads healthy over new server ports that nobody watches | wrong answer | `lab/sim/test_changing_topology.py` |
+| [SAFE11](SAFE11.md) | An api node whose clock is ahead ends another's verification early | late or missed | `api/repair/test_verify_results.py` |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one | late or missed | `prober/test_orders.py` |
 | [SCALE2](SCALE2.md) | Beside a late prober, a ToR whose outages eat their copies is paged late or never | late or missed | `analyzer/test_evidence.py`, `cluster/test_priority.py` |
+| [SIZE1](SIZE1.md) | A request that is too large for etcd is reported as a lost quorum | wrong answer | `ledger/test_large_requests.py` |
+| [SRCH1](SRCH1.md) | A spine that corrupts all that goes up raises an exception in the localizer | crash | `lab/sim/test_kinds.py` |
+| [STOP1](STOP1.md) | After a change of `cell_size`, an applied pod crashes every prober and analyzer | crash | `cluster/test_new_cells.py`, `topology/test_reload_failures.py` |
+| [STOP2](STOP2.md) | A request of 2 kB takes gigabytes of an api node's memory | crash | `api/test_largest_requests.py` |
 | [TRU1](TRU1.md) | A policed mirror whose copies all come seconds late reads healthy | wrong answer | `localizer/test_healthy.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU3](TRU3.md) | An all-clear that the ledger refuses begins its clean spell again | late or missed | `localizer/test_rise_to_critical.py` |
@@ -672,6 +763,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU14](TRU14.md) | A ToR's loss on all of one side is told as two bad links | wrong answer | `localizer/test_two_uplinks.py` |
 | [TRU15](TRU15.md) | A warning's rate is five times too high, and stays so | wrong answer | `localizer/test_rise_to_critical.py` |
 | [TRU16](TRU16.md) | A sound ToR is paged for a black hole of its whole leaf | wrong answer | `localizer/test_two_uplinks.py` |
+| [UI1](UI1.md) | A new alert shows the last repair's `Passed` | wrong answer | `api/web/test_agreement.py` |
+| [UI2](UI2.md) | A link's alert is missing at its far end | wrong answer | `api/web/test_agreement.py` |
+| [UI3](UI3.md) | The overview says that no server's link loses, under an alert for one | wrong answer | `api/web/test_agreement.py` |
+| [UI4](UI4.md) | A stalled rack reads as quick, and its ports as measured | wrong answer | `lab/sim/test_stalled_hosts.py`, `prober/test_delays.py` |
+| [UI5](UI5.md) | Notes are dropped in silence, or cannot be found | other | `api/web/test_agreement.py`, `api/repair/test_between.py` |
+| [UI6](UI6.md) | The maintenance form takes bad values, and the search finds no link | other | `api/web/test_agreement.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
@@ -681,7 +778,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [W7](W7.md) | An open alert's class, size and direction are never corrected | wrong answer | `lab/sim/test_alert_life.py` |
 | [W8](W8.md) | One link pages from both ends when the rack below it goes down | wrong answer | `lab/sim/test_alert_life.py` |
 | [W9](W9.md) | Loss is called a black hole, and then loss again | wrong answer | `lab/sim/test_kinds.py`, `localizer/test_what_is_said.py` |
-| [W10](W10.md) | A black hole stays `loss` at a ToR without egress copies | wrong answer | `lab/sim/test_kinds.py` |
+| [W10](W10.md) | `verify` cannot fail loss under 0.1% in its usual time | late or missed | `api/repair/test_simulated.py` |
 | [W11](W11.md) | An alert lists only probes that the ToR's policer dropped | wrong answer | `localizer/test_what_is_said.py` |
 | [W12](W12.md) | After maintenance, a lasting fault is slow to be alerted | late or missed | `lab/sim/test_alert_life.py` |
 | [W13](W13.md) | An open alert for one port hides a fault of the whole switch | wrong answer | `lab/sim/test_two_faults.py` |
@@ -716,11 +813,14 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X10](X10.md) | Alerts stay open over 60 s after their fault has ended | wrong answer | `localizer/test_all_clear.py` |
 | [X11](X11.md) | A line chip that drops everything one way, with its copies, is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
+| [XDP1](XDP1.md) | On a Linux bond, AF_XDP drops replies and copies, and counts nothing | wrong answer | `wire/test_xdp.py` |
+| [XDP2](XDP2.md) | With zero copy, a full-size frame can come in two parts | wrong answer | `wire/test_xdp.py` |
 
-## Shown to be no bug, or gone with their code (6)
+## Shown to be no bug, or gone with their code (7)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
+| [BRD5](BRD5.md) | A configuration that shares the default archive folder starts no upgraded node | other | none yet |
 | [EXP1](EXP1.md) | By experiments, a black hole or outage on the way up is never paged without IP-in-IP | late or missed | see its file |
 | [EXP2](EXP2.md) | By experiments, sound parts are paged | wrong answer | see its file |
 | [EXP3](EXP3.md) | By experiments, a switch with a faulty link reads healthy | wrong answer | see its file |
