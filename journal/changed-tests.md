@@ -123,3 +123,7 @@ Read by someone who wrote none of these changes. It was reading only. The change
 | `benchmarks/store_damage.py` | it leaves out one new key, which a restore writes. All that it compared, it still does |
 | `test_unlisted_switch`, lossy mirrors; `test_old_topologies`, a damaged copy | both are newer than `37749f4b`. The first got a smaller fabric and one-way loss, so that it fails without its fix; its first case is no longer run. The second stops two archivers that raced with it |
 | hand-made views, `test_drains`, `test_between`, `test_rounds`, `test_newcomer`, `test_stored_samples`, the simulations' `assert_none` | new inputs and signatures; the same assertions |
+
+Another reader found the notifiers' changed tests as strict as before. A third read the last changes, and found `test_confirmed_topology` weakened by BRD2's fix:
+its model took the topologies that had been replaced from the product, let one machine's old edit win, and a case of the upgrade no longer started every machine.
+The model now keeps its own list and asks for agreement, and the case asserts what follows once all have started. The product passes that unchanged.

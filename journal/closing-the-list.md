@@ -1,7 +1,7 @@
 # Closing the list of wrong answers
 
 Every bug on the list that `5743450` left is mended and has a test, but for part of B-V2. One whole sweep of 112 new seeds found four runs with a false statement, and those are mended too.
-That closes the list. It does not mean that no wrong answer is known: later runs found more, and [the known issues](../docs/known-issues.md#wrong-answers) have them.
+That closes the list. It does not mean that no wrong answer is known: later runs found more, and [the known issues](../README.md#known-issues) have them.
 [The last section](#the-list-line-by-line) has what shows each line, and what is missing.
 
 ## The sweep

@@ -101,7 +101,7 @@ def fleet(start_stores, tmp_path: Path, monkeypatch) -> Fleet:
 
 @pytest.mark.parametrize("seed", range(4))
 def test_whatever_happens_it_changes_only_when_asked_and_always_when_all_files_ask(fleet: Fleet, tmp_path, seed: int):
-    draw, confirmed, had = random.Random(seed), 0, set[int]()
+    draw, confirmed, had, is_from_files = random.Random(seed), 0, list[int](), True
     edits: dict[int, int] = {}  # by machine: an operator's change of its file, since the topology last changed
     fleet.start(*MACHINES)
     assert fleet.settled() == confirmed
@@ -131,11 +131,13 @@ def test_whatever_happens_it_changes_only_when_asked_and_always_when_all_files_a
         elif act in ("start", "cold"):
             fleet.start(*(MACHINES if act == "cold" else [machine]))
         files = {fleet.file(each) for each in MACHINES}
-        asked = {*edits.values(), *(files - had if len(files) == 1 else ())}
+        asked = {*edits.values(), *(files.difference(had) if len(files) == 1 and is_from_files else ())}
+        asked = {version for version in asked if all(fleet.file(each) == version for each in fleet.running)}
         allowed = {due} if due is not None else {confirmed} if act in ("fail", "snapshot") else {confirmed, *asked}
         before, confirmed = confirmed, fleet.settled()
         assert confirmed in allowed, (step, act)
-        had = {VERSION_OF[each] for each in fleet.ledger.read_applied().supersedes}
+        had = [each for each in dict.fromkeys([before, *had]) if each != confirmed][: applied.MOST_SUPERSEDED]
+        is_from_files = act != "apply" and (is_from_files or confirmed != before)
         edits = edits if confirmed == before else {}
 
 
@@ -232,3 +234,6 @@ def test_an_upgraded_node_with_a_stale_file_keeps_what_was_watched(
     monkeypatch.setattr(fleet.ledger, "read_first_view", lambda: (Publication(1, view), 0))
     fleet.start(0, 1)
     assert fleet.settled() == stands
+    # What 0.2.0 watched without having applied it came from a file. If no machine has that file now, all were changed.
+    fleet.start(2)
+    assert fleet.settled() == (stands if stands == last else 0)
