@@ -8,6 +8,7 @@ import pytest
 from hopsight.base.config import Probing, Promise
 from hopsight.base.records import AlertEvent, Coverage, Reason
 from hopsight.cluster.versions import Versions
+from hopsight.localizer.holds import Holds
 from hopsight.localizer.seat import HOSTS_CHANGED_S, OTHERS_CHANGED_S, Seat, SeatLedgerClient
 from hopsight.plan.site import Site
 from hopsight.topology.load import build_fabric
@@ -44,7 +45,7 @@ def test_what_it_cannot_judge_is_neither_healthy_nor_mended():
     assert doubted == {"tor-0-1": Reason.not_probed, "tor-0-3": Reason.too_few_probes}
 
     written = []
-    client = SeatLedgerClient(seat, SimpleNamespace(ask=lambda _, event, *__, **___: written.append(event)))
+    client = SeatLedgerClient(seat, SimpleNamespace(ask=lambda _, event, *__, **___: written.append(event)), Holds())
     for switch, state in (("tor-0-3", "firing"), ("tor-0-3", "resolved"), ("tor-0-4", "resolved")):
         client.ask(
             "append_alert", AlertEvent(switch=switch, seq=1, state=state, kind="loss", at=0), None, False, then=id

@@ -118,7 +118,7 @@ def run_api(
     ledger = SimpleNamespace(
         read_coverage=read_coverage, read_controls=Controls, read_applied=lambda: None, room=lambda: Room(0, 0, 0, None)
     )
-    ledger.rollbacks = SimpleNamespace(check=lambda: lineage)
+    ledger.rollbacks = SimpleNamespace(loss=None, check=lambda: lineage)
     history = SimpleNamespace(await_alerts=lambda _, seconds: pass_time(max(seconds, 0)))
     monkeypatch.setattr(tracking, "time", SimpleNamespace(monotonic=lambda: now, time=lambda: now))
     tracker = tracking.Tracker(SimpleNamespace(probers=[]), site.fabric, ledger, history, fabrics)
