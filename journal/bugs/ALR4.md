@@ -1,6 +1,6 @@
 # ALR4: A drained link is paged in place of a dead member of another bundle
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_bundles.py::test_a_dead_member_is_not_put_on_the_drained_bundle_beside_it`
 
@@ -11,5 +11,7 @@
 **Fix.** Beside a bundle, such runs count only if routed probes also die on the links that stopped together with this one (`other_ways.dying_elsewhere`). And where every other link is shut, the lost runs are put on the one that is left.
 
 **A mistake on the way.** Loopbacks that are routed home were at first left out of all that concerns shut links, though their way down is pinned. On real processes some died on the drained link, and got it paged.
+
+**Left.** The sound leaf is no longer named, but the dead member got no page in one run on real processes, after two that passed, and on 1 of 17 simulated seeds. The ToR reads `partial`. Not traced.
 
 **Cost.** The page takes 3 to 5 s in the simulator, since the shut link is first given time to show that it is dead.

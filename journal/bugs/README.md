@@ -3,10 +3,11 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (72)
+## Open, or partly fixed (73)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
+| [ALR4](ALR4.md) | A drained link is paged in place of a dead member of another bundle (partly fixed) | wrong answer | `lab/sim/test_bundles.py` |
 | [ALR5](ALR5.md) | Sound ToRs are paged for a faulty leaf that has left the topology (partly fixed) | wrong answer | `lab/sim/test_unlisted_switch.py` |
 | [ALR7](ALR7.md) | With a dead member in each of a ToR's bundles, the second is missed or put on the ToR | wrong answer | `lab/sim/test_bundles.py` |
 | [ALR8](ALR8.md) | A sound spine gets a warning where every switch loses the most that counts as background | wrong answer | `lab/sim/test_production_seeds.py` |
@@ -80,7 +81,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (731)
+## Fixed (730)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -104,7 +105,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ALR1](ALR1.md) | A bundle's member that drops large packets on their way up reads healthy | wrong answer | `lab/sim/test_bundles.py` |
 | [ALR2](ALR2.md) | A paused prober gets a member's alert resolved while its fault lasts | wrong answer | `lab/sim/test_bundles.py` |
 | [ALR3](ALR3.md) | A ToR of a bonded pair that is off is paged when its partner dies | wrong answer | `lab/sim/test_bonded_pairs.py` |
-| [ALR4](ALR4.md) | A drained link is paged in place of a dead member of another bundle | wrong answer | `lab/sim/test_bundles.py` |
 | [ALR6](ALR6.md) | A dead spine reads as switched off where no host answers | wrong answer | `lab/sim/test_untested_parts.py` |
 | [ALR10](ALR10.md) | An alert for two links pages for the second after both have stopped losing | wrong answer | `lab/sim/test_production_seeds.py` |
 | [AUD1](AUD1.md) | With one damaged disk the stores restart slowly, and meanwhile advise giving up writes that they are saving | wrong answer | `ledger/store/test_log_read_again.py`, `ledger/store/test_store_rules.py` |

@@ -25,7 +25,7 @@ OF_PAGES = [
 UP_FROM_TOR = {"kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-0", "stage": "ingress"}
 
 
-def run(members: int, duration: int, *events: dict, **others: dict) -> Record:
+def run(members: int, duration: int, *events: dict, **others: object) -> Record:
     fields = {"seed": 1, "duration": duration, "fabric": FABRIC | {"parallel_links": members}, "noise": NOISE}
     simulation = Simulation(Scenario.model_validate(fields | {"events": events} | others))
     with pytest.MonkeyPatch.context() as patch:
@@ -33,10 +33,10 @@ def run(members: int, duration: int, *events: dict, **others: dict) -> Record:
         return simulation.run()
 
 
-def run_on_three_levels(members: int, duration: int, *events: dict) -> Record:
+def run_on_three_levels(members: int, duration: int, *events: dict, seed: int = 1) -> Record:
     fabric = {"file": str(Path(__file__).parent / "wirings" / f"bundles-of-{members}.yaml")}
     noise = NOISE | {"mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
-    return run(members, duration, *events, fabric=fabric, noise=noise)
+    return run(members, duration, *events, fabric=fabric, noise=noise, seed=seed)
 
 
 def links_named(record: Record) -> set[frozenset[str | None]]:
@@ -58,10 +58,12 @@ def test_the_alerts_for_members_stay_open_when_a_prober_dies() -> None:
     assert len(record.firing) == 2
 
 
-def test_a_dead_member_is_not_put_on_the_drained_bundle_beside_it() -> None:
+@pytest.mark.parametrize("seed", [1, 17])
+def test_a_dead_member_is_not_put_on_the_drained_bundle_beside_it(seed: int) -> None:
     drain = {"at": 3, "kind": "link_down", "switch": "tor10", "peer": "leaf11"}
     dead = {"at": 12, "kind": "loss", "switch": "leaf10", "peer": "tor10", "member": 0, "rate": 1, "eats_mirror": True}
-    record = run_on_three_levels(2, 28, drain, dead)
+    record = run_on_three_levels(2, 28, drain, dead, seed=seed)
+    assert record.claims, "no page came"
     assert links_named(record) == {frozenset(("leaf10", "tor10"))}
     assert findings_of(record, OF_PAGES).problems == []
 
