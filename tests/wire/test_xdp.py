@@ -31,6 +31,7 @@ OBSTACLE = namespaces.missing(["tc"])
 pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=str(OBSTACLE))
 
 SIDES, HOME, PORT = ("west", "east"), 0xC0000201, 47011
+ANALYZERS = "192.0.2.9"
 STEADY = {"purpose": BASELINE, "marked": False}
 
 
@@ -48,15 +49,16 @@ def isolated(monkeypatch):
 
     def in_namespace(test, wanted) -> None:
         namespaces.isolate()
+        namespaces.shell(None, [f"ip address add {ANALYZERS} dev lo"])
         for side in SIDES:
             plug(side)
-        if not (opened := open_port([f"to-{side}" for side in SIDES], wanted, 100, senders=2)):
+        if not (opened := open_port([f"to-{side}" for side in SIDES], wanted(), 100, senders=2)):
             pytest.skip("AF_XDP cannot be had here")
         with closing(opened):
             test(opened)
 
     with ThreadPoolExecutor(1) as thread:
-        yield lambda test, wanted=(): thread.submit(in_namespace, test, wanted or replies_to(HOME, PORT)).result()
+        yield lambda test, wanted=lambda: replies_to(HOME, PORT): thread.submit(in_namespace, test, wanted).result()
 
 
 def tap_on(interface: str) -> Tap:
@@ -78,8 +80,8 @@ def reset(source_port: int = PORT, to: str = "192.0.2.1", to_port: int = 20000) 
     return bytes(IP(src="198.51.100.1", dst=to) / TCP(sport=source_port, dport=to_port, flags="RA"))
 
 
-def gre(protocol: int, size: int = 100) -> IP:
-    return IP(src="198.51.100.1", dst="192.0.2.9", proto=47) / (protocol.to_bytes(4) + bytes(size))
+def gre(protocol: int, size: int = 100, to: str = ANALYZERS) -> IP:
+    return IP(src="198.51.100.1", dst=to, proto=47) / (protocol.to_bytes(4) + bytes(size))
 
 
 def test_a_prober_takes_only_its_own_replies_from_every_queue_and_leaves_the_rest_to_the_kernel(isolated):
@@ -105,7 +107,16 @@ def test_copies_that_it_cannot_take_whole_are_left_to_the_tap(isolated):
         arrive("west", usual + left)
         assert (sorted(heard(opened)), heard(tap), opened.overflows()) == (sorted(usual), left, 0)
 
-    isolated(test, mirror_copies())
+    isolated(test, mirror_copies)
+
+
+def test_copies_for_another_machine_are_left_to_the_kernel(isolated):
+    def test(opened) -> None:
+        ours, theirs, tap = bytes(gre(0x88BE)), bytes(gre(0x88BE, to="192.0.2.10")), tap_on("to-west")
+        arrive("west", [ours, theirs])
+        assert (heard(opened), heard(tap)) == ([ours], [theirs])
+
+    isolated(test, mirror_copies)
 
 
 def test_without_a_copy_so_are_those_that_would_not_fit_one_chunk(isolated, monkeypatch):
@@ -118,7 +129,7 @@ def test_without_a_copy_so_are_those_that_would_not_fit_one_chunk(isolated, monk
         assert (heard(opened), heard(tap)) == ([fits], [too_long])
 
     monkeypatch.setattr(port, "is_zero_copy", lambda line: True, raising=False)
-    isolated(test, mirror_copies())
+    isolated(test, mirror_copies)
 
 
 def test_no_reply_vanishes_at_a_member_of_a_bond(isolated, monkeypatch):

@@ -7,6 +7,10 @@ import os
 import socket
 import struct
 from contextlib import ExitStack
+from ipaddress import IPv4Address
+from itertools import chain
+
+import psutil
 
 from hopsight.wire.bpf import bpf
 from hopsight.wire.erspan import ERSPAN_1_OR_2, ERSPAN_3, ETHERNET_BYTES, IPV4, SPECTRUM
@@ -45,9 +49,12 @@ def replies_to(address: int, port: int) -> list[Step]:
 
 
 def mirror_copies() -> list[Step]:
-    """Not plain bridged GRE, which may be somebody's tunnel."""
+    """Those for an address that this machine has now. Not plain bridged GRE, which may be somebody's tunnel."""
+    known = (each for listed in psutil.net_if_addrs().values() for each in listed if each.family == socket.AF_INET)
+    own = (_test(LOAD_32, IP + 16, IF_IS, int(IPv4Address(each.address)), "ours") for each in known)
     kinds = (_test(LOAD_16, AFTER_IP + 2, IF_IS, kind, "take") for kind in (ERSPAN_1_OR_2, ERSPAN_3, SPECTRUM))
-    return [*_test(LOAD_8, IP + 9, IF_NOT, GRE), *(step for test in kinds for step in test), (GO, 0, 0, "leave", 0)]
+    leave = (GO, 0, 0, "leave", 0)
+    return [*_test(LOAD_8, IP + 9, IF_NOT, GRE), *chain(*own), leave, "ours", *chain(*kinds), leave]
 
 
 def _assemble(wanted: list[Step], sockets: int, interface_index: int, longest: int) -> bytes:
