@@ -73,3 +73,12 @@ With those, `bash .ci/run` passed three times running in fresh clones of `91ab07
 On 4 cores `148eb055` passed in 80 minutes.
 
 A run before those had 25 failures. Nearly all were simulations that pin a seed, after `3f222386` had moved every fabric's draws by mistake. So those tests pass partly by their seeds.
+
+## A run that never ended
+
+One CI run of `a1d2b46b` finished all but three of 4,349 tests and then waited until it was stopped. No test had a time limit, so its name is not known.
+A worker holds only its group and, near that group's end, the next; so the hung test was most likely the third from last of a group. One such,
+`test_stored_samples.py::test_queries_give_the_same_rows[37749f4b]`, ran `hopsight query` without a limit, and that command was then found to hang about once in 200 on busy cores.
+It had hung once in an earlier independent test, and that lead was not followed.
+
+Any test that takes 30 minutes now fails by name, with its stacks. That is pytest's own `faulthandler_timeout`: a signal or a timer would not do, since this hang kept the GIL.

@@ -17,6 +17,8 @@ from hopsight_lab.sim.findings import Findings, Timing
 from hopsight_lab.sweep import results
 from hopsight_lab.sweep.jobs import Job, parse_jobs, scenario_of, share_of
 
+pytestmark = pytest.mark.cores(0)  # they fork, so they keep to the workers in which no test has left threads
+
 
 def kinds(name: str) -> set[str]:
     events = [event for seed in range(8) for event in scenario_of(Job(name, seed)).events]
