@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Give hosts labels such as team=search or job=4711.", no_args_is_help=True)
 
+SEPARATORS = ",;\t"  # no key may hold one, so the first row shows which is used
+
 Name = Annotated[str, typer.Argument(metavar="KEY=VALUE")]
 
 
@@ -98,23 +100,26 @@ def import_table(
 
 def read_table(file: Path) -> tuple[list[str], dict[str, list[str]]]:
     """The keys, and each label's hosts."""
-    reader, labels = csv.reader(io.StringIO(read_text(file))), defaultdict[str, list[str]](list)
+    text, labels = read_text(file), defaultdict[str, list[str]](list)
+    separator = max(SEPARATORS, key=text.lstrip().partition("\n")[0].count)
+    reader = csv.reader(io.StringIO(text), delimiter=separator)
     try:
-        rows = [(reader.line_num, [cell.strip() for cell in row]) for row in reader if any(row)]
+        rows = [(reader.line_num, [cell.strip() for cell in row]) for row in reader if "".join(row).strip()]
     except csv.Error as error:
         raise BadInput(f"{file}:{reader.line_num}: {error}") from error
-    first, *keys = [cell.lower() for cell in rows[0][1]] if rows else [""]
-    if first not in ("host", "name") or not keys or len(rows) < 2:
-        raise BadInput(
-            f"{file}: expected a first row such as `host,team,job`, with commas, and then a row for each host"
-        )
-    for line, (host, *values) in rows[1:]:
-        if len(values) > len(keys) or not host:
+    if len(rows) < 2 or all(len(row) < 2 for _, row in rows):
+        raise BadInput(f"{file}: expected a first row such as `host,team,job`, and then a row for each host")
+    keys = [cell.lower() for cell in rows[0][1]]
+    if (hosts_at := next((at for at, key in enumerate(keys) if key in ("host", "name")), None)) is None:
+        raise BadInput(f"{file}:{rows[0][0]}: no column is called `host` or `name`; the first row must name them")
+    del keys[hosts_at]
+    for line, values in rows[1:]:
+        if not hosts_at < len(values) <= len(keys) + 1 or not (host := values.pop(hosts_at)):
             raise BadInput(f"{file}:{line}: expected a host and at most {len(keys)} more columns")
         for key, value in zip(keys, values, strict=False):
             if value:
                 labels[_checked(f"{key}={value}", f"{file}:{line}: ")].append(host)
-    return keys, labels
+    return [key for key in keys if key], labels
 
 
 @app.command("import-netbox")
