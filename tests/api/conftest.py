@@ -1,6 +1,7 @@
 """A real etcd and two real api nodes. The tests stand in for the probers and localizers, by writing to the ledger."""
 
 import json
+import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from playwright.sync_api import Browser, Page, sync_playwright
 
 from hopsight.api.client import ApiUnavailable, Client
 from hopsight.api.repair.wiring import Wiring
@@ -116,9 +118,10 @@ class Desk:
 
 
 @pytest.fixture(scope="module")
-def running_desk(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Desk]:
+def running_desk(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest) -> Iterator[Desk]:
+    """A module may have a DESK_SHAPE of its own."""
     with ExitStack() as stack:
-        yield Desk(tmp_path_factory.mktemp("desk"), stack)
+        yield Desk(tmp_path_factory.mktemp("desk"), stack, getattr(request.module, "DESK_SHAPE", SHAPE))
 
 
 @pytest.fixture
@@ -138,3 +141,20 @@ def client(desk: Desk) -> Iterator[Client]:
 def until() -> Callable[..., None]:
     """For a test that brings its own cluster."""
     return Desk.until
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    chromium = shutil.which("chromium") or pytest.skip("needs `chromium` on PATH (apt-get install chromium)")
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=chromium)
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """A test fails if a script of the page throws."""
+    with browser.new_context() as context:
+        page, thrown = context.new_page(), []
+        page.on("pageerror", lambda error: thrown.append(error))
+        yield page
+    assert thrown == []

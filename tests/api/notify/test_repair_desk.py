@@ -262,6 +262,19 @@ def test_their_prometheus_tells_a_bad_cable_a_full_queue_and_a_switch_that_is_of
         desk.until(lambda switch=switch, words=words: words in run(f"switch {switch}")[1], LONG_S)
 
 
+def test_the_console_shows_the_counters_of_an_alerts_ports(desk, receivers, page):
+    receivers.events += [{"kind": "loss", "switch": "leaf-0-1", "peer": "tor-0-6", "rate": 0.01, "stage": "egress"}]
+    desk.append("leaf-0-1", peer="tor-0-6")
+    page.goto(f"http://{desk.addresses[0]}")
+    page.set_default_timeout(1000 * LONG_S)
+    page.locator(".alerts .sentence").click()
+    page.get_by_text("Frames with a bad FCS arrive at tor-0-6").wait_for()
+    for switch, peer, has_errors in (("tor-0-6", "leaf-0-1", True), ("leaf-0-1", "tor-0-6", False)):
+        [interface] = Wiring(desk.fabric).interfaces(switch, peer)
+        *_, discards, errors = page.get_by_role("row", name=f"{switch} {interface} up").inner_text().split()
+        assert (discards, errors != "0") == ("0", has_errors)
+
+
 def test_every_query_of_the_dashboard_has_an_answer_from_a_real_prometheus(desk, receivers):
     desk.append("tor-1-2", peer="leaf-1-0", servers_affected=2)
     dashboard = json.loads((receivers.shipped / "grafana.json").read_text())

@@ -128,3 +128,22 @@ def test_a_bad_cable_is_drained_shut_fails_its_verification_and_passes_once_it_i
     assert next(verdict for _ in range(5) if (verdict := verify()) != "unknown") == "passed"
     page.get_by_role("link", name="Delay").click()
     expect(page.locator(".heat div a:not(.none)")).to_have_count(8, **long)
+
+
+def test_an_open_page_goes_stale_and_comes_back_whole_when_every_node_restarts(page, cluster):
+    long = {"timeout": 120_000}
+    cluster.lab.inject(SwitchFault(kind="loss", rate=0.01, at=0, switch="tor-0-2"))
+    page.goto(cluster.config.api_urls[0])
+    page.get_by_role("link", name=re.compile("tor-0-2 drops")).click(**long)
+    page.get_by_label("Your name").fill("ada")
+    page.get_by_label("Note on tor-0-2").fill("typed before")
+    cluster.nodes.kill(*cluster.nodes.roles)
+    expect(page.get_by_text("This page is stale")).to_be_visible(**long)
+
+    cluster.nodes.start(*cluster.nodes.roles)
+    expect(page.locator("#pulse")).to_have_text("Live", **long)
+    expect(page.get_by_label("Note on tor-0-2")).to_have_value("typed before", **long)
+    page.get_by_role("link", name="Overview").click()
+    cluster.lab.inject(SwitchFault(kind="loss", rate=0.01, at=0, switch="tor-1-2"))
+    for switch in ("tor-0-2", "tor-1-2"):
+        expect(page.get_by_role("link", name=re.compile(f"{switch} drops"))).to_be_visible(**long)
