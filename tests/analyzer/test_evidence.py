@@ -356,3 +356,12 @@ def test_a_slow_hosts_other_replies_vouch_for_no_mirror_and_show_no_queue(site):
     at_tor = traced.evidence.losses[traced.evidence.losses["last"] == back_in_tor]
     assert at_tor[["arrived", "together"]].tolist() == [(1, 1), (1, 1)]
     assert not at_tor["due"].any()
+
+
+def test_what_a_host_drops_is_not_counted_with_its_only_reply_if_that_is_lost(site) -> None:
+    traced = Traced(site, run=24)
+    for index in range(24):
+        traced.lose(index, OUT_OF_TOR + (index == 0))
+    traced.look()
+    losses = traced.evidence.losses
+    assert losses["probes"][losses["last"] > OUT_OF_TOR].tolist() == [1]

@@ -75,6 +75,7 @@ class Twins:
             runs[pair] = np.array([0, 0, lately])
             if (before := self._runs.get(pair)) is None or is_together == (pair in self._apart):
                 self._may_be_off[pair] = self._by_order(pair, stopped_at) * is_together
+                self._keep_first_claim(pair)
                 continue
             news = table["dying"][down].sum(), max(lately - before[2] * math.exp(-seconds / RECENT_S), 0)
             runs[pair][:2] = dying, passed = before[:2] * math.exp(-seconds / SILENT_S) + news
@@ -87,10 +88,25 @@ class Twins:
         self._may_be_off = {pair: self._may_be_off[pair] for pair in runs}
         together = [pair for pair in runs if len(self._may_be_off[pair]) == 2]
         self.in_doubt = [pair for pair in together if pair not in self.both_dead]
-        # Once the first is proved, the second's links are judged beside its fault, and soon read as what they are.
-        later = [node for pair in runs.keys() - {*together} - self.both_dead for node in self._may_be_off[pair]]
-        self._waiting = [node for node in later if now - stopped_at[node] < SILENT_S] + [*self._left_at]
+        later = [(pair, node) for pair in runs.keys() - {*together} - self.both_dead for node in self._may_be_off[pair]]
+        self._waiting = [node for pair, node in later if self._may_all_be_twins(pair, node, now)] + [*self._left_at]
         self.losing_at[[node for pair in together if runs[pair][0] >= runs[pair][1] / 2 for node in pair]] = now
+
+    def _may_all_be_twins(self, pair: Pair, second: int, now: float) -> bool:
+        """Whether the one that died first may account for all the routed probes that die. The second's own links cannot
+        say: no copy shows which of the two a probe was sent to, so the deaths that they count are guesses."""
+        ports = self._site.graph.far_port[ports_of(self._site.graph, sum(pair) - second)]
+        is_still_dead = (self._links.table["state"][ports[ports != NONE]] == State.dead).any()
+        dying, passed = self._runs[pair][:2]
+        return bool(now - self.stopped_at[second] < SILENT_S or (is_still_dead and dying < BOTH_DEAD * passed))
+
+    def _keep_first_claim(self, pair: Pair) -> None:
+        """If one of them is known to have died first, routing goes round none of its links. One may seem avoided, since
+        its deaths are told of late, and all later ones would then be put on the second switch."""
+        if len(self._may_be_off[pair]) == 1:
+            table, ports = self._links.table, self._links_down_to([sum(pair) - self._may_be_off[pair][0]])
+            ports = ports[table["state"][ports] != State.shut]
+            table["odds"][ports] = table["odds"][ports].clip(min=0)
 
     def _judge_afresh(self, now: float) -> None:
         """The deaths that made a switch's links read as dead may all have been its twin's. So once that is back they
