@@ -16,6 +16,7 @@ FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
 MARKED_PER_SWITCH, LEAST_MARKED = 32, 250_000  # measured: the fleet's follow-up, a second (journal/suspects-at-size.md)
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
+SAVED_UNDER_BUDGET_S = 0.5  # chosen: of its steady rate, what follow-up may save up for the start of a fault
 
 # A marked probe that is large, or a loopback, costs the analyzers several times as much as another.
 MIRROR_TESTS_PER_SWITCH = 5.0  # chosen: marked loopbacks a second; only a pinned probe shows which switch lost a copy
@@ -71,6 +72,11 @@ def needed_rate(promise: Promise) -> float:
 def large_per_second(probing: Probing) -> float:
     """The most that one prober's baseline may send."""
     return probing.max_gbit * 1e9 / 8 / MTU
+
+
+def steady_share(probing: Probing) -> float:
+    """Of `Rates.follow_up`, what may be spent second after second."""
+    return 1 / (1 + SAVED_UNDER_BUDGET_S) if probing.budget else 1.0
 
 
 def _zigzags(fabric: Fabric, own: float, above: float) -> np.ndarray:
@@ -139,12 +145,14 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     faster = classes * ((probing.headroom - 1) * needed * racks + (most_zigzags - small_zigzags).sum())
     marked = max(LEAST_MARKED, MARKED_PER_SWITCH * len(fabric))
 
-    least_follow_up = min(FOLLOW_UP_SHARE * spare, 4 * marked)
+    # A budget holds in every second, so it also needs room for what follow-up has saved.
+    is_budgeted, steady = cap < probing.max_rate * probers, steady_share(probing)
+    least_follow_up = min(FOLLOW_UP_SHARE * spare, 4 * marked) * (1 + is_budgeted)
     share = min(1.0, (spare - least_follow_up) / promised)
     easy = min(spare - least_follow_up, HEADROOM_SHARE * probing.max_rate * probers)
     faster_share = min(1.0, max(0.0, easy - share * promised) / max(faster, 1.0))
     left = spare - share * promised - faster_share * faster
-    follow_up = min(left, 2 * marked + FOLLOW_UP_SHARE * (promised + faster))
+    follow_up = min(left, (2 * marked + FOLLOW_UP_SHARE * (promised + faster)) / steady)
     small_zigzags = share * small_zigzags + faster_share * (most_zigzags - small_zigzags)
     return Rates(
         needed=needed,
@@ -156,8 +164,8 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
         zigzags=list(zip(small_zigzags.tolist(), (share * large_zigzags).tolist(), strict=True)),
         short_zigzags=(share * short_zigzags).tolist(),
         follow_up=follow_up,
-        marked=min(marked, 0.6 * follow_up),
-        census_run=CENSUS_RUNS[bool(follow_up < LEAST_FOLLOW_UP)],
+        marked=min(marked, 0.6 * steady * follow_up),
+        census_run=CENSUS_RUNS[bool(steady * follow_up < LEAST_FOLLOW_UP)],
         is_busy=bool(is_busy),
         routed_home=share * large * each_home,
         bundled=bundled.tolist(),

@@ -1,5 +1,7 @@
 """What is still found when the operator caps the fleet's probes."""
 
+import numpy as np
+
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of
 from hopsight_lab.sim.simulation import Simulation
@@ -24,3 +26,11 @@ def test_a_busy_host_that_is_seldom_probed_is_not_called_silent_but_one_that_is_
     record = Simulation(Scenario.model_validate(fields | {"duration": 40})).run()
     assert not [problem for check, problem in findings_of(record).problems if check == "notices_true"]
     assert "tor-0-0" in {switch for reading in record.coverage for _, switch in reading.notices}
+
+
+def test_no_second_is_over_the_budget_as_faults_begin() -> None:
+    events = [{"at": 3, "kind": "loss", "rate": 0.05, "switch": f"tor-{pod}-0"} for pod in range(3)]
+    fields = {"seed": 1, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "probe_budget": 400}
+    record = Simulation(Scenario.model_validate(fields | {"duration": 8, "events": events})).run()
+    sent_at = np.sort(record.wire.sent_at)
+    assert 320 < (sent_at.searchsorted(sent_at + 1) - np.arange(len(sent_at))).max() / record.run.nics <= 400
