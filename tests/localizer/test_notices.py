@@ -6,6 +6,7 @@ import pytest
 from hopsight.base.records import Wait
 from hopsight.cluster import messages
 from hopsight.localizer.coverage.notices.ports import PortLoss
+from hopsight.localizer.coverage.notices.probers import Probers
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
@@ -377,3 +378,36 @@ def test_a_stall_that_begins_as_its_probers_pause_ends_is_no_silence(bench, sile
         bench.evidence.links.table["passed_at"][bench.site.graph.nic_port[nics]] = bench.now
         found |= noticed(bench)
     assert (("hosts_silent", TOR) in found) == is_noticed
+
+
+def with_ambiguous_loss(bench, switch: str) -> int:
+    node, lead = bench.number[switch], np.zeros(1, FAULT)[0]
+    lead["node"], lead["rate"], lead["events"] = node, 0.01, 100
+    aim = Aim(DOWN, 0, side=LOWER)
+    bench.watch.trials[node] = Trial(node, Stage.suspect, aim, 0, lead=lead, wait=Wait.rival, promising_since=bench.now)
+    for _ in bench.rounds(4):
+        report(bench)
+    bench.watch.trials[node].lost_at = bench.now
+    return node
+
+
+def test_loss_is_not_called_ambiguous_at_a_switch_that_is_paged_for_it(bench) -> None:
+    node = with_ambiguous_loss(bench, "leaf-1-1")
+    assert not bench.watch.surveyor.report([node], [], {}, Avoided(), bench.now).notices
+
+
+def test_a_neighbours_fault_that_did_not_explain_ambiguous_loss_does_not_end_its_notice(bench) -> None:
+    node, fault = with_ambiguous_loss(bench, "leaf-1-1"), np.zeros(1, FAULT)[0]
+    fault["rate"] = 0.001
+    bench.evidence.known.set(bench.number[TOR], fault)
+    assert ("ambiguous_loss", "leaf-1-1") in noticed(bench)
+    bench.watch.trials[node].wait = Wait.losses
+    assert ("ambiguous_loss", "leaf-1-1") in noticed(bench)
+
+
+@pytest.mark.parametrize(("seconds", "idle_s", "is_noticed"), [(0.5, 0, True), (0.5, 0.5, False), (40, 39.7, False)])
+def test_a_prober_is_not_called_cut_off_by_what_it_knew_before_a_pause(bench, seconds, idle_s, is_noticed) -> None:
+    racks, hosts = np.zeros((0, bench.site.classes, 2), np.float32), np.zeros((0, 6), np.int32)
+    told = messages.Baseline(seconds, 0, racks, np.zeros(0, messages.COUNT), hosts, np.zeros(0, np.int32), True, {})
+    bench.watch.read("prober-0", told._replace(idle_s=idle_s), bench.now)
+    assert bool([*Probers(bench.evidence, bench.watch.trials).find(bench.now)]) == is_noticed

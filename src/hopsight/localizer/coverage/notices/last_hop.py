@@ -15,7 +15,7 @@ from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
 from hopsight.localizer.evidence.policers import REPLIES
-from hopsight.localizer.tuning import KNOWN_MARGIN, QUIET_SHARE, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, KNOWN_MARGIN, QUIET_SHARE, SILENT_S
 from hopsight.topology.graph import DOWN
 
 MISSING_MARGIN = 4  # chosen: a reply's copies may all be missing so many times as often as their mean says
@@ -34,6 +34,9 @@ class LastHop(LastHopSource):
         self._lately, self._excess = np.zeros((2, len(self._site.fabric)))
         self._viewed_at = -math.inf
         self._leapt_at = np.full(len(self._site.fabric), -np.inf)  # when they last did so all at once
+        # A reply that a ToR's partner drops with its copies seems lost at its host, until that fault has been proved.
+        is_paired = self._site.fabric.partner != np.arange(len(self._site.fabric))
+        self._lasting_s = np.where(is_paired, ACTIVE_S, SILENT_S / 2)
 
     def add(self, rows: np.ndarray) -> None:
         evidence, quiet = self._evidence, QUIET_SHARE * self._site.promise.loss
@@ -73,7 +76,7 @@ class LastHop(LastHopSource):
         # With few probes the promised loss takes too few in so short a time, and a cumulative sum must tell.
         self._excess = (self._excess + news).clip(0, 2 * EXCESS) * (if_due < 2 * EXCESS) * (if_due > 1 / EXCESS)
         is_beyond = (self._lately > EXCESS) | ((self._excess > EXCESS - 1) & (self._lately > EXCESS / 2))
-        return np.asarray(is_beyond & (now - self._leapt_at > SILENT_S / 2))
+        return np.asarray(is_beyond & (now - self._leapt_at > self._lasting_s))
 
     def _beyond_quiet(self) -> np.ndarray:
         lost, probed = self._at_hosts[: len(self._site.fabric)].T

@@ -30,7 +30,8 @@ class LastHopSource(ABC):
     def refutes(self, finding: Finding, now: float) -> bool:
         if finding.nics:  # a port's test ends only on evidence, so it needs no more time
             return finding.node not in self._with_lossy_ports
-        return self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance)
+        is_partners = self._reasons[self._site.fabric.partner[finding.node]] == Reason.alert_open
+        return bool(is_partners) or self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance)
 
     @abstractmethod
     def _is_explained(self, nic: int) -> bool:

@@ -58,7 +58,8 @@ class Probers:
                 self.alone_at[node] = now
             own, has_peers = baselines.get(self._site.name_of(node)), len(baselines) == len(bounced) > 1
             is_spared = self._site.name_of(node) in to_stand_down(self._evidence, now)
-            if own and own.deaf and not len(own.racks):
+            # One that has just woken, or has sent nothing, is deaf only by what it knew before.
+            if own and own.deaf and not len(own.racks) and own.idle_s < min(own.seconds, SILENT_S):
                 yield Finding("prober_loss", node, CUT_OFF)
             elif text := self._evidence.baselines.own_drops(self._site.name_of(node), now):
                 yield Finding("prober_loss", node, text)

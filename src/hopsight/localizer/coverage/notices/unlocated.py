@@ -34,6 +34,7 @@ class Unlocated:
         self._site, self._evidence, self._trials = evidence.site, evidence, trials
         self._reasons, self._alone_at = reasons, alone_at
         self._worked_at = np.full(len(self._site.fabric), -np.inf)  # when it was last in maintenance
+        self._had_culprit = np.zeros(len(self._site.fabric), bool)  # near it, and its loss was ambiguous all the same
 
     def find(self, now: float) -> Iterator[Finding]:
         """Of two for one switch, the first is told."""
@@ -43,7 +44,8 @@ class Unlocated:
 
     def refutes(self, finding: Finding, now: float) -> bool:
         if finding.text == AMBIGUOUS:
-            return self._has_culprit_near(finding.node, now)
+            is_alerted = self._reasons[finding.node] == Reason.alert_open
+            return is_alerted or (self._has_culprit_near(finding.node, now) and not self._had_culprit[finding.node])
         return self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance, Reason.watched)
 
     def _of_trials(self, now: float) -> Iterator[Finding]:
@@ -64,9 +66,10 @@ class Unlocated:
                     is_losing and trial.wait is Wait.rival and trial.rival == node and trial.is_doubted and not by_hosts
                 ):
                     yield Finding("unobserved_loss", node, UNOBSERVED, since=trial.promising_since)
-            elif is_losing and self._loses_on_links(trial, now):
+            elif is_losing and self._reasons[node] != Reason.alert_open and self._loses_on_links(trial, now):
                 is_stuck = trial.wait is Wait.rival and now - trial.promising_since > SILENT_S
-                if is_stuck or not self._has_culprit_near(node, now):
+                if not (has_culprit := self._has_culprit_near(node, now)) or is_stuck:
+                    self._had_culprit[node] = has_culprit
                     yield Finding("ambiguous_loss", node, AMBIGUOUS, since=trial.promising_since)
 
     def _neighbours(self, node: int, side: int | None = None) -> np.ndarray:
