@@ -1,10 +1,17 @@
 # ALR9: Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_production_seeds.py::test_nothing_false_is_said`
+- **Test:** `tests/lab/sim/test_production_seeds.py`
 
 **How it showed.** In `production:61000028` a spine's link lost 0.12%, and in `production:61000033` a spine's chip lost 0.3% beside a dead border. Every mirror was policed.
 Neither was paged, and each read healthy for one or two readings, 11 s after it began.
 
-**Cause.** Not traced. The check before `healthy` bounds a whole switch's loss, of which these are a small share.
+**Cause, for the link.** Only marked loopbacks were tested for each link, and the policers allowed too few. Unmarked ones lost about ten there, but those were weighed only against the whole spine's 35,000.
+
+**Fix.** `coverage/uneven_links.py` compares each link's unmarked losses with those of its lower end's other uplinks. It sends no probe, so no run's draws move.
+
+**The chip lost nothing.** Its only link upwards led to the dead border. By the lab's record it harmed no packet until that border was back, and the spine read `masked` within a second of that.
+So the test was wrong. It now shows that, and puts the same fault on each of the other two chips, where the spine must not read healthy. A sweep still reports the seed.
+
+**Left.** The new test needs about seven losses, so it shows a fault and does not bound one. It is not made where probers are busy, nor for a link between two cells.

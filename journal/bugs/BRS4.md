@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_parts.py::test_a_leaf_that_seems_off_is_in_use_if_its_racks_answer_and_have_no_other`
+- **Test:** `tests/api/repair/test_simulated.py::test_a_leaf_that_is_back_without_its_mirror_and_ip_in_ip_is_not_mitigated`, `tests/api/repair/test_parts.py::test_a_leaf_that_seems_off_is_in_use_if_its_racks_answer_and_have_no_other`
 
 **How it showed.** An independent attempt to break the fixes of SAFE1 to SAFE8 found it, on real processes. A lossy leaf was switched off, and came back without hopsight's configuration.
 It read mitigated while it dropped 2%, and was safe to drain as its pod's only leaf.
@@ -12,5 +12,11 @@ It read mitigated while it dropped 2%, and was safe to drain as its pod's only l
 **Fix.** If a rack answers though all its ways seem out, a drain takes each of them to be in use. A link is not out while its lower end is out of sight.
 A switch is not mitigated while loss beside it has a notice.
 
-**Left.** It reads mitigated whenever there is no such notice: in the simulator for 7.4 s at 2% loss, and for good at 0.01%. On real processes it still did after 15 s at 2%. See `tests/known_failures/BRS4.txt`.
-Not tried: counting, for each rack, the answered probes that no switch of that tier copied.
+**What that left.** It read mitigated whenever there was no such notice: for 7.4 s at 2% loss, and for good at 0.01%.
+
+**Second fix.** The analyzers list the answered runs of the census that no switch of a tier copied (`analyzer/carried.py`). A silent switch is not out while those are a quarter of its share or more.
+Both cases now end within 4 s of its return.
+
+**Cost.** A switch that is really off is not mitigated while another on the same ways has no working mirror.
+
+**Left.** Its reason and its notice still say `out_of_service`.

@@ -55,18 +55,19 @@ class EvidenceByCell:
             audiences = _audiences(*tables, cells.uppers, plan.segments, traces)
             found = self._share_out(self._summarizer.by_audience(audiences, plan, traces, *look))
         found = {cell: evidence for cell, evidence in found.items() if len(evidence.losses) or len(evidence.tallies)}
-        return self._with_carried(found, carried_ports(self._site, plan, traces, look[1].states))
+        carried, uncopied = carried_ports(self._site, plan, traces, look[1].states)
+        return self._with_ports(self._with_ports(found, "carried", carried), "uncopied", uncopied)
 
-    def _with_carried(self, found: dict[int, Evidence], carried: np.ndarray) -> dict[int, Evidence]:
+    def _with_ports(self, found: dict[int, Evidence], field: str, ports: np.ndarray) -> dict[int, Evidence]:
         """Only the cell of a link's lower end hears of it."""
-        if not len(carried):
+        if not len(ports):
             return found
-        cells = self._cells.of_link(self._site.graph, carried)
+        cells = self._cells.of_link(self._site.graph, ports)
         for cell, look in found.items():
-            own = carried[cells == cell]
-            if self._tables:
+            own = ports[cells == cell]
+            if self._tables and len(own):
                 own = _fold_counts(self._tables[cell], 1, look.crossings[:0], own, look.tallies[:0])[1]
-            found[cell] = look._replace(carried=own)
+            found[cell] = look._replace(**{field: own})
         return found
 
     def _share_out(self, by_audience: dict[int, Evidence]) -> dict[int, Evidence]:

@@ -14,13 +14,14 @@ import numpy as np
 AGE_STEP_S = 0.25
 NEVER, WENT_DOWN, WENT_UP = 0x3F, 0x40, 0x80  # the first is also the mask of the age
 STOPPED = NEVER - 1  # in place of a link's age: loopbacks that are sent up it die there
+UNCOPIED = NEVER - 2  # likewise: its upper end sends no copies, and routed probes pass some such switch there
 KEY_BYTES = 4
 
 
 def age_codes(ages_s: np.ndarray) -> np.ndarray:
     """Rounded up, so that nothing seems newer than it is."""
     steps = np.ceil(ages_s / AGE_STEP_S).clip(0)
-    return np.where(steps < STOPPED, steps, NEVER).astype(np.uint8)
+    return np.where(steps < UNCOPIED, steps, NEVER).astype(np.uint8)
 
 
 def age_in(codes: np.ndarray) -> np.ndarray:
@@ -28,7 +29,7 @@ def age_in(codes: np.ndarray) -> np.ndarray:
 
 
 def ages_of(codes: np.ndarray) -> np.ndarray:
-    return np.where(age_in(codes) >= STOPPED, np.inf, age_in(codes) * AGE_STEP_S)
+    return np.where(age_in(codes) >= UNCOPIED, np.inf, age_in(codes) * AGE_STEP_S)
 
 
 class Rows:

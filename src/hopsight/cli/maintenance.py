@@ -1,6 +1,5 @@
 """`hopsight maintenance`: switches and links that are being worked on, and so raise no page."""
 
-from contextlib import suppress
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -43,17 +42,13 @@ def start(
     config_file: ConfigFile = LOCAL_CONFIG,
 ) -> None:
     """Put parts in maintenance. It warns if draining them is not safe; `drain-check --reserve` refuses instead."""
-    from hopsight.api.client import ApiUnavailable
     from hopsight.api.repair.client import RepairClient
     from hopsight.cli import answers
 
     asked = request_for(parts, by, note, hours, force=True)
     with connect(apis, config_file) as client:
-        answers.show_started(started := (repairs := RepairClient(client)).start_works(asked))
-        drain = started.drain
-        with suppress(ApiUnavailable):  # a start waits for no new probes, so it may have missed a link just shut
-            drain = repairs.drain_check(parts) if drain.verdict == "safe" else drain
-    answers.warn_unless_safe(drain)
+        answers.show_started(started := RepairClient(client).start_works(asked))
+    answers.warn_unless_safe(started.drain)
 
 
 @app.command()

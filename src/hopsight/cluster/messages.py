@@ -183,6 +183,7 @@ class Evidence(NamedTuple):
     age_s: float  # since the round began
     seconds: float  # for which it was sent
     carried: np.ndarray = np.zeros(0, np.int32)  # see analyzer/carried.py
+    uncopied: np.ndarray = np.zeros(0, np.int32)  # likewise
 
 
 HEALTH_S = 0.5
@@ -222,6 +223,7 @@ class Baseline(NamedTuple):
     idle_s: float = 0.0  # of the `seconds`: for so long none was sent
     vanished: tuple[int, ...] = ()  # while it is deaf: the IDs of a few marked probes from rounds that had no reply
     upper_hosts: tuple[UpperCounts, ...] = ()
+    were_mute: np.ndarray = np.zeros(0, bool)  # for each rack: see prober/mute_spells.py
 
 
 class Boosted(NamedTuple):

@@ -47,6 +47,7 @@ def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int
                 looped=message.looped if cell.keeps_all else remaining(cell.ports, message.looped),
                 tallies=_counts(message.tallies, cell, cell.nodes, TALLIES),
                 carried=message.carried if cell.keeps_all else remaining(cell.ports, message.carried),
+                uncopied=message.uncopied if cell.keeps_all else remaining(cell.ports, message.uncopied),
             )
         case MirrorHealth() if message.moved or not cell.keeps_nodes:
             copies = np.zeros(np.count_nonzero(cell.target.level >= 0), message.copies.dtype)
@@ -166,6 +167,7 @@ def _baseline(baseline: Baseline, cell: Renumbering, classes: int) -> Baseline:
         racks=by_rack(baseline.racks),
         hosts=by_rack(baseline.hosts),
         noticing=by_rack(baseline.noticing),
+        were_mute=by_rack(baseline.were_mute),
         loopbacks=_counts(baseline.loopbacks, cell, cell.nodes, 2 * WAYS * classes),
         silent_nics=remaining(cell.nics, baseline.silent_nics),
         unheard_nics=remaining(cell.nics, baseline.unheard_nics),

@@ -29,11 +29,12 @@ class Watch:
 
     def read(self, sender: str, message: tuple, now: float) -> None:
         evidence, fabric = self.evidence, self._site.fabric
-        if isinstance(message, messages.Evidence) and len(message.carried):
-            self.surveyor.traffic.add(message.carried, now - message.age_s)
+        if isinstance(message, messages.Evidence) and len(message.carried) + len(message.uncopied):
+            self.surveyor.traffic.add(message.carried, message.uncopied, now - message.age_s)
         match message:
             case messages.Evidence() if message.age_s < WINDOW_S and len(rows := evidence.add(message, now)):
-                self.bounds.add_losses(rows, self.screen.add(rows, now))
+                self.bounds.add_losses(rows, is_steady := self.screen.add(rows, now))
+                self.surveyor.uneven_links.add(rows, is_steady)
                 self.surveyor.notices.add(rows)
                 self.surveyor.lossy_links.add(rows)
             case messages.Boosted(crossings):
@@ -64,6 +65,8 @@ class Watch:
         self.screen.review(marked, now)
         self.bounds.add_probes(baselines.counts, marked, now)
         self.surveyor.notices.review(now)
+        self.surveyor.traffic.fade()
+        self.surveyor.uneven_links.review(baselines.counts, now)
         by_way[:] = baselines.counts[:] = 0
         baselines.review(now)
         self.surveyor.lossy_links.review(now)

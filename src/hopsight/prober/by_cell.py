@@ -77,6 +77,7 @@ class ReportsByCell:
             silent_nics=own(baseline.silent_nics),
             unheard_nics=own(baseline.unheard_nics),
             noticing=noticing.astype(np.float32),
+            were_mute=summed(baseline.were_mute) if baseline.were_mute.any() else baseline.were_mute[:0],
         )
 
 

@@ -73,6 +73,8 @@ def test_nor_does_maintenance_hide_that_or_its_loss(scene, reason):
 def test_a_rack_that_is_out_of_sight_may_have_any_one_of_its_uplinks_left(scene_of):
     scene = scene_of(levels=2)
     scene.reasons["tor-0-1"] = Reason.mirror_silent
+    assert check(scene, "border-0:tor-0-0").verdict == "safe"  # its hosts' replies have come over each
+    scene.ages_s["tor-0-1:border-*"] = np.inf
     assert (found := check(scene, "border-0:tor-0-0")).verdict == "unknown" and "a path to tor-0-1" in found.answer
 
 
@@ -88,6 +90,19 @@ def test_safe_waits_for_a_probe_that_was_sent_after_the_question(scene):
 
 def test_safe_says_that_a_bundles_cables_are_not_known(scene, scene_of):
     assert ["bundle" in check(each, LAST).answer for each in (scene, scene_of(parallel_links=2))] == [False, True]
+
+
+def test_a_drain_that_one_dead_member_would_make_unsafe_is_not_safe(scene_of):
+    assert (found := check(scene_of(parallel_links=2), LAST)).verdict == "unknown" and "members" in found.answer
+    assert check(scene_of(parallel_links=2), "spine-0-0").verdict == "safe"
+    assert check(scene_of(parallel_links=2, leaves_per_pod=4), LAST).verdict == "safe"
+
+
+def test_an_excluded_rack_is_named_as_all_that_is_left_to_check(scene):
+    scene.reasons["tor-0-1"] = Reason.excluded
+    assert (found := check(scene, "spine-0-0")).verdict == "unknown" and "If the uplinks of tor-0-1 " in found.answer
+    scene.reasons["leaf-1-1"] = Reason.too_few_probes
+    assert "If the uplinks" not in check(scene, "spine-0-0").answer
 
 
 def test_a_view_of_an_older_release_vouches_for_no_part(scene):

@@ -229,3 +229,14 @@ def test_a_leaf_that_is_back_without_its_mirror_and_ip_in_ip_is_not_mitigated(mo
     mitigated = [at for at, names in night.mitigated.items() if names]
     assert 15 in mitigated
     assert max(mitigated) <= 16 + 4, f"mitigated for {max(mitigated) - 16} s after its return"
+
+
+def test_a_tor_is_not_mitigated_by_shutting_its_named_link_while_it_loses_on_the_other(monkeypatch):
+    events = [
+        {"at": 0, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-0", "rate": 0.1},
+        {"at": 0, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-1", "rate": 0.002},
+        {"at": 0, "kind": "mirror_off", "switch": "leaf-0-1"},
+        {"at": 2, "kind": "link_down"} | CABLE,
+    ]
+    night = Night(monkeypatch, [], duration=18, events=events)
+    assert night.alerts.open == {"tor-0-1"} and not any(night.mitigated.values())

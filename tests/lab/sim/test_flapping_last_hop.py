@@ -36,3 +36,12 @@ def test_it_does_not_read_healthy_between_its_spells(cause: str) -> None:
 
 def test_nobody_is_paged_for_the_rack() -> None:
     assert not flapping("rack").firing
+
+
+@pytest.mark.parametrize(("racks_each", "spell_s"), [(3, 0.2), (3, 0.3), (1, 1)])
+def test_nor_if_its_spells_are_short_or_its_prober_has_no_other_rack(racks_each: int, spell_s: float) -> None:
+    events = [{"at": at + 0.2, "for": spell_s} | CAUSES["tor"] | {"switch": "tor-0-0"} for at in range(2, 15, 4)]
+    fields = {"seed": 1, "duration": 16, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
+    fields["fabric"] = FABRIC | {"erspan": 1, "tors_per_pod": racks_each}
+    readings = [it for it in Simulation(Scenario.model_validate(fields)).run().coverage if 4 < it.seen_at <= 16]
+    assert all("tor-0-0" in reading.not_healthy for reading in readings) and readings[-1].not_healthy == {"tor-0-0"}

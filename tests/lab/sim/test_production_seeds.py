@@ -13,12 +13,26 @@ from hopsight_lab.sim.simulation import Simulation
     [
         (61000013, 33, evidence.no_false_alerts),
         (61000028, 15, coverage.overdue_never_healthy),
-        (61000033, 15, coverage.overdue_never_healthy),
         (61000035, 62, evidence.no_false_alerts),
     ],
-    ids=["sound spine", "quiet link", "quiet chip", "ended links"],
+    ids=["sound spine", "quiet link", "ended links"],
 )
 def test_nothing_false_is_said(seed: int, seconds: int, check, monkeypatch: pytest.MonkeyPatch) -> None:
     simulation = Simulation(draw_scenario("production", seed))
     monkeypatch.setattr(simulation, "_length_s", lambda: seconds)
     assert [problem.check for problem in findings_of(simulation.run(), [check]).problems] == []
+
+
+@pytest.mark.parametrize("chip", [0, 1, 2])
+def test_a_quiet_chip_beside_a_dead_border_reads_healthy_only_if_no_packet_can_meet_it(chip, monkeypatch) -> None:
+    """Each of these chips has one link to a border. As drawn, the fault is on chip 1, whose border is the dead one."""
+    scenario = draw_scenario("production", 61000033)
+    scenario.events[13] = scenario.events[13].model_copy(update={"chip": chip})
+    simulation = Simulation(scenario)
+    monkeypatch.setattr(simulation, "_length_s", lambda: 15)
+    record = simulation.run()
+    problems, dead_until = [*coverage.overdue_never_healthy(record)], scenario.events[11].ends_at(scenario.duration)
+    if chip == 1:
+        assert (record.wire.sent_at[record.wire.harmed & (record.wire.event == 13)] > dead_until - 0.01).all()
+        problems = [problem for problem in problems if not problem.startswith("event 13 ")]
+    assert problems == []

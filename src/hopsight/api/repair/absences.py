@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair.happenings import faulty_places, switches_in_place_of_links
+from hopsight.api.repair.happenings import HEALTHY_ON_LINKS, faulty_places, switches_in_place_of_links
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.base.records import AlertEvent
@@ -51,9 +51,17 @@ def mitigations(picture: Picture, wiring: Wiring, alerts: AlertState) -> dict[st
     parts, found = Parts(picture, wiring, alerts), {}
     for switch in alerts.open if parts.shut else ():
         causes = [_why_unused(place, parts) for place in _broken(alerts.last[switch].claim, wiring)]
-        if causes and all(causes):
+        if causes and all(causes) and _is_otherwise_sound(switch, parts):
             found[switch] = f"{', and '.join([*dict.fromkeys(causes)][:3])}, so no traffic crosses the fault"
     return found
+
+
+def _is_otherwise_sound(switch: str, parts: Parts) -> bool:
+    """An alert may name one link of a switch that loses on others too. So the rest must be healthy, or out as well."""
+    number = parts.wiring.fabric.number.get(switch)
+    return number is not None and (
+        parts.picture.own_reasons[number] in HEALTHY_ON_LINKS or bool(_why_unused(Place(switch), parts))
+    )
 
 
 def _why_unused(place: Place, parts: Parts) -> str:

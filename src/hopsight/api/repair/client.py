@@ -72,7 +72,7 @@ class RepairClient:
     def start_works(self, asked: WorksRequest) -> WorksReport:
         """Unless it is forced, it raises Conflict if the drain is not safe."""
         request: dict[str, Any] = {"params": self._as_of("/maintenance"), "json": asked.model_dump()}
-        reply = self._client.ask("POST", "/maintenance", 2 * BULK_PATIENCE_S, EVIDENCE_S * (not asked.force), **request)
+        reply = self._client.ask("POST", "/maintenance", 2 * BULK_PATIENCE_S, EVIDENCE_S, **request)
         return WorksReport.model_validate(reply.json())
 
     def end_works(self, parts: Sequence[str]) -> None:

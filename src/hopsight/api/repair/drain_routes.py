@@ -15,7 +15,7 @@ from hopsight.api.readers.turns import CLIENT_GONE, LISTS, QUESTIONS
 from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
 from hopsight.api.repair.drains import at_last, check_drain, settled
-from hopsight.api.repair.parts import Parts
+from hopsight.api.repair.parts import RETURN_S, Parts
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.wiring import NotFound, Place
 from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
@@ -27,6 +27,7 @@ from hopsight.ledger.etcd.calls import LEASE_S
 from hopsight.ledger.repairs.works import MOST_PARTS, change_works, read_works
 
 BUSY = "other changes of maintenance keep coming first; ask again"
+UNCONFIRMED = "hopsight cannot say that it is safe: new probes could not be read. Ask `drain-check`."
 LOOK_S = 0.1
 Named = Annotated[list[str], Query(description="each is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, or a pattern")]
 
@@ -87,14 +88,26 @@ async def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: As
     """Puts all of the parts in maintenance, if draining them is safe beside all that is there already; or else 409.
 
     The check and the start are one step, at whichever api nodes two requests arrive. Safe to repeat.
-    Unless it is forced, it first waits for new evidence, as `GET /drain-check` does.
+    It waits for new evidence, as `GET /drain-check` does. If forced, the maintenance begins before that wait.
     """
-    asked_at = -math.inf if asked.force else time.monotonic()
-    if not asked.force:
-        await _await_evidence(node, asked.parts, request, asked_at)
-        if await request.is_disconnected():
-            raise HTTPException(CLIENT_GONE)
+    asked_at = time.monotonic()
+    if asked.force:
+        begun = await run_sync(_start_works, node, asked, caller, as_of, -math.inf)
+        if begun.drain.verdict == "safe":
+            begun.drain = await _confirmed(node, begun.drain, request, asked_at)
+        return begun
+    await _await_evidence(node, asked.parts, request, asked_at)
+    if await request.is_disconnected():
+        raise HTTPException(CLIENT_GONE)
     return await run_sync(_start_works, node, asked, caller, as_of, asked_at)
+
+
+async def _confirmed(node: ApiNode, report: DrainReport, request: Request, asked_at: float) -> DrainReport:
+    """The maintenance has begun, so no failure to judge it may read as a refusal."""
+    try:
+        return await _await_evidence(node, report.parts, request, asked_at)
+    except (HTTPException, LedgerUnavailable, NotFound, BadQuestion):
+        return report.model_copy(update={"verdict": "unknown", "answer": UNCONFIRMED})
 
 
 def _start_works(node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int, asked_at: float) -> WorksReport:
@@ -151,7 +164,8 @@ def start_maintenance(
     by = caller.name if caller else asked.by
     work = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s, is_timed=True)
     work = node.ledger.start_maintenance(work, as_of)
-    report = _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values())
+    since = node.tracker.picture().made_after - RETURN_S - LOOK_S  # it answers at once, by the newest probes there are
+    report = _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values(), since)
     return StartedMaintenance(**dict(work), warning=None if report.verdict == "safe" else report.answer)
 
 

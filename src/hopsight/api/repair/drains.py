@@ -23,7 +23,7 @@ VERDICTS = "unsafe", "unknown", "safe"  # the worst first
 HELD_BACK = Wait.maintenance.name, Wait.mirror.name, Wait.severity.name  # what a proved loss may still wait for
 MAY_BE_BACK = "hopsight cannot say that it is safe: a part that was out of service may be back. Ask again."
 NOT_IN_USE = "it is on no path that is in use"
-BUNDLES = " A bundle counts with all of its cables, though it is only known that one is up."
+BUNDLES = " Enough are kept if any one bundle is down to a single cable. No probe shows which members are up."
 
 
 def check_drain(
@@ -79,11 +79,12 @@ class _Drain:
         after = self._without(before := self._may_be_in_use(tiers), asked)
         left = self._without(after & ~parts.is_out, (place for place, why in self._absent.items() if why != "faulty"))
         sound = self._without(left, self._absent)
-        seen = sound & self._may_be_relied_on()
-        self._is_unseen = sound & ~seen
-        self._before, self._after, self._left, self._sound, self._seen = (
-            Remains(wiring, tiers, is_there) for is_there in (before, after, left, sound, seen)
+        self._before, self._after, self._left, self._sound = (
+            Remains(wiring, tiers, is_there) for is_there in (before, after, left, sound)
         )
+        seen = sound & self._may_be_relied_on()
+        self._is_unseen, self._seen = sound & ~seen, Remains(wiring, tiers, seen)
+        self._tiers, self._is_seen = tiers, seen
         self._is_rack = (wiring.has_hosts | fabric.is_empty_rack) & after[: len(fabric)]
         is_touched = self._is_rack & (self._after.paths < self._before.paths)
         racks = np.flatnonzero(is_touched)
@@ -109,11 +110,12 @@ class _Drain:
 
     def _may_be_relied_on(self) -> np.ndarray:
         """For each part. A switch above the racks must be healthy but for what its alert names. A ToR matters only as
-        a server's other way, so its ports must be measured."""
+        a server's other way, so its ports must be measured. Loss on the links of a ToR with no mirror would get no
+        alert, so they count only if the drain takes none of them."""
         parts, picture, first_tor = self._parts, self._parts.picture, self._fabric.first_tor
         is_fit = np.isin(picture.reasons, [*HEALTHY_ON_LINKS, Reason.alert_open])
         is_fit[first_tor:] = picture.floors()[1][first_tor:] < 1
-        is_so = parts.carrying(self._since)
+        is_so = parts.carrying(self._since, unmirrored_too=self._after.uplinks == self._before.uplinks)
         is_so[: len(is_fit)] &= is_fit & parts.is_in_sight
         is_so[parts.links] &= ~self._lose_unalerted()[self._wiring.lower]
         return is_so
@@ -213,7 +215,11 @@ class _Drain:
         for switch in self._short_of_links(self._seen):
             return f"{self._fabric.names[switch]} has servers, and its other links are not known to work"
         if any(map(len, self._short_of(self._seen))):
-            return f"it relies on parts that are not seen to be healthy and to carry traffic: {listed(unseen)}"
+            general = f"it relies on parts that are not seen to be healthy and to carry traffic: {listed(unseen)}"
+            return general + self._but_for_racks_out_of_sight()
+        if len(racks := self._racks[self._seen.paths_with_members_down[self._racks] < self._needed(self._racks)]):
+            who = listed(self._parts_at(racks[:MOST_NAMES]))
+            return f"{who} would keep enough paths only if all members of the bundles are up, which no probe shows"
         without_paths = np.flatnonzero(self._is_rack & (self._sound.paths == 0))
         if pair := self._after.parted(self._before, self._racks, without_paths):
             return "it may take the last way between {} and {}".format(*self._parts_at(np.array(pair)))
@@ -224,6 +230,20 @@ class _Drain:
             dark = np.flatnonzero(self._is_rack & ~is_end) if not self._is_rack[pair[1]] else np.array(pair[1:])
             return f"{self._fabric.names[pair[0]]} is not seen to keep a path to {listed(self._parts_at(dark))}"
         return None
+
+    def _but_for_racks_out_of_sight(self) -> str:
+        """What a person has to check, if only the links of such racks keep any rack from its share."""
+        parts, is_there = self._parts, self._is_seen.copy()
+        is_dark = self._is_rack & ~parts.is_in_sight
+        is_there[parts.links] |= self._is_unseen[parts.links] & is_dark[self._wiring.lower]
+        racks, hosts = self._short_of(self._seen)
+        if len(hosts) or any(map(len, self._short_of(Remains(self._wiring, self._tiers, is_there)))):
+            return ""
+        who = listed(self._parts_at(racks[:MOST_NAMES]))
+        return f". If the uplinks of {who} are up and sound, every rack keeps {percent(self._least)} of its paths"
+
+    def _needed(self, racks: np.ndarray) -> np.ndarray:
+        return np.asarray(np.maximum(self._least * self._whole.paths[racks], 1))
 
     def _racks_with_paths(self) -> np.ndarray:
         return np.flatnonzero(self._is_rack & (self._sound.paths > 0))
@@ -242,7 +262,7 @@ class _Drain:
         """Of the racks and the hosts that the drain touches, those that keep too little."""
         racks, hosts, whole = self._racks, self._hosts, self._whole
         return (
-            racks[remains.paths[racks] < np.maximum(self._least * whole.paths[racks], 1)],
+            racks[remains.paths[racks] < self._needed(racks)],
             hosts[remains.ports[hosts] < np.maximum(self._least * whole.ports[hosts], 1)],
         )
 

@@ -12,7 +12,7 @@ from hopsight.api.coverage import Picture
 from hopsight.api.repair.happenings import OUT_OF_SIGHT
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.base.records import Reason
-from hopsight.base.sightings import STOPPED, WENT_DOWN, WENT_UP, age_in, ages_of
+from hopsight.base.sightings import STOPPED, UNCOPIED, WENT_DOWN, WENT_UP, age_in, ages_of
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.topology.fabric import addresses_of
 
@@ -30,10 +30,12 @@ class Parts:
         switches, links = len(wiring.fabric), len(wiring.lower)
         self.links, self.ports = slice(switches, switches + links), slice(switches + links, None)
 
-    def carrying(self, since: float = -np.inf) -> np.ndarray:
-        """Whether routed probes that were sent lately, and since then, crossed it. A link must work both ways."""
+    def carrying(self, since: float = -np.inf, unmirrored_too: np.ndarray | bool = False) -> np.ndarray:
+        """Whether routed probes that were sent lately, and since then, crossed it. A link must work both ways, and its
+        lower end must be in sight, but for the ToRs that are `unmirrored_too`."""
         is_so = self.carried_at > max(since, self.picture.made_after - LATELY_S)
-        is_so[self.links] &= self.passes_both_ways & self.is_in_sight[self.wiring.lower]
+        is_shown = self.is_in_sight | (self._lacks_only_copies & unmirrored_too)
+        is_so[self.links] &= self.passes_both_ways & is_shown[self.wiring.lower]
         return np.asarray(is_so & ~self.is_out)
 
     def still_out(self, since: float) -> np.ndarray:
@@ -64,6 +66,13 @@ class Parts:
     def is_in_sight(self) -> np.ndarray:
         """For each switch: whether it is probed and its mirror works, whatever its alert or maintenance."""
         return np.asarray(~np.isin(self.picture.own_reasons, OUT_OF_SIGHT) & ~self.picture.is_unprobed)
+
+    @cached_property
+    def _lacks_only_copies(self) -> np.ndarray:
+        """For each switch: a ToR without a working mirror. Its hosts' replies and the copies above show its links."""
+        is_so = np.isin(self.picture.own_reasons, (Reason.no_mirror_session, Reason.mirror_silent))
+        is_so[: self.wiring.fabric.first_tor] = False
+        return is_so
 
     @cached_property
     def shut(self) -> set[Place]:
@@ -118,8 +127,11 @@ class Parts:
 
     @cached_property
     def is_quiet(self) -> np.ndarray:
-        """Whether no traffic has been seen on it in the last moments."""
-        return np.asarray(self.carried_at < self.picture.made_after - QUIET_S)
+        """Whether no traffic has been seen on it in the last moments, nor any that may have crossed it with no copy."""
+        is_so, is_uncopied = self.carried_at < self.picture.made_after - QUIET_S, age_in(self._link_codes) == UNCOPIED
+        is_so[self.links] &= ~is_uncopied
+        is_so[self.wiring.upper[is_uncopied]] = False
+        return np.asarray(is_so)
 
     @cached_property
     def _is_port_excluded(self) -> np.ndarray:

@@ -23,6 +23,16 @@ class Remains:
         self._has_switch, self._is_reached = has_switch, has_switch & (self.paths > 0)
 
     @cached_property
+    def paths_with_members_down(self) -> np.ndarray:
+        """The fewest `paths`, or fewer, if any one bundle is down to the single cable that its traffic shows."""
+        tiers, cables, lost = self._tiers, self._wiring.cables * self._has_link, np.zeros(len(self.paths))
+        for links in tiers.layers if cables.max(initial=0) > 1 else ():
+            upper, lower = tiers.upper[links], tiers.lower[links]
+            lost += np.bincount(lower, lost[upper] * cables[links], len(lost))  # one further up may be on all its ways
+            np.maximum.at(lost, lower, self.paths[upper] * (cables[links] - 1))
+        return self.paths - lost
+
+    @cached_property
     def links(self) -> np.ndarray:
         """How many each switch has to other switches, above or below it."""
         ends = np.array([self._tiers.lower, self._tiers.upper])

@@ -13,11 +13,13 @@ from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded,
 from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.notices.notices import Notices
 from hopsight.localizer.coverage.traffic import Traffic
+from hopsight.localizer.coverage.uneven_links import UnevenLinks
 from hopsight.localizer.coverage.upper_hosts import UpperHostTest
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE, LONE_COPY, LOSSY_SHARE
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.spells import InheritedSpells
@@ -67,6 +69,7 @@ class Surveyor:
         self.spells = InheritedSpells(self._site.fabric, trials, now)
         self.far_ends: list[int] = []  # of lossy links that no alert names
         self.notices, self.lossy_links = Notices(evidence, trials, now), LossyLinks(evidence, now)
+        self.uneven_links = UnevenLinks(evidence)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
         self.traffic, self._alerted = Traffic(evidence), list[int]()  # the second as in the last view
 
@@ -202,7 +205,10 @@ class Surveyor:
             [*np.flatnonzero(~evidence.baselines.is_probed[: len(fabric)] & ~is_bounded(clean)).tolist(), *maintenance]
         ] = now
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
-        proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
+        drained = [node for node in alerted if self._are_faults_shut(node)]  # their own reasons are of what is left
+        proved = {n: trial.fault for n, trial in trials.items() if trial.fault is not None and n not in drained}
+        is_doubted = now - trials.doubted_at < ACTIVE_S
+        is_doubted[drained] = False
         faults = evidence.known.faults
         is_dead, passing = (
             evidence.is_dead(now),
@@ -228,7 +234,7 @@ class Surveyor:
             (Reason.loss_not_located, self._tors_cleared_unseen(odds)),
             (Reason.loss_not_located, self._bounds.losing_tops(odds)),
             (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._probed_since() < SILENT_S))),
-            (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
+            (Reason.loss_not_located, is_doubted),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
             (Reason.loss_not_located, beside + self.far_ends),
             (Reason.masked, self._with_chips_beside(loud)),
@@ -250,9 +256,20 @@ class Surveyor:
         reasons[maintenance] = Reason.maintenance
         reasons[alerted] = Reason.alert_open
         # Either end may answer for a link. So a faulty switch does not put all its neighbours in doubt.
-        ends = np.array([graph.owner[self.lossy_links.lossy], graph.peer[self.lossy_links.lossy]])
+        links = self.lossy_links.lossy + self.uneven_links.lossy
+        ends = np.array([graph.owner[links], graph.peer[links]])
         reasons[ends[:, (reasons[ends] == Reason.watched).all(axis=0)]] = Reason.loss_not_located
         return reasons[: len(fabric)]
+
+    def _are_faults_shut(self, node: int) -> bool:
+        """Whether each of its proved faults is on a link that is shut, or on a chip, whose links the API judges."""
+        known, states, graph = self._evidence.known, self._evidence.links.table["state"], self._site.graph
+        return all(
+            BY_CHIP <= fault["slot"] < BY_PORT
+            or (fault["port"] != NONE and State.shut in states[[fault["port"], graph.far_port[fault["port"]]]])
+            for fault in (known.faults[node], *known.others[node])
+            if fault["rate"]
+        )
 
     def _tors_cleared_unseen(self, odds: np.ndarray) -> np.ndarray:
         """The ToRs whose unmarked probes speak for the promised loss, where large ones leave no copies. Marked ones

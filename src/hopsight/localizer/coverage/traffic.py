@@ -1,12 +1,14 @@
 """When each link and host port was last seen to carry traffic. No alert reads this: it is for `api/repair/parts.py`."""
 
+import math
+
 import numpy as np
 
 from hopsight.base.records import PORT_MEMORY_S
-from hopsight.base.sightings import STOPPED, WENT_DOWN, WENT_UP, Rows, age_codes
+from hopsight.base.sightings import STOPPED, UNCOPIED, WENT_DOWN, WENT_UP, Rows, age_codes
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.tuning import SILENT_S
+from hopsight.localizer.tuning import LEAST_EVENTS, RECENT_S, SILENT_S, SMALL_SHARE
 from hopsight.plan.rounds import SEGMENT, SWITCHES, segment
 from hopsight.topology.graph import LOWER, ports_of
 from hopsight.topology.routes import DETOUR_VISITS
@@ -19,15 +21,34 @@ class Traffic:
         self._evidence, graph, fabric = evidence, evidence.site.graph, evidence.site.fabric
         self._routed_at = np.full(len(graph.peer), -np.inf)  # by the port that the probe left by
         self._uplinks = np.flatnonzero((graph.peer < graph.owner) & (graph.owner < len(fabric)))
+        self._runs = np.zeros((2, len(graph.peer)), np.float32)  # fading: as listed in `carried`, and in `uncopied`
         switches = np.arange(len(fabric) + 1)
         self._link_rows = Rows(
             fabric.address[graph.peer[self._uplinks]], graph.owner[self._uplinks].searchsorted(switches)
         )
         self._port_rows = Rows(fabric.nic_address, fabric.nic_switch.searchsorted(switches))
 
-    def add(self, carried: np.ndarray, sent_at: float) -> None:
-        carried = carried[(carried >= 0) & (carried < len(self._routed_at))]
+    def add(self, carried: np.ndarray, uncopied: np.ndarray, sent_at: float) -> None:
+        carried, uncopied = (ports[(ports >= 0) & (ports < len(self._routed_at))] for ports in (carried, uncopied))
         self._routed_at[carried] = np.maximum(self._routed_at[carried], sent_at)
+        np.add.at(self._runs[0], carried, np.float32(1))
+        np.add.at(self._runs[1], uncopied, np.float32(1))
+
+    def fade(self) -> None:
+        """Once in each RECENT_S."""
+        self._runs *= math.exp(-2 * RECENT_S / SILENT_S)
+
+    def may_forward_uncopied(self, now: float) -> np.ndarray:
+        """For each node: it sends no copies, and its share of the routed probes, or a fair part of that, passes its
+        tier with none. If several are silent there, any of them may be the one."""
+        graph, up, nodes = self._evidence.site.graph, self._uplinks, self._evidence.site.nodes
+        is_silent = ~self._evidence.mirrors.is_heard(now)
+        uncopied = np.bincount(graph.peer[up], self._runs[1, up], nodes) * is_silent
+        if uncopied.max() < LEAST_EVENTS:
+            return np.zeros(nodes, bool)
+        lower, copied = graph.owner[up], self._runs[0, up] + self._runs[0, graph.far_port[up]]
+        each = np.bincount(lower, copied)[lower] / np.bincount(lower)[lower]
+        return np.asarray(uncopied >= np.maximum(SMALL_SHARE * np.bincount(graph.peer[up], each, nodes), LEAST_EVENTS))
 
     def of_links(self, now: float) -> np.ndarray:
         """A view's `link_sightings`. With no host below a link, loopbacks are all the traffic that it can have."""
@@ -39,6 +60,7 @@ class Traffic:
         went_down, went_up = passed_at > now - PORT_MEMORY_S
         is_stopped = np.isin(links.table["state"][up], (State.blocked, State.shut)) & (carried_at < now - SILENT_S)
         ages = np.where(is_stopped & self._evidence.can_loop[graph.owner[up]], STOPPED, age_codes(now - carried_at))
+        ages[self.may_forward_uncopied(now)[graph.peer[up]]] = UNCOPIED
         return self._link_rows.packed(ages | WENT_DOWN * went_down | WENT_UP * went_up)
 
     def of_ports(self, now: float) -> np.ndarray:

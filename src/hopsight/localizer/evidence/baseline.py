@@ -118,6 +118,7 @@ class Baselines:
         replies = baseline.hosts[:, ANSWERED] + baseline.hosts[:, ANSWERED_SLOWLY]
         usual = np.median(baseline.hosts[:, ANSWERED] / (sent + 1)) if len(sent) and not baseline.deaf else 0
         self.muted_at[racks][(sent >= ENOUGH) & (replies < MUTE_SHARE * usual * sent)] = now
+        self.muted_at[racks][np.flatnonzero(baseline.were_mute)] = now - baseline.seconds
         is_answering = baseline.hosts[:, ANSWERED] > np.maximum(MUTE_SHARE * sent, ENOUGH)
         self.answered_at[self._tors][racks][is_answering] = now - baseline.seconds - RECENT_S
 

@@ -42,11 +42,12 @@ class Merger:
             return parts[0]
         if isinstance(parts[0], Boosted):
             return Boosted(join([crossings for (crossings,) in parts]))
-        *tables, ages_s, seconds, carried = map(list, zip(*parts, strict=True))
+        *tables, ages_s, seconds, carried, uncopied = map(list, zip(*parts, strict=True))
         losses, crossings, looped, tallies = map(join, tables)
         ended_s = min(age_s - length_s for age_s, length_s in zip(ages_s, seconds, strict=True))
         tallies = _summed(tallies, self._row_of)
-        return Evidence(losses, crossings, looped, tallies, max(ages_s), max(ages_s) - ended_s, join(carried))
+        ports = join(carried), join(uncopied)
+        return Evidence(losses, crossings, looped, tallies, max(ages_s), max(ages_s) - ended_s, *ports)
 
 
 @kernel

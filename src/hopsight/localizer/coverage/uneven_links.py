@@ -1,0 +1,84 @@
+"""Links that lose what is due an alert, by unmarked loopbacks alone.
+
+Behind policed mirrors a link gets too few marked probes to show its loss. An unmarked loopback needs no copy, and its
+route is known, but it may have been lost anywhere on that. So a link's losses are compared with those of its lower
+end's other uplinks, whose loopbacks meet the same causes elsewhere.
+"""
+
+import math
+
+import numpy as np
+
+from hopsight.base.jit import kernel
+from hopsight.cluster.messages import UNMARKED
+from hopsight.localizer.coverage.healthy import PERIODS
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import explain
+from hopsight.localizer.evidence.losses import SHORT_ROW, LossLog, shortened, take
+from hopsight.localizer.evidence.places import LEAVING
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, LEAST_EVENTS, LINK_SHARE, RECENT_S, WINDOW_S
+from hopsight.topology.graph import BOUNCE, NONE, UP, UPPER
+
+ROWS_KEPT = 1 << 11
+LEAST_SHARE = 1 / 3  # chosen: of the losses that the due rate would give
+
+
+class UnevenLinks:
+    """A link is one way of it, and is known by the port that it leaves from."""
+
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence, self._log, self._reviews = evidence, LossLog(ROWS_KEPT, SHORT_ROW), 0
+        self._looped = np.zeros((PERIODS, len(evidence.site.fabric)), np.float32)  # that left each switch upwards
+        self.lossy: list[int] = []
+
+    def add(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
+        """A boost's loopbacks all take one route, so its losses are left out. A busy prober's cannot all be told from
+        steady ones, and it sends too few over a link for this test."""
+        if not self._evidence.site.rates.is_busy:
+            losses = rows["loss"]
+            is_looped = (losses["nic"] == NONE) & (losses["flags"] == UNMARKED)
+            self._log.add(shortened(rows, is_looped & is_steady & (rows["explained"] < BACKGROUND)))
+
+    def review(self, counts: np.ndarray, now: float) -> None:
+        """Once in each period. `counts` are as `Baselines.counts`."""
+        evidence, fabric, rows = self._evidence, self._evidence.site.fabric, self._log.since(0)
+        if evidence.site.rates.is_busy:
+            return
+        looped, self._reviews = self._looped[self._reviews % PERIODS], self._reviews + 1
+        looped[:] = counts[: len(fabric), BOUNCE].sum(axis=(1, 2))
+        looped[: fabric.first_tor] += counts[: fabric.first_tor, UP].sum(axis=(1, 2))
+        rows = rows[np.searchsorted(rows["at"], now - WINDOW_S) :]
+        explain(evidence.known, rows)
+        is_on_route = np.arange(rows["path"].shape[1]) < rows["hops"][:, None]
+        is_policed = (np.isfinite(evidence.policers.limits[LOOPBACKS, rows["path"]["node"]]) & is_on_route).any(axis=1)
+        rows = take(rows, (rows["explained"] < BACKGROUND) & ~is_policed)
+        if_due = LINK_SHARE * evidence.site.promise.loss * self._looped.sum(axis=0, dtype=float)
+        graph, owned = evidence.site.graph, evidence.site.scope.owned
+        links = _uneven(graph, evidence.links.table, rows, if_due, now - WINDOW_S)
+        self.lossy = links[owned[graph.owner[links]] & owned[graph.peer[links]]].tolist()
+
+
+@kernel
+def _uneven(graph, links, rows, if_due, since):
+    """The links that lost far more than their fellows, in several periods, and not far less than `if_due`, which is by
+    their lower end. A link that was lately blocked is no fellow."""
+    lost, periods, last = np.zeros(len(links)), np.zeros(len(links)), np.zeros(len(links))
+    for row in rows:
+        for at in range(1, row["hops"] - 2):
+            port = row["path"][at]["ports"][LEAVING]
+            if port != NONE:
+                lost[port] += 1
+                periods[port] += last[port] != row["at"] // RECENT_S
+                last[port] = row["at"] // RECENT_S
+    is_so = periods > LEAST_EVENTS
+    for link in np.flatnonzero(is_so):
+        lower, fellows, others = max(graph.owner[link], graph.peer[link]), 0, 0.0
+        for uplink in range(graph.sides[2 * lower + UPPER], graph.sides[2 * lower + UPPER + 1]):
+            fellow = uplink if graph.owner[link] == lower else graph.far_port[uplink]
+            if fellow != link and links[fellow]["blocked_at"] < since and links[fellow]["passed_at"] > since:
+                fellows, others = fellows + 1, others + lost[fellow]
+        mean, usual = (lost[link] + others) / (fellows + 1), others / max(fellows, 1)
+        odds = lost[link] * math.log(lost[link] / mean) + others * math.log(usual / mean + 1e-9)
+        is_so[link] = odds > HEALTHY_ODDS and lost[link] - usual > LEAST_SHARE * if_due[lower]
+    return np.flatnonzero(is_so)
