@@ -18,7 +18,7 @@ second: each has half, and they cannot reach each other. So each rack also gets 
 | those that lose a path, given all that is out | a part in maintenance may still carry traffic. If it is a rack's real last way, draining the link to it would touch nobody |
 | **those that lose a path, given only what is seen to be shut or down** | |
 
-A ToR's own alert does not count against its paths, or one lossy ToR would bar every spine's drain. A congested part counts as faulty, since it can take no more traffic.
+A ToR's own alert does not count against its paths, or one lossy ToR would bar every spine's drain. That proved too lax: see [CLI1](bugs/CLI1.md). A congested part counts as faulty, since it can take no more traffic.
 A bonded server's other leg may be down without any probe showing it, so such a ToR's drain is `unknown`.
 
 **Two drains at once.** A lock would outlive a killed api node, or need a lease. The commit instead compares the whole range of `maintenance-changed/` keys with the revision that the

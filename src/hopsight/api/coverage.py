@@ -261,6 +261,15 @@ class Picture:
         """The bound on loss at each of its hosts' ports that no notice names; 1 if there is none."""
         return float(f"{self._port_floors[tor]:.2g}")
 
+    def are_ports_measured(self, switch: int) -> bool:
+        """Whether loss between it and its hosts would show. That takes no mirror. Above the racks the ports have no
+        bounds of their own, but are part of the test for `healthy`."""
+        if switch < self.fabric.first_tor:
+            return self.own_reasons[switch] in (Reason.watched, Reason.hosts_not_probed)
+        if self.own_reasons[switch] == Reason.no_mirror_session and not self.is_unprobed[switch]:
+            return bool(len(self._view.port_floors) and self._view.port_floors[switch] < 1)
+        return self.port_floor(switch) < 1
+
     def floors(self) -> tuple[np.ndarray, np.ndarray]:
         """For every switch: the least loss that its probes could have shown, and its `port_floor`."""
         return self._view.floors, self._port_floors

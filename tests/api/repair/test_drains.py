@@ -90,9 +90,12 @@ def test_a_part_that_is_in_maintenance_already_is_judged_as_if_it_were_not(scene
     assert check(scene, "leaf-0-0", beside="leaf-0-*").verdict == "unsafe"
 
 
-def test_trouble_elsewhere_or_in_a_tor_itself_bars_no_drain(scene):
-    scene.alert("tor-0-0")
+def test_trouble_elsewhere_or_at_a_servers_port_bars_no_drain_but_what_may_be_on_an_uplink_does(scene):
+    scene.alert("tor-1-0")
+    scene.alert("tor-0-0", peer="host-0-0-1")
     assert check(scene, "leaf-0-0", beside="leaf-1-*").verdict == "safe"
+    scene.alert("tor-0-1")
+    assert check(scene, "leaf-0-0", beside="leaf-1-*").verdict == "unknown"
 
 
 def test_two_racks_that_each_keep_half_must_still_reach_each_other(scene_of):

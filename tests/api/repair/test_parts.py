@@ -8,11 +8,11 @@ import pytest
 from hopsight.api.coverage import Picture, Reading
 from hopsight.api.repair.absences import mitigations
 from hopsight.api.repair.drain_schema import EVIDENCE_S
-from hopsight.api.repair.drains import settled
+from hopsight.api.repair.drains import check_drain, settled
 from hopsight.api.repair.parts import Parts
 from hopsight.api.restricted import Restricted
-from hopsight.base.controls import Change, Controls
-from hopsight.base.records import Coverage, Reason
+from hopsight.base.controls import Change, Controls, Place
+from hopsight.base.records import Coverage, Reason, Suspect
 from hopsight.cluster.translation import view_in
 from hopsight.ledger import codec
 from tests.api.repair.test_between import ONE_POD, now
@@ -151,3 +151,32 @@ def test_no_alert_is_mitigated_by_a_part_that_may_only_have_lost_its_mirror_and_
     scene.notice("ambiguous_loss", "tor-0-1")
     scene.reasons["tor-1-0"] = Reason.mirror_silent
     assert not mitigations(scene.picture, scene.wiring, scene.alerts)
+
+
+def test_no_uplink_of_a_tor_that_is_faulty_as_a_whole_makes_up_for_another(scene_of):
+    (scene := scene_of(leaves_per_pod=4)).alert("tor-0-1")
+    assert [check(scene, part).verdict for part in (LAST, "spine-0-0")] == ["unknown", "safe"]
+
+
+def test_nor_of_one_whose_loss_awaits_its_place(scene_of):
+    scene = scene_of(leaves_per_pod=4)
+    scene.reasons["tor-0-1"] = Reason.loss_not_located
+    (picture := scene.picture).suspects = [Suspect(switch="tor-0-1", waiting_for="rival", text="")]
+    parts = Parts(picture, scene.wiring, scene.alerts)
+    assert check_drain(scene.labels, parts, {}, scene.wiring.named([LAST]), 0.5).verdict == "unknown"
+
+
+@pytest.mark.parametrize("reason", [Reason.loss_not_located, Reason.hosts_not_answering, Reason.mirror_lossy])
+def test_a_tor_that_is_not_healthy_must_have_an_uplink_to_spare(scene_of, reason):
+    for leaves, verdict in ((2, "unknown"), (4, "safe")):
+        (scene := scene_of(leaves_per_pod=leaves)).reasons["tor-0-1"] = reason
+        assert check(scene, LAST).verdict == verdict
+
+
+def test_the_port_of_a_server_that_is_probed_less_is_not_relied_on(scene_of):
+    scene, place = scene_of("two-nics-two-ips.yaml"), Place(scope="host", name="srv1-1")
+    limited = Controls().after(Change(action="limit", places=(place,), limit=20, by="ada", at=0))
+    restricted = Restricted.following(None, scene.fabric, limited, 0)
+    picture = Picture(scene.fabric, Reading(scene.picture._view, 0), (), 0, restricted=restricted)
+    parts, ports = Parts(picture, scene.wiring, scene.alerts), scene.wiring.named(["leaf1:srv1-[1-2]"])
+    assert [check_drain(scene.labels, parts, {}, [port], 0.5).verdict for port in ports] == ["unknown", "safe"]

@@ -136,3 +136,18 @@ def test_a_shut_link_of_a_switch_without_a_mirror_is_resolved_though_no_traffic_
     scene.notices = []
     desk.run(14)
     assert desk.resolved == ["link_shut"]
+
+
+def test_loss_at_the_ports_of_a_tor_without_a_mirror_is_seen_to_end(scene):
+    scene.reasons = {"tor-0-0": Reason.no_mirror_session, "tor-0-1": Reason.mirror_silent}
+    sight = Sight(Parts(scene.picture, scene.wiring, scene.alerts))
+    assert [sight.shows_end_of(Subject("last_hop_loss", tor)) for tor in scene.reasons] == [True, False]
+
+
+@pytest.mark.parametrize("reason", [Reason.watched, Reason.hosts_not_answering])
+def test_so_is_that_of_a_probers_own_tor_once_it_is_healthy(scene_of, reason):
+    scene = scene_of("prober-under-leaf.yaml")
+    scene.reasons = {"leaf1": reason}
+    (picture := scene.picture)._view.port_floors[: scene.fabric.first_tor] = 1  # as in a localizer's view
+    sight = Sight(Parts(picture, scene.wiring, scene.alerts))
+    assert sight.shows_end_of(Subject("last_hop_loss", "leaf1")) == (reason == Reason.watched)

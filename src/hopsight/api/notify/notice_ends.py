@@ -44,7 +44,9 @@ class Sight:
         if place.switch not in self._fabric.number:
             return True
         ends = [self._fabric.number[end] for end in place if end in self._fabric.number]
-        if not self._is_watched[ends].all() or (kind == "last_hop_loss" and self._picture.port_floor(ends[0]) >= 1):
+        if not self._is_watched[ends].all():
+            return False
+        if kind == "last_hop_loss" and not self._picture.are_ports_measured(ends[0]):
             return False
         if kind not in (*SHUT, *OF_PORTS) or Reason.no_mirror_session in self._picture.own_reasons[ends]:
             return True  # without a mirror, no traffic is ever seen there

@@ -9,18 +9,16 @@ from collections.abc import Callable, Collection, Iterable
 import numpy as np
 
 from hopsight.api.repair.drain_schema import EVIDENCE_S, Absence, DrainReport, RackPaths
-from hopsight.api.repair.happenings import HEALTHY_ON_LINKS
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.parts import LATELY_S, Parts
+from hopsight.api.repair.reliance import relied_on
 from hopsight.api.repair.remains import Remains
 from hopsight.api.repair.tiers import Tiers, tiers_of
 from hopsight.api.repair.wiring import Place
 from hopsight.api.wording import counted, listed, percent
-from hopsight.base.records import Reason, Wait
 
 MOST_RACKS, MOST_NAMES = 20, 200
 VERDICTS = "unsafe", "unknown", "safe"  # the worst first
-HELD_BACK = Wait.maintenance.name, Wait.mirror.name, Wait.severity.name  # what a proved loss may still wait for
 MAY_BE_BACK = "hopsight cannot say that it is safe: a part that was out of service may be back. Ask again."
 NOT_IN_USE = "it is on no path that is in use"
 BUNDLES = " Enough are kept if any one bundle is down to a single cable. No probe shows which members are up."
@@ -82,7 +80,8 @@ class _Drain:
         self._before, self._after, self._left, self._sound = (
             Remains(wiring, tiers, is_there) for is_there in (before, after, left, sound)
         )
-        seen = sound & self._may_be_relied_on()
+        loses_uplinks = self._after.uplinks < self._before.uplinks
+        seen = relied_on(parts, tiers, sound, self._absent, loses_uplinks, since)
         self._is_unseen, self._seen = sound & ~seen, Remains(wiring, tiers, seen)
         self._tiers, self._is_seen = tiers, seen
         self._is_rack = (wiring.has_hosts | fabric.is_empty_rack) & after[: len(fabric)]
@@ -106,27 +105,6 @@ class _Drain:
         tors = fabric.nic_switch[~parts.is_quiet[parts.ports]]
         if len(tors := tors[paths[tors] + paths[fabric.partner[tors]] == 0]):
             is_so[: parts.ports.start] |= np.concatenate(self._whole.above(tors))
-        return np.asarray(is_so)
-
-    def _may_be_relied_on(self) -> np.ndarray:
-        """For each part. A switch above the racks must be healthy but for what its alert names. A ToR matters only as
-        a server's other way, so its ports must be measured. Loss on the links of a ToR with no mirror would get no
-        alert, so they count only if the drain takes none of them."""
-        parts, picture, first_tor = self._parts, self._parts.picture, self._fabric.first_tor
-        is_fit = np.isin(picture.reasons, [*HEALTHY_ON_LINKS, Reason.alert_open])
-        is_fit[first_tor:] = picture.floors()[1][first_tor:] < 1
-        is_so = parts.carrying(self._since, unmirrored_too=self._after.uplinks == self._before.uplinks)
-        is_so[: len(is_fit)] &= is_fit & parts.is_in_sight
-        is_so[parts.links] &= ~self._lose_unalerted()[self._wiring.lower]
-        return is_so
-
-    def _lose_unalerted(self) -> np.ndarray:
-        """For each switch: it loses probes, and something keeps back the alert that would say on which links."""
-        picture, fabric = self._parts.picture, self._fabric
-        worked_on = (place for place, why in self._absent.items() if why == "maintenance" and not place.peer)
-        is_so = ~self._without(np.ones(len(fabric), bool), worked_on) & (picture.own_reasons == Reason.loss_not_located)
-        held = (each.switch for each in picture.suspects if each.waiting_for in HELD_BACK)
-        is_so[[fabric.number[name] for name in held if name in fabric.number]] = True
         return np.asarray(is_so)
 
     def report(self) -> DrainReport:
