@@ -83,7 +83,7 @@ class Upgraded:
 
     def command(self, *arguments: str, config: str = "hopsight.yaml") -> str:
         command = [sys.executable, "-m", "hopsight", *arguments, "--config", config]
-        return subprocess.run(command, cwd=self.folder, stdout=subprocess.PIPE, text=True, check=True).stdout
+        return subprocess.check_output(command, cwd=self.folder, text=True, timeout=300)
 
     def rows(self, *arguments: str) -> list[dict]:
         return [json.loads(line) for line in self.command(*arguments, "--json").splitlines()]

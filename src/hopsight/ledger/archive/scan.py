@@ -4,15 +4,10 @@ import calendar
 import contextlib
 import itertools
 import math
-import threading
 import time
-import weakref
-from collections.abc import Callable
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.dataset as ds
-import pyarrow.fs
 import pyarrow.parquet as pq
 
 from hopsight.base.config import Config
@@ -22,9 +17,9 @@ from hopsight.ledger.archive import clock
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive.index import ArchiveIndex, Expired
 from hopsight.ledger.archive.parquet import SCHEMA
+from hopsight.ledger.archive.table import table_of
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 
-LET_GO_S = 5.0
 CLOCKS_APART_S = 60.0  # chosen: those of the api nodes, which date the files
 NO_LEDGER = (
     "the ledger cannot be reached, so the loss of the oldest or newest files would not show, "
@@ -74,21 +69,7 @@ class Scan:
         expired_before = time.time() - self._retention_days * SECONDS_PER_DAY
         days = {folder: day for folder in unlistable if (day := _day_of(folder))[1] > expired_before}
         spans = {s.file: (int(s.archived_at), int(s.archived_at) + 1) for s in ordered} | days
-        opener, self._let_go = _Opener(self._open), threading.Event()
-        weakref.finalize(opener, self._let_go.set)
-        self.table = ds.FileSystemDataset.from_paths(
-            list(spans),
-            SCHEMA,
-            ds.ParquetFileFormat(),
-            pyarrow.fs.PyFileSystem(opener),
-            partitions=[_between(*span) for span in spans.values()],
-        )
-        stack.callback(self._close)
-
-    def _close(self) -> None:
-        """Arrow's threads read ahead, and one that calls Python while the process exits hangs or aborts it."""
-        del self.table
-        self._let_go.wait(LET_GO_S)
+        self.table = stack.enter_context(table_of(spans, self._open))
 
     def _is_kept(self, segment: Segment) -> bool:
         """An unlisted file has only the wall clock's time in its name, and the archive's clock may be far behind."""
@@ -114,7 +95,7 @@ class Scan:
             if are_kept[before].any() and (first := int(lasts[before].max()) + 1) < segment.first:
                 self.holes.setdefault(first, Hole(first, segment.first - 1, "no file from before a restore holds them"))
 
-    def _open(self, file: str) -> pa.NativeFile:
+    def _open(self, file: str) -> pa.Buffer:
         content = pa.BufferOutputStream()  # Arrow's own memory, which its threads can free without Python
         if (segment := self._segments.get(file)) is None:
             self.damaged_folders.add(file)
@@ -126,7 +107,7 @@ class Scan:
             pq.write_table(rows.filter([batch not in repeated for batch in rows["batch"].to_pylist()]), content)
         else:
             content.write(data)
-        return pa.BufferReader(content.getvalue())
+        return content.getvalue()
 
     def _repeated(self, segment: Segment, data: bytes) -> set[int]:
         """Those of its batches that are counted in another file."""
@@ -178,21 +159,3 @@ def _day_of(folder: str) -> tuple[int, int]:
     except ValueError:
         return 0, int(time.time()) + SECONDS_PER_DAY
     return start, start + SECONDS_PER_DAY
-
-
-def _between(first_s: int, last_s: int) -> ds.Expression:
-    """Lets a query that bounds `archived_at` pass over the file without reading it."""
-    column = ds.field("archived_at")
-    start, end = (pa.scalar(1000 * at, SCHEMA.field("archived_at").type) for at in (first_s, last_s))
-    return (column >= start) & (column <= end)
-
-
-class _Opener(pyarrow.fs.FSSpecHandler):
-    """A file system that only opens files."""
-
-    def __init__(self, open_file: Callable[[str], pa.NativeFile]) -> None:
-        super().__init__(None)
-        self.open_input_file = open_file
-
-    def get_type_name(self) -> str:
-        return "checked archive"
