@@ -156,7 +156,7 @@ def served(app: FastAPI, node: ApiNode) -> ASGIApp:
     bounded = LabelLimit(UnsentLimit(app), lambda: most_names(len(node.fabric.nic_host)))
     front = Followers(bounded, node.alert_feed)
     if tokens_file := node.config.security.tokens_file:
-        return Auth(front, Roster(tokens_file))
+        return Auth(front, Roster(tokens_file, node.config.find_tokens_file))
     console = node.config.notify.console_url
     return LocalAuth(front, [console.host] if console and console.host else [])
 

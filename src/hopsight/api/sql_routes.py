@@ -14,6 +14,7 @@ from fastapi import APIRouter, HTTPException, Query, Response
 from hopsight.api.readers.turns import QUERIES
 from hopsight.api.routes import Node, problems
 from hopsight.api.sql_answers import QUERY_S, QueryAnswer
+from hopsight.base.config import HOME_VARIABLE
 
 # Only so that no process is started for what is plainly no query. What confines one is in sql.py.
 _MAY_READ = re.compile(r"\b(select|from|values|describe|summarize|show|pivot|table)\b", re.IGNORECASE)
@@ -33,7 +34,8 @@ def query(
     """As `hopsight query`. It can read the views and nothing else, and gets a minute, 2 GB and 10,000 rows."""
     if not _MAY_READ.search(sql):
         raise HTTPException(400, "query: expected a SELECT or a DESCRIBE")
-    command = ["nice", sys.executable, "-m", "hopsight.api.sql_worker", str(node.config.path)]
+    same_archive = ["env", f"{HOME_VARIABLE}={node.config.home}"]
+    command = [*same_archive, "nice", sys.executable, "-m", "hopsight.api.sql_worker", str(node.config.path)]
     code, output = run_within(MOST_MEMORY, command, sql)
     if code == -signal.SIGALRM:
         raise HTTPException(400, f"query: it took over {QUERY_S} s; bound `archived_at`, or run it beside the archive")

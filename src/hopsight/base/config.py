@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import re
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Self
 from urllib.parse import parse_qs, urlsplit
@@ -12,6 +13,7 @@ from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_vali
 from hopsight.base.inputs import BadInput, Strict, read_model
 
 LOOPBACK = "127.0.0.1"
+MOST_LINKS = 40  # given: Linux follows no more in a row
 HOME_VARIABLE = "HOPSIGHT_STARTED_IN"  # how a process that starts over for a new topology remembers `Config.home`
 NODES = "probers", "analyzers", "stores", "apis"
 HOST = re.compile(r"[\w.:*\[\]-]*", re.ASCII)
@@ -322,6 +324,7 @@ class Repair(Strict):
 class Config(Strict):
     path: Path = Field(Path(), exclude=True, description="where this was read from; `load_config` sets it")
     home: Path = Field(Path(), exclude=True, description="that file's folder when the process started, links resolved")
+    _as_written: tuple[Path, Path | None] | None = None  # `topology` and `security.tokens_file`
     topology: Path
     state_dir: Path = Field(Path("state"), description="each node keeps its disk in a folder of its name here")
     secret_file: Path = Field(description="at least 16 random bytes, the same on every machine; keys the tokens")
@@ -419,6 +422,16 @@ class Config(Strict):
     def etcd_endpoints(self) -> list[str]:
         return [str(address) for address in self.etcd] or [store.client.reach for store in self.stores.values()]
 
+    def follow_link(self) -> None:
+        """Finds the two files that a running node watches anew, since `path` may be a link that has been switched."""
+        if self._as_written:
+            folder, (topology, tokens_file) = _current_folder(self.path), self._as_written
+            self.topology, self.security.tokens_file = folder / topology, tokens_file and folder / tokens_file
+
+    def find_tokens_file(self) -> Path | None:
+        self.follow_link()
+        return self.security.tokens_file
+
     def secret(self) -> bytes:
         return read_secret(self.secret_file, "secret_file")
 
@@ -436,8 +449,9 @@ def read_secret(path: Path, field: str) -> bytes:
 def _current_folder(path: Path) -> Path:
     """For files that are read again. It may be a link, which is switched to each new release of the configuration."""
     path = path.absolute()
-    while path.is_symlink():
-        path = path.parent / path.readlink()
+    with suppress(OSError):  # raised for the first that is no link
+        for _ in range(MOST_LINKS):
+            path = path.parent / path.readlink()
     return path.parent
 
 
@@ -445,11 +459,12 @@ def load_config(path: Path) -> Config:
     """Relative paths in the file count from its folder."""
     config, folder = read_model(path, Config), path.resolve().parent
     config.path, config.home = path.absolute(), Path(os.environ.get(HOME_VARIABLE, folder))
-    config.topology = _current_folder(path) / config.topology
+    config._as_written = config.topology, config.security.tokens_file
     config.state_dir = config.home / config.state_dir
     config.secret_file = folder / config.secret_file
     config.archive.path = config.home / config.archive.path
     config.security.anchor(_current_folder(path))
+    config.follow_link()
     config.notify.anchor(folder)
     config.repair.anchor(folder)
     config.lab = config.lab and folder / config.lab

@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+from collections.abc import Callable
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, NamedTuple
@@ -47,14 +48,14 @@ def new_token() -> str:
 def grant(path: Path, holder: Holder, token: str | None = None) -> str:
     """A new token, or the one given, in place of any that the holder had."""
     token = token or new_token()
-    with changing(path):
+    with changing(path := path.resolve()):  # a link stays one, or those who read its target would miss the change
         known = read_model(path, TokensFile).tokens if path.exists() else {}
         _write(path, known | {holder.name: Grant(role=holder.role, sha256=_hash(token))})
     return token
 
 
 def revoke(path: Path, name: str) -> None:
-    with changing(path):
+    with changing(path := path.resolve()):
         known = read_model(path, TokensFile).tokens
         if known.pop(name, None) is None:
             raise BadInput(f"{path}: tokens: has no {name}")
@@ -69,12 +70,13 @@ def _write(path: Path, grants: dict[str, Grant]) -> None:
 class Roster:
     """Who holds which token. A change to the file counts from the next request on."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, find_anew: Callable[[], Path | None] = lambda: None) -> None:
+        self._path, self._find_anew = path, find_anew
         self._version, self._holders = self._file_version(), self._read()
         self._is_unreadable = False  # which may pass without a change to the file
 
     def holder_of(self, token: str) -> Holder | None:
+        self._path = self._find_anew() or self._path
         is_changed = self._version != (version := self._file_version())
         if is_changed or self._is_unreadable:
             self._version, self._holders, self._is_unreadable = version, {}, False

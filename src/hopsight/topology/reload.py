@@ -79,6 +79,7 @@ class TopologyWatch:
 
     def _stamp(self) -> list[tuple[int, int, int]]:
         """The configuration is read again too, so it has to be as sound as the topology."""
+        self._config.follow_link()
         try:
             files = [path.stat() for path in (self._config.topology, self._config.path)]
         except OSError:
