@@ -1,6 +1,6 @@
 # A pause or rule outlasts a restore
 
-Every prober and api node keeps the rules on probing, and their last 50 changes, on its own disk.
+Every prober and api node keeps the rules on probing, their last 50 changes, the last `resume` and each place's last `lift` on its own disk.
 One that finds the ledger's log without them makes them again, under their first signatures.
 After a known loss, no batch is committed until each of these nodes has looked, or 3 s have passed.
 

@@ -97,6 +97,25 @@ def test_a_restore_says_what_it_brings_back_and_later_changes_are_made_again_how
     assert (after.paused, after.rules) == (None, before.rules)
 
 
+@pytest.mark.parametrize("witness", ["api-0", "prober-0"], ids=["that saw each change", "that read them all at once"])
+def test_so_are_a_lift_and_a_resume_that_many_changes_have_followed(stores, witness):
+    api = stores.connect(node="api-0")
+    ask(api, "exclude", "kept", "lifted", "limited", "excluded anew")
+    ask(api, "pause")
+    back_up(stores)
+    ask(api, "lift", "lifted", "limited", "excluded anew")
+    ask(api, "limit", "limited", limit=50)
+    ask(api, "resume")
+    for number in range(controls.CHANGES_SHOWN + 5):
+        ask(api, "limit", "other", limit=50 + number)
+    stores.connect(node=witness).read_controls()
+    restore(stores)
+    ask(stores.ledger, "exclude", "excluded anew")
+    assert not stores.connect(node=witness).read_controls().paused
+    standing = {("exclude", "kept"), ("exclude", "excluded anew"), ("limit", "limited"), ("limit", "other")}
+    assert rules_in(stores) == standing
+
+
 @pytest.mark.parametrize("is_repeat", [False, True])
 def test_a_node_that_returns_late_undoes_nothing_that_was_asked_for_after_the_restore(stores, is_repeat):
     api = stores.connect(node="api-0")

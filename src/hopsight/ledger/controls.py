@@ -36,7 +36,7 @@ from hopsight.ledger.etcd.calls import (
     unchanged_since,
     written,
 )
-from hopsight.ledger.known_controls import KnownControls
+from hopsight.ledger.known_controls import KnownControls, last_ends
 
 CHANGES_SHOWN = 50
 MADE_AGAIN_AT_ONCE = 100  # derived: they fit one transaction, and are more than the last changes that a witness keeps
@@ -128,22 +128,34 @@ class ControlStore:
         present, has_gone_back = decode(stored), tuple(_changes_in(logged)) != known.last_changes
         if present.stamp == known.controls.stamp:  # another thread was first
             return
-        if self._witness and has_gone_back and (lost := self._lost(lineage)):
+        if self._witness and has_gone_back and (lost := self._lost(present, lineage)):
             writes = _writing(present, lost[: len(lost) % MADE_AGAIN_AT_ONCE or MADE_AGAIN_AT_ONCE])[1]
             if self._etcd.txn([unchanged(present.stamp)], writes).succeeded:
                 log.warning("the ledger had lost changes to the rules on probing, so they were made again")
-        elif (reply := self._etcd.txn([unchanged(present.stamp)], [_log_before(present)])).succeeded:
-            last, generations = _changes_in(*found(reply)), (keys.number_in(entry.key) for entry in lineage)
-            known = KnownControls(controls=present, last_changes=tuple(last), generations=tuple(generations))
+        else:
+            self._take_over(present, lineage, KnownControls() if has_gone_back else known)
+
+    def _take_over(self, present: Controls, lineage: Sequence[Message], before: KnownControls) -> None:
+        """A witness reads every change that has followed those `before`."""
+        unread = max(0, present.changes - before.controls.changes) if self._witness else 0
+        reply = self._etcd.txn([unchanged(present.stamp)], [_log_before(present, CHANGES_SHOWN + unread)])
+        if reply.succeeded:
+            changes = _changes_in(*found(reply))
+            known = KnownControls(
+                controls=present,
+                last_changes=tuple(changes[-CHANGES_SHOWN:]),
+                earlier_ends=last_ends([*before.earlier_ends, *changes[:-CHANGES_SHOWN]]),
+                generations=tuple(keys.number_in(entry.key) for entry in lineage),
+            )
             if self._witness:
                 known.save(self._witness.file)
             self._known = known
 
-    def _lost(self, lineage: Sequence[Message]) -> list[Change]:
+    def _lost(self, present: Controls, lineage: Sequence[Message]) -> list[Change]:
         unheard_of = [each.mod_revision for each in lineage if keys.number_in(each.key) not in self._known.generations]
         logged, repeats = self._etcd.read(get_under(keys.CONTROLS_LOG), get_under(keys.CONTROLS_REPEAT))
         since = [entry for entry in (*logged, *repeats) if entry.mod_revision > min(unheard_of, default=math.inf)]
-        return self._known.to_make_again(_changes_in(logged), _changes_in(since))
+        return self._known.to_make_again(present, _changes_in(logged), _changes_in(since))
 
     def _vouch(self, doubt: Sequence[Message]) -> None:
         """Says that the ledger has all that this node knows of. The last witness to do so ends the doubt."""
@@ -174,8 +186,8 @@ def _writing(before: Controls, changes: Sequence[Change]) -> tuple[Controls, lis
     return after, [*writes, put(keys.CONTROLS, codec.encode_model(after)), put(keys.CONTROLS_STAMP, stamp)]
 
 
-def _log_before(controls: Controls) -> Message:
-    first, end = (keys.numbered(keys.CONTROLS_LOG, max(0, controls.changes + 1 - n)) for n in (CHANGES_SHOWN, 0))
+def _log_before(controls: Controls, most: int = CHANGES_SHOWN) -> Message:
+    first, end = (keys.numbered(keys.CONTROLS_LOG, max(0, controls.changes + 1 - n)) for n in (most, 0))
     return get(first, range_end=end)
 
 

@@ -20,6 +20,7 @@ log = structlog.get_logger()
 class KnownControls(BaseModel, frozen=True):
     controls: Controls = Controls()
     last_changes: tuple[Change, ...] = ()  # that led to them, the oldest first
+    earlier_ends: tuple[Change, ...] = ()  # see `last_ends`; of the changes before those
     generations: tuple[int, ...] = ()  # all that the ledger had begun when they were read
 
     @classmethod
@@ -38,12 +39,14 @@ class KnownControls(BaseModel, frozen=True):
         except OSError as error:
             log.warning("this node cannot keep a copy of the rules on probing", file=str(file), reason=str(error))
 
-    def to_make_again(self, logged: Sequence[Change], since: Sequence[Change]) -> list[Change]:
+    def to_make_again(self, present: Controls, logged: Sequence[Change], since: Sequence[Change]) -> list[Change]:
         """The known changes that the ledger has not `logged`, oldest first, less what later ones overrule.
 
         `since` has all that was asked for after the ledger went back.
         """
-        known, again = self._changes(), list[Change]()
+        ruled = {rule.place for rule in present.rules}
+        ends = (end for end in self.earlier_ends if (ruled.intersection(end.places) if end.places else present.paused))
+        known, again = [*ends, *self._changes()], list[Change]()
         own, kept = set(map(_identity, known)), set(map(_identity, logged))
         rivals = [change for change in since if _identity(change) not in own]
         for change in reversed(known):
@@ -68,6 +71,16 @@ class KnownControls(BaseModel, frozen=True):
         last = set(map(_identity, self.last_changes))
         earlier = (asked.model_copy(update={"places": tuple(own)}) for asked, own in places.items())
         return [*(change for change in earlier if _identity(change) not in last), *self.last_changes]
+
+
+def last_ends(changes: Sequence[Change]) -> tuple[Change, ...]:
+    """The last `resume`, and each place's last `lift`. A backup of any age may hold what they ended."""
+    ends, lifted = [change for change in changes if change.action == "resume"][-1:], set[Place]()
+    for lift in (change for change in reversed(changes) if change.action == "lift"):
+        if places := tuple(place for place in lift.places if place not in lifted):
+            ends.append(lift.model_copy(update={"places": places}))
+            lifted.update(places)
+    return tuple(reversed(ends))
 
 
 def _identity(change: Change) -> tuple[float, str, str]:
