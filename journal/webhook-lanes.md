@@ -13,7 +13,7 @@ Retries, patience and order are kept for each switch. Switches whose last reques
 
 - A request with no answer after half a second goes on in the background. The record says so, and other api nodes leave that switch alone ([BRP9](bugs/BRP9.md)).
 - After 401, 429 or 503, the oldest event is tried just before any other. So a receiver that was only busy still gets the ledger's order, unless it returns between those two requests.
-- Past 2,000 waiting events, the record keeps only where each switch's begin. A node of 0.2.0 that rewrites the record drops that field, so such a backlog must drain before a downgrade.
+- Past 2,000 waiting events, the record keeps only where each switch's begin. A node of 0.2.0 that rewrites the record drops that field, so it is shown an earlier position, and repeats events instead ([DAT7](bugs/DAT7.md)).
 
 **Wrong guesses.** Two older tests caught one each. The oldest event's try and the next request must not be parted by a wait, or a receiver that returns in it is thought to single that event out.
 And one accepted repeat does not show that a receiver is up: with two backends in turn, the news of the ledger always met the one that was down, and was given up.

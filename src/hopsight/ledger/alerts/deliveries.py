@@ -60,6 +60,27 @@ class Progress(BaseModel, frozen=True):
         return len(self.held) + sum(spilled.events for spilled in self.spilled.values())
 
 
+class _Stored(Progress, frozen=True):
+    """A node of 0.2.0 drops the fields that it does not know, and would never send the `spilled` events. So a record
+    with any is kept in `whole`, and the other fields make such a node start again from the first event that waits."""
+
+    whole: Progress | None = None
+
+
+def _encode(progress: Progress) -> bytes:
+    if not progress.spilled:
+        return codec.to_json(progress)
+    position = min([*(at - 1 for at, _ in progress.held), *(spilled.after for spilled in progress.spilled.values())])
+    rejected = tuple(old._replace(passed_by=0) for old in progress.rejected if old.position <= position)
+    again = {"position": position, "rejected": rejected, "held": (), "spilled": {}, "accepted": 0, "whole": progress}
+    return codec.to_json(_Stored.model_validate(dict(progress) | again))
+
+
+def _decode(value: bytes) -> Progress:
+    stored = codec.from_json(_Stored, value)
+    return stored.whole or Progress.model_construct(**dict(stored))
+
+
 class Deliveries:
     """Thread-safe. Any method may raise LedgerUnavailable."""
 
@@ -71,11 +92,11 @@ class Deliveries:
         if not stored:
             return None
         as_read = {"writes": times_written(stored), "generation": keys.number_held(current)}
-        return codec.from_json(Progress, stored[0].value).model_copy(update=as_read)
+        return _decode(stored[0].value).model_copy(update=as_read)
 
     def backlogs(self) -> dict[str, Behind]:
         stored, counter = self._etcd.read(get_under(keys.DELIVERY), get(keys.ALERT_COUNTER))
-        progress = {keys.name_in(keys.DELIVERY, entry.key): codec.from_json(Progress, entry.value) for entry in stored}
+        progress = {keys.name_in(keys.DELIVERY, entry.key): _decode(entry.value) for entry in stored}
         end = times_written(counter)
         return {
             webhook: Behind(end - done.position + done.waiting, len(done.rejected))
@@ -110,7 +131,7 @@ class Deliveries:
             now = self.read(webhook)
 
     def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
-        key, value = keys.named(keys.DELIVERY, webhook), codec.to_json(progress)
+        key, value = keys.named(keys.DELIVERY, webhook), _encode(progress)
         unchanged = [written(key, progress.writes - 1), in_generation(progress.generation)]
         reply = self._etcd.txn(unchanged, [put(key, value), *also], [get(key)])
         return reply.succeeded or any(stored.value == value for stored in found(reply)[0])
