@@ -3,6 +3,7 @@
 import json
 import math
 import re
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 from string import Template
 
@@ -18,6 +19,10 @@ from hopsight.base.records import AlertEvent
 QUERY_S, MOST_PORTS = 2.0, 16
 
 Port = tuple[str, str]  # a switch and its interface
+
+
+class SameName(Exception):
+    """Two machines differ only in their domains, as when one Prometheus serves two sites."""
 
 
 def ends_of(claim: AlertEvent, wiring: Wiring) -> list[list[Port]]:
@@ -53,7 +58,9 @@ class Prometheus:
         }
         own = [(name, interface) for name, ports in wired.items() for interface, _ in ports]
         try:
-            states = self._states({*named, *own, *(port for ports in facing.values() for port in ports)})
+            states = self._states({*named, *own, *(port for ports in facing.values() for port in ports)}, wiring)
+        except SameName as error:
+            return CounterReport(trouble=f"your Prometheus has {error}: add a matcher to `repair.prometheus.queries`")
         except (httpx.HTTPError, ValueError, LookupError, TypeError) as error:
             # Only the kind of error, since its text may have the URL, and that a secret.
             why = (
@@ -75,8 +82,16 @@ class Prometheus:
             ports=known[:MOST_PORTS], readings=[*readings, *_drops(known, [states[port] for port in {*named, *own}])]
         )
 
-    def _states(self, ports: Collection[Port]) -> dict[Port, PortState]:
-        found = {name: self._ask(query, ports) for name, query in self._settings.queries}
+    def _states(self, ports: Collection[Port], wiring: Wiring) -> dict[Port, PortState]:
+        """Raises SameName."""
+        found, machines = defaultdict[str, dict[Port, float]](dict), dict[str, str]()
+        for name, query in self._settings.queries:
+            for machine, interface, value in self._ask(query, ports):
+                if (port := (_switch_in(machine, wiring), interface)) not in ports:
+                    continue
+                if (other := machines.setdefault(port[0], machine)) != machine:
+                    raise SameName(f"both {other} and {machine}, and either may be {port[0]}")
+                found[name][port] = value
 
         def link_of(port: Port) -> str | None:
             """A state that is a label may have its old series and its new one for a while."""
@@ -91,21 +106,27 @@ class Prometheus:
             for port in ports
         }
 
-    def _ask(self, query: str, ports: Collection[Port]) -> dict[Port, float]:
+    def _ask(self, query: str, ports: Collection[Port]) -> Iterator[tuple[str, str, float]]:
+        """Each series's machine, with its domain if it has one; its interface; and its value."""
         settings, (switches, interfaces) = (
             self._settings,
             ("|".join(sorted({re.escape(port[at]) for port in ports}, reverse=True)) for at in (0, 1)),
         )
-        source = rf"({switches})(\..*)?(:[0-9]+)?"
+        source = rf"((?:{switches})(?:\..*?)?)(:[0-9]+)?"
         patterns = (settings.switch_label, source), (settings.interface_label, interfaces)
         matchers = ",".join(f"{label}=~{json.dumps(pattern, ensure_ascii=False)}" for label, pattern in patterns)
         reply = self._http.post(self._url, data={"query": Template(query).safe_substitute(ports=matchers)})
-        values = {}
         for series in reply.raise_for_status().json()["data"]["result"]:
             labels, value = series["metric"], float(series["value"][1])
             if (named := re.fullmatch(source, labels.get(settings.switch_label, ""))) and math.isfinite(value):
-                values[named[1], labels.get(settings.interface_label, "")] = value
-        return values
+                yield named[1], labels.get(settings.interface_label, ""), value
+
+
+def _switch_in(machine: str, wiring: Wiring) -> str:
+    """The longest switch's name that it has before a domain. A switch's own name may have dots."""
+    while machine and machine not in wiring.fabric.number:
+        machine = machine.rpartition(".")[0]
+    return machine
 
 
 def _name(state: PortState) -> str:
