@@ -111,7 +111,6 @@ def test_whatever_happens_it_changes_only_when_asked_and_always_when_all_files_a
         snapshot = tmp_path / f"snapshot-{machine}"
         if act == "apply":
             fleet.apply(due := version)
-            due = None if edits and version == confirmed else due
         elif act in ("one file", "every file"):
             changed = [each for each in (MACHINES if act == "every file" else [machine]) if fleet.file(each) != version]
             is_late = not (last := fleet.ledger.read_applied()).from_files
@@ -138,7 +137,7 @@ def test_whatever_happens_it_changes_only_when_asked_and_always_when_all_files_a
         assert confirmed in allowed, (step, act)
         had = [each for each in dict.fromkeys([before, *had]) if each != confirmed][: applied.MOST_SUPERSEDED]
         is_from_files = act != "apply" and (is_from_files or confirmed != before)
-        edits = edits if confirmed == before else {}
+        edits = edits if confirmed == before and act != "apply" else {}
 
 
 def test_a_machine_that_missed_a_change_does_not_undo_it_nor_block_its_rollback(fleet: Fleet):
@@ -191,6 +190,16 @@ def test_an_apply_that_was_held_up_does_not_undo_a_later_repeat_of_the_last(flee
     fleet.apply(1)
     assert not applied.apply(fleet.ledger.etcd, FABRICS[2], Signed(by="late", at=0), [], since)
     assert fleet.settled() == 1 == fleet.ledger.read_applied().number
+
+
+def test_nor_does_a_file_that_was_changed_before_such_a_repeat(fleet: Fleet):
+    fleet.start(*MACHINES), fleet.apply(1), fleet.settled()
+    fleet.stop(*MACHINES), fleet.write(2, *MACHINES), fleet.start(0, 1)
+    assert fleet.settled() == 1
+    fleet.apply(1), fleet.start(2)
+    assert fleet.settled() == 1
+    fleet.write(3, *MACHINES)
+    assert fleet.settled() == 3
 
 
 def test_a_former_file_that_is_found_at_a_start_needs_every_machine(fleet: Fleet):

@@ -89,6 +89,7 @@ class Applied(Signed, frozen=True):
     base: int = Field(0, description="the fingerprint from which it descends by changes that need no restart, or 0")
     steps: tuple[int, ...] = Field((), description="the last few that were applied between the two")
     from_files: bool = Field(False, description="a node applied it, since the machines' own files changed to it")
+    repeats: int = Field(0, description="how often it has been applied again")
     is_binding: bool = Field(
         False, description="false if 0.2.0 wrote it, whose nodes may since have left it for a file"
     )

@@ -15,9 +15,10 @@ from hopsight.topology.reload import Contents
 class FileHistory(BaseModel, frozen=True):
     """What one node has seen of its file. It keeps this on its own disk, so an old disk brings the matching one."""
 
-    number: int  # these three are of the ledger's record
+    number: int  # these four are of the ledger's record
     fingerprint: int
     at: float
+    repeats: int = 0
     settled: Contents  # the file as it was when this node learnt of that record
     since: tuple[Contents, ...] = ()  # what it has held since then, the present last
     is_asking: bool = False  # for the present one to be applied
@@ -25,7 +26,9 @@ class FileHistory(BaseModel, frozen=True):
 
     @classmethod
     def begun(cls, record: Applied, file: Contents) -> "FileHistory":
-        return cls(number=record.number, fingerprint=record.fingerprint, at=record.at, settled=file)
+        return cls(
+            number=record.number, fingerprint=record.fingerprint, at=record.at, repeats=record.repeats, settled=file
+        )
 
     @classmethod
     def first(cls, record: Applied, file: Contents, all_nodes: Iterable[str]) -> "FileHistory":
@@ -40,7 +43,8 @@ class FileHistory(BaseModel, frozen=True):
         return self.since[-1] if self.since else self.settled
 
     def is_of(self, record: Applied) -> bool:
-        return (self.number, self.fingerprint, self.at) == (record.number, record.fingerprint, record.at)
+        is_same = (self.number, self.fingerprint, self.at) == (record.number, record.fingerprint, record.at)
+        return is_same and self.repeats >= record.repeats
 
     def after(self, record: Applied, file: Contents) -> "FileHistory":
         """The file must have been looked at after the record was read. If both have changed, their order is unknown,

@@ -34,7 +34,8 @@ def apply(
             ::-1
         ]
         if last and (last.fingerprint, last.from_files, last.is_binding) == (fingerprint, from_files, True):
-            if from_files or _write(etcd, last, stored[0].mod_revision):  # a repeat too overtakes earlier requests
+            again = last.model_copy(update={"repeats": last.repeats + 1})  # it too overtakes earlier requests and files
+            if from_files or _write(etcd, again, stored[0].mod_revision):
                 return last
             continue
         if last and last.number and stored[0].mod_revision > since:
