@@ -1,5 +1,6 @@
 """History that was planned under another topology than today's."""
 
+import errno
 import json
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from hopsight.base.config import load_config
 from hopsight.base.records import Evidence, Intent, Outcome, Seal, Tally, batch_id
 from hopsight.ledger import topologies
 from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.plan.rounds import NICS, Plan, segment
 from hopsight.topology.fabric import Fabric
@@ -162,3 +164,26 @@ def test_a_node_that_starts_later_has_the_whole_curve_of_an_alert(desk):
         assert points[0].start == 100 and 130 - 10 <= sum(point.own.lost for point in points) <= 130
     reader.load(desk.ledger.etcd, "tor", 9)
     assert reader.points("tor", 9) == []
+
+
+def test_nor_does_one_that_the_disk_can_neither_read_nor_replace_keep_later_ones_out(desk, monkeypatch):
+    def failing(real):
+        def call(archive: Archive, *arguments: object) -> object:
+            if f"topologies/{whole.fingerprint}" in arguments:
+                raise ArchiveUnavailable from OSError(errno.EUCLEAN, "a bad inode")
+            return real(archive, *arguments)
+
+        return call
+
+    etcd, whole = desk.ledger.etcd, former(desk, "unreadable")
+    index, step = ArchiveIndex(load_config(desk.config_file), etcd), replace(whole, nic_host=["a", *whole.nic_host[1:]])
+    desk.until(lambda: index.found("api-0"))
+    desk.supervisor.kill("api-0", "api-1")
+    for method in ("read_file", "write_file"):
+        monkeypatch.setattr(Archive, method, failing(getattr(Archive, method)))
+    store(desk, whole)
+    topologies.store_step(etcd, step, whole.fingerprint)
+    with pytest.raises(ArchiveUnavailable):
+        topologies.TopologyArchiver(etcd, index).step()
+    topologies._last_whole.clear()
+    assert [bool(topologies.from_archive(index.archive, each.fingerprint)) for each in (step, whole)] == [True, False]

@@ -9,7 +9,7 @@ One that was applied in a small step is kept as its difference from an earlier o
 
 import time
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from dataclasses import fields
 from functools import partial
@@ -20,7 +20,7 @@ import numpy as np
 
 from hopsight.base.controls import Applied
 from hopsight.ledger import codec, differences, keys
-from hopsight.ledger.archive.files import Archive
+from hopsight.ledger.archive.files import DAMAGE, Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex, as_read
 from hopsight.ledger.differences import Columns
 from hopsight.ledger.etcd.calls import (
@@ -44,6 +44,7 @@ LONGEST_DIFFERENCE = 16 << 10  # derived: the least is stored in all, if each ch
 EXPIRED_AT_ONCE = 10_000  # chosen: several times what an hour of changes retires
 KEPT_IN_LEDGER = 3  # so that an api node can follow a change, or its rollback, without the archive
 LATE_SEALS = 10_000  # chosen: far more than can be open, and so be sealed after their topology has left
+MOST_FAILED = 3  # chosen: files in one turn. With more, the whole archive is at fault, and each try may take long
 REREAD_S = 600.0  # chosen: how soon a damaged file is written again, if the ledger still has that topology
 RECHECK_S, RETRY_S = 5.0, 0.5  # a restore may take it out of the ledger again
 NOT_STORED = (
@@ -150,7 +151,12 @@ def _columns_of(whole: int, read: Callable[[int], bytes | None]) -> Columns | No
 
 def _read_file(archive: Archive, fingerprint: int) -> bytes | None:
     """None also if it is damaged, so that only the probes of its time go without."""
-    stored = archive.read_file(_file_of(fingerprint))
+    try:
+        stored = archive.read_file(_file_of(fingerprint))
+    except ArchiveUnavailable as trouble:
+        if getattr(trouble.__cause__, "errno", None) not in DAMAGE:
+            raise
+        return None
     return stored if stored and codec.is_intact(stored) else None
 
 
@@ -187,14 +193,21 @@ class TopologyArchiver:
         )
         last = codec.decode_model(Applied, applied[0].value) if applied else None
         identity = self._index.prove().value.decode() if listed else ""
-        known, self._copied = self._copied, {}
+        known, self._copied, failed = self._copied, {}, dict[int, ArchiveUnavailable]()
         if time.monotonic() >= self._reread_at + REREAD_S:
             known, self._reread_at = {}, time.monotonic()
         for entry in sorted(listed, key=lambda entry: entry.create_revision):  # a whole before its differences
-            if (whole := known.get(copy := (identity, entry.create_revision))) is None:
-                whole = self._copy(identity, keys.number_in(entry.key))
+            try:
+                if (whole := known.get(copy := (identity, entry.create_revision))) is None:
+                    whole = self._copy(identity, keys.number_in(entry.key), failed)
+            except ArchiveUnavailable as trouble:  # that may be so for this file alone
+                whole, failed[keys.number_in(entry.key)] = None, trouble
+                if len(failed) > MOST_FAILED:
+                    raise
             if whole is not None:
                 self._copied[copy] = whole
+        if failed:
+            raise failed.popitem()[1]
         needed = {last.fingerprint, *last.steps} if last else set()  # by nodes that start
         needed.update(self._copied.values())
         for entry in (entry for entry in listed if (identity, entry.create_revision) not in self._copied):
@@ -206,15 +219,18 @@ class TopologyArchiver:
                 drop = [delete(entry.key), delete_under(_parts_of(fingerprint)), put(*retired)]
                 self._etcd.txn([as_read(entry.key, [entry])], drop)
 
-    def _copy(self, identity: str, fingerprint: int) -> int | None:
-        """As `_against`; None if it failed. A whole file is never replaced by a difference: others may need it."""
+    def _copy(self, identity: str, fingerprint: int, unfiled: Container[int] = ()) -> int | None:
+        """As `_against`; None if it failed. A whole file is never replaced by a difference: others may need it.
+        A difference from one that is `unfiled` is written whole."""
         archive, stored = self._index.archive, _read(self._etcd, fingerprint)
         if not (stored and codec.is_intact(stored)):
             return None
-        filed, whole = archive.read_file(name := _file_of(fingerprint)), _against(stored)
-        if filed == stored or (whole and filed and codec.is_intact(filed) and not _against(filed)):
+        filed, whole = _read_file(archive, fingerprint), _against(stored)
+        if whole in unfiled and (fabric := from_ledger(self._etcd, fingerprint)):
+            stored = encode(fabric)
+        if filed == stored or (whole and filed and not _against(filed)):
             return whole
-        archive.write_file(identity, name, stored)
+        archive.write_file(identity, name := _file_of(fingerprint), stored)
         return whole if archive.read_file(name) == stored else None
 
     def expire(self) -> None:
