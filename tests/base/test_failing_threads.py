@@ -32,3 +32,10 @@ asyncio.run(serve())
 def test_the_node_ends_and_says_why(work, name):
     node = subprocess.run([sys.executable, "-c", NODE + work], capture_output=True, text=True)
     assert node.returncode == 1 and f"part={name}" in node.stderr and "ZeroDivisionError" in node.stderr
+
+
+def test_but_it_goes_on_when_its_log_cannot_be_written():
+    work = "import structlog\nfor _ in range(1000): structlog.get_logger().warning('full')\nprint('alive')"
+    with open("/dev/full", "w") as full:
+        node = subprocess.run([sys.executable, "-c", NODE + work], stdout=subprocess.PIPE, stderr=full, timeout=60)
+    assert node.stdout == b"alive\n"

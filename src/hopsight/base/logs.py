@@ -5,7 +5,20 @@ import os
 import signal
 import sys
 import threading
-from typing import NoReturn
+from contextlib import suppress
+from typing import NoReturn, TextIO, cast
+
+
+class _LossyStderr:
+    """Drops a line that cannot be written. A node must go on, and page, when the disk under its log is full."""
+
+    def write(self, line: str) -> None:
+        with suppress(OSError):
+            sys.stderr.write(line)
+
+    def flush(self) -> None:
+        with suppress(OSError):
+            sys.stderr.flush()
 
 
 def prepare_process(node: str) -> None:
@@ -22,7 +35,7 @@ def prepare_process(node: str) -> None:
             structlog.processors.LogfmtRenderer(key_order=["timestamp", "level", "node", "event"]),
         ],
         wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=structlog.WriteLoggerFactory(cast(TextIO, _LossyStderr())),
         cache_logger_on_first_use=True,
     )
     for stop in (signal.SIGTERM, signal.SIGINT):
