@@ -300,6 +300,17 @@ def test_all_switches_get_their_files_or_none_does(site: Site) -> None:
         site.run("--all", "--out", out, "--running", out)
 
 
+def test_nor_does_any_when_the_disk_fills(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    def filling(path: Path, text: str, **options: str) -> int:
+        return write(Path("/dev/full") if path.name.endswith(".undo.sh") else path, text, **options)
+
+    write = Path.write_text
+    monkeypatch.setattr(Path, "write_text", filling)
+    with pytest.raises(BadInput, match="No space left"):
+        site.run("--all", "--out", out := site.folder / "out")
+    assert not os.listdir(out)
+
+
 def test_eos_gets_a_filter_on_every_source_and_the_marks_queue_but_no_unguarded_decapsulation(site: Site) -> None:
     bundles = {"Port-Channel2.10": ["Ethernet2", "Ethernet3"]}
     assert site.eos("--traffic-class", "default=1", mirror=EDGE, bundles=bundles) == [

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from enum import StrEnum
 from ipaddress import IPv4Address
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Annotated
 from urllib.parse import quote
 
@@ -168,14 +169,18 @@ def _warn(printouts: dict[str, "Printout"]) -> None:
 
 
 def _write(folder: Path, system: System, printouts: dict[str, "Printout"]) -> None:
+    """No file takes its place until all have been written, so a disk that fills leaves the folder as it was."""
+    undo = ".undo.cfg" if system == System.eos else ".undo.sh"
     with blaming(str(folder)):
         folder.mkdir(parents=True, exist_ok=True)
-        for name, printout in printouts.items():
-            undo = ".undo.cfg" if system == System.eos else ".undo.sh"
-            files = {system.suffix: printout.config, ".decap.json": printout.decapsulation, undo: printout.undo}
-            for suffix, text in files.items():
-                if text:
-                    (folder / (_file_name(name) + suffix)).write_text(f"{text}\n", encoding="utf-8")
+        with TemporaryDirectory(dir=folder) as drafts:
+            for name, printout in printouts.items():
+                files = {system.suffix: printout.config, ".decap.json": printout.decapsulation, undo: printout.undo}
+                for suffix, text in files.items():
+                    if text:
+                        Path(drafts, _file_name(name) + suffix).write_text(f"{text}\n", encoding="utf-8")
+            for draft in [*Path(drafts).iterdir()]:
+                draft.replace(folder / draft.name)
     print(f"{folder}: has the files of {len(printouts)} {'switch' if len(printouts) == 1 else 'switches'}")
 
 
