@@ -107,6 +107,20 @@ def test_a_node_that_never_counted_it_does_not_end_it_by_its_clock_while_the_oth
     assert machines.lasts(50) and not machines.lasts(8)
 
 
+@pytest.mark.parametrize("reboots", [False, True])
+def test_nor_does_one_that_comes_back_with_its_clock_ahead(machines, monkeypatch, tmp_path, reboots):
+    machines.start("right"), machines.start("wrong")
+    machines.lasts(5)
+    machines.begin()
+    machines.lasts(5)
+    del machines.running["right"]
+    if reboots:
+        (tmp_path / "boot").write_text("another")
+        monkeypatch.setattr(countdown, "BOOT_ID", tmp_path / "boot")
+    machines.start("wrong", HOUR_S)
+    assert machines.lasts(50) and not machines.lasts(8)
+
+
 @pytest.mark.parametrize(("starts_after_s", "ends_after_s"), [(0, 61), (100, 112)])
 def test_with_no_api_node_to_end_it_a_localizer_does(stores, machines, monkeypatch, starts_after_s, ends_after_s):
     monkeypatch.setattr("hopsight.ledger.client.time", machines._clock(0))
