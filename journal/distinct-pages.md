@@ -29,4 +29,4 @@ With 0.25 in a cluster that was still settling, four alerts that were held for 1
 - Beside a node of 0.2.0, a late page was resolved by that node and posted again. A page that goes while the peer has not restarted now counts as shown.
 - Two alerts within one second both fitted an unnumbered page. It now stands for neither.
 
-**Limits.** An api node remembers a switch's last eleven alerts, and forgets ended ones after one to two hours once 500 events have followed. Those are not paged late. Nor is a warning, or an alert that ended over a day before the node started.
+**Limits.** A warning is not sent late. Nor is an alert that ended while no api node of this release ran, if over a day of events has followed. What a node has forgotten, it reads back: [PAGE6](bugs/PAGE6.md).

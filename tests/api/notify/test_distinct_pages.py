@@ -214,6 +214,17 @@ def test_a_restarted_peer_is_given_the_first_labels_though_the_servers_have_chan
     assert held() == first
 
 
+def test_a_page_is_routed_by_the_labels_that_were_confirmed_just_before_it(desk, tools, notify):
+    peer = tools.alertmanager(tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}}, host_labels=["owner"])
+    for tor in (f"tor-1-{rack}" for rack in range(4)):
+        url = f"http://{desk.addresses[0]}/labels/owner={tor}"
+        httpx.put(url, json={"hosts": [tor], "by": "ada"}, timeout=30).raise_for_status()
+        desk.append(tor, page=1)
+        desk.until(lambda tor=tor: tor in peer.alerts(), PATIENCE_S)
+        assert peer.alerts()[tor]["labels"].get("owner") == tor
+
+
 def test_an_alert_that_a_node_of_the_last_release_paged_and_cleared_is_not_paged_late(desk, tools, notify):
     peer = tools.alertmanager(pager := tools.receiver())
     notify(alertmanagers={"a": {"url": peer.url}})

@@ -96,7 +96,10 @@ class World:
 
     def _call(self, path: Path, method: str, _url: str, _headers: dict, body: bytes | None) -> httpx.Response:
         there_s, back_s = path(self.now)
-        posted = {alert["labels"]["alertname"]: alert for alert in json.loads(body or "[]")}
+        lasting = (
+            alert for alert in json.loads(body or "[]") if alert["endsAt"] > alert["startsAt"]
+        )  # others never fire
+        posted = {alert["labels"]["alertname"]: alert for alert in lasting}
         self.pages_sent_at += [self.now] * (BLIND in posted and not self.is_set())
         self.wait(there_s)
         if not self.is_reachable(self.now):

@@ -52,6 +52,7 @@ class Desk:
             wiring=Wiring,
             first_labels=lambda offers: [labels for _, labels in offers],
             forget_labels=lambda _: None,
+            stored_labels=list,
         )
         own = self._notifier = NoticeNotifier(
             "a", Alertmanager(url="http://127.0.0.1:1"), Notify(), self._tracker, repairs

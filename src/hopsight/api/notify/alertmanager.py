@@ -71,6 +71,7 @@ KEPT_S = 30.0  # as long as an alert stays open without its loss
 MOST_CLEARED = 200  # chosen: switches whose resolutions are repeated in one post, which a page may share
 SAME_MOMENT_S = 0.1
 IN_DOUBT = "The ledger has lost this alert, and hopsight is checking whether its fault goes on. It said: "
+OVER_LONG_AGO = "This is over. It may have ended while Alertmanager was away."
 OURS = urlencode({"filter": ["source=hopsight", f"alertname!={NOTICE}"]}, doseq=True)  # for those, see notices.py
 
 
@@ -103,6 +104,7 @@ class AlertmanagerNotifier(Notifier):
         self._watched_s: dict[str, float] = {}  # for how long each lost alert's switch has been in view
         self._told: tuple[str, int] | None = None  # the peer's `_start_of`, and the ledger's generation
         self._cleared: dict[str, int] = {}  # for each switch, the `seq` up to which it has since had the resolutions
+        self._may_have_paged: set[str] = set()  # hopsight's own alerts whose end it has not had since
         self._were_open: set[Key] = set()  # the pages there after the last post
         self._stepped = 0, 0.0  # that loss, and the time, at the last step
 
@@ -129,7 +131,7 @@ class AlertmanagerNotifier(Notifier):
             self._settle_without_peer()
             raise
         try:
-            pages = Pages(self._settings, alerts := self._tracker.confirmed_alerts(), held)
+            pages = Pages(self._settings, alerts := self._confirmed(held), held)
             due, late = self._due(pages, peer_now, _start_of(held))
         except LedgerUnavailable:
             self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
@@ -138,6 +140,8 @@ class AlertmanagerNotifier(Notifier):
         kept = self._kept(pages)
         doubted = kept | self._doubted(pages, kept)
         if (told := (_start_of(held), alerts.lineage.current.id)) != self._told:
+            if not self._told or told[0] != self._told[0]:
+                self._may_have_paged = {BLIND, PAUSED, LOST}
             self._told, self._cleared = told, {}
         faults, are_open = self._faults(pages, due, late, peer_now)
         uncleared = self._uncleared(alerts, doubted.union(alert.fired.switch for alert in late))
@@ -145,14 +149,23 @@ class AlertmanagerNotifier(Notifier):
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         faults += _renewed([alert for alert in named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
         faults = self._routing.dress(faults, alerts)
-        self._send(
-            [*faults, *self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
-        )
+        health = [*self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
+        over = self._health_resolved_again(alerts, [*held, *health], peer_now)
+        self._send([*faults, *health, *over])
+        self._may_have_paged -= {alert["labels"]["alertname"] for alert in over}
         self._cleared |= {switch: alerts.last[switch].last.seq for switch in uncleared}
         self._were_open = are_open
         is_pressing = self._left or doubted or self._tracker.picture().blindness
-        next_at = time.monotonic() + LOOK_S if late else asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
+        next_at = asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
+        if self._owed and len(uncleared) < MOST_CLEARED:
+            self._owed.forget_unowed()
+        if self._recall_more() or late:
+            next_at = time.monotonic() + LOOK_S
         self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
+
+    def _confirmed(self, held: list[Posted]) -> AlertState:
+        alerts = self._tracker.confirmed_alerts()
+        return self._owed.with_recalled(Pages(self._settings, alerts, held)) if self._owed else alerts
 
     def _due(self, pages: Pages, peer_now: float, peer_start: str) -> tuple[list[Alert], list[Alert]]:
         """The alerts that the peer must have: the open ones, and the ended ones that are still owed."""
@@ -176,7 +189,14 @@ class AlertmanagerNotifier(Notifier):
             self._owed.lose_sight()
         if self._owed and not self._tracker.picture().stale:
             with suppress(LedgerUnavailable):
-                self._owed.settle(self._tracker.confirmed_alerts())
+                self._owed.settle(self._confirmed([]))
+                self._recall_more()
+
+    def _recall_more(self) -> bool:
+        """Whether more forgotten alerts were read. The peer may lack their ends, if not their pages."""
+        for switch in (recalled := self._owed.recall_more() if self._owed else []):
+            self._cleared.pop(switch, None)
+        return bool(recalled)
 
     def _page_on_time(self) -> None:
         """If it falls due while the next step would be waiting for the ledger."""
@@ -328,6 +348,17 @@ class AlertmanagerNotifier(Notifier):
             return []
         severity = "warning" if loss.by_operator else "critical"
         return [self._health_alert(LOST, severity, loss.text, peer_now, HEARTBEAT_LIFE_S)]
+
+    def _health_resolved_again(self, alerts: AlertState, standing: list[Posted], peer_now: float) -> list[Posted]:
+        """A peer that has restarted may have told the pager of hopsight's own trouble, and never of its end."""
+        if (picture := self._tracker.picture()).blindness or picture.pause:
+            return []
+        of_loss = [(LOST, "critical"), (LOST, "warning")] if alerts.lineage.last_loss else []
+        return [
+            self._health_alert(name, severity, OVER_LONG_AGO, peer_now, 0)
+            for name, severity in ((BLIND, "critical"), (PAUSED, "warning"), *of_loss)
+            if name in self._may_have_paged and not named(name, standing)
+        ]
 
     def _health_alert(self, alertname: str, severity: str, summary: str, peer_now: float, life_s: float) -> Posted:
         return {

@@ -5,13 +5,14 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from urllib.parse import quote, urlencode
 
 from hopsight.api.coverage import STALE_AFTER_S, Picture
-from hopsight.api.notify.alertmanager import FIRING_LIFE_S, clock_of, endpoint_of
+from hopsight.api.notify.alertmanager import FIRING_LIFE_S, OVER_LONG_AGO, clock_of, endpoint_of
 from hopsight.api.notify.notice_ends import Sight, Subject
 from hopsight.api.notify.notifier import Notifier
-from hopsight.api.notify.posted import NOTICE, Posted, as_resolved, labels_for, timestamp
+from hopsight.api.notify.posted import NOTICE, LabelSet, Posted, as_resolved, labels_for, timestamp
 from hopsight.api.notify.routing import ROUTING, routing_of
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.parts import Parts
@@ -20,12 +21,14 @@ from hopsight.api.tracker import Tracker
 from hopsight.api.web.host import OF_HOSTS, PORT_TROUBLE
 from hopsight.api.wording import counted
 from hopsight.base.config import Alertmanager, Notify
+from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.repairs.happening import Happening
 
 LOOK_S = 1.0
 REPEAT_S = 30.0  # chosen: the longest that a restarted peer is without them, or has their old words
 LEAST_GAP_S, GAP_FOR_EACH_S = 1.0, 0.004  # chosen: a large fleet's notices change all the time, and are many to read
 MOST_RACKS_APART = 200  # chosen: Alertmanager goes through all that it holds for each read, and a page waits for one
+RECALL_S = 600.0  # chosen: how often the ledger is asked for warnings that a node sent, and did not live to resolve
 ENDED_S = 12.0  # derived: after a restart or a gap in probing, a localizer finds lasting trouble again by then
 
 
@@ -43,12 +46,16 @@ class NoticeNotifier(Notifier):
         self._gone_s: dict[Subject, float] = {}  # for each warning: how long it has been in sight without its notice
         self._places: dict[Subject, list[Place]] = {}  # that its notice last named
         self._told_at = self._renewed_at = self._looked_at = -math.inf
+        self._sent: dict[Subject, LabelSet] = {}  # the warnings that the peer may have passed on, and not their end
+        self._recalled_at = -math.inf
         self._has_held = True  # the peer, for all that this node knows
 
     def _step(self) -> None:
         """While hopsight is blind, nothing is known to have ended."""
         self._pause(max(LOOK_S, self._told_at + LEAST_GAP_S + GAP_FOR_EACH_S * len(self._told) - time.monotonic()))
         wanted = dict(self._wanted(picture := self._tracker.picture()))
+        if not picture.blind and time.monotonic() > self._recalled_at + RECALL_S:
+            self._recall()
         ended = self._ended(picture, wanted)
         is_due = self._has_held and time.monotonic() > self._renewed_at + REPEAT_S
         if self._stopped.is_set() or not (is_due or ended or wanted.keys() - self._told):
@@ -60,6 +67,8 @@ class NoticeNotifier(Notifier):
         held = [(subject, alert) for alert in json.loads(body) if (subject := self._subject_of(alert["labels"]))]
         lacking = self._new({each: wanted[each][1] for each in wanted.keys() - dict(held).keys()}, peer_now)
         news = [as_resolved(alert, peer_now) for subject, alert in held if subject in ended]
+        forgotten = {"annotations": {"summary": OVER_LONG_AGO}, "startsAt": timestamp(peer_now)}
+        news += (as_resolved(forgotten | {"labels": self._sent[each]}, peer_now) for each in ended - dict(held).keys())
         for subject, alert in (each for each in lacking + held * is_due if each[0] not in ended):
             words = alert["annotations"] | ({"summary": wanted[subject][0]} if subject in wanted else {})
             life = {"endsAt": timestamp(peer_now + FIRING_LIFE_S)}
@@ -70,7 +79,18 @@ class NoticeNotifier(Notifier):
         self._clear_trouble()
         self._told, self._told_at, self._has_held = set(wanted), time.monotonic(), bool(wanted or held)
         self._renewed_at = self._told_at if is_due else self._renewed_at
-        self._gone_s = {each: self._gone_s.get(each, 0) for each in {*wanted, *dict(held)} - ended}
+        sent = self._sent | {subject: alert["labels"] for subject, alert in lacking + held}
+        self._await_ends({subject: labels for subject, labels in sent.items() if subject not in ended})
+
+    def _recall(self) -> None:
+        """A peer that has restarted no longer holds what it has passed on."""
+        with suppress(LedgerUnavailable):
+            stored = {each: labels for labels in self._repairs.stored_labels() if (each := self._subject_of(labels))}
+            self._await_ends(stored | self._sent)
+            self._recalled_at = time.monotonic()
+
+    def _await_ends(self, sent: dict[Subject, LabelSet]) -> None:
+        self._sent, self._gone_s = sent, {each: self._gone_s.get(each, 0) for each in sent}
 
     def _ended(self, picture: Picture, wanted: Mapping[Subject, tuple[str, list[Place]]]) -> set[Subject]:
         """A localizer's first views lack notices that still hold, and nothing marks those views. So one that is missing

@@ -20,7 +20,15 @@ def notifiers_for(
     deliveries = Deliveries(ledger.etcd)
     return [
         *(
-            AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, Owed(ledger, repairs.is_held_back))
+            AlertmanagerNotifier(
+                name,
+                peer,
+                settings,
+                history,
+                tracker,
+                repairs,
+                Owed(ledger, history.alert_reader, repairs.is_held_back),
+            )
             for name, peer in settings.alertmanagers.items()
         ),
         *(

@@ -50,6 +50,13 @@ class Pages:
         is_same_alert = _without(labels, *ignored) == _without(self._labels(alert, alert.claim), *ignored)
         return is_same_alert and labels.get("page", "") in pages
 
+    def forgotten(self) -> Iterator[tuple[str, int]]:
+        """The switch and `alert_seq` of each page that is older than all of its switch's alerts in memory."""
+        for labels in map(dict, self.held):
+            known, seq = self.alerts.alerts_of(switch := labels.get("switch", "")), labels.get(ALERT_SEQ, "")
+            if seq.isdecimal() and not (known and known[-1].fired.seq <= int(seq)):
+                yield switch, int(seq)
+
     def has_open_twin(self, labels: LabelSet) -> bool:
         """Whether a route that does not group by `alert_seq` puts it in one incident with an open page."""
         return self.is_open(_without(labels, ALERT_SEQ))

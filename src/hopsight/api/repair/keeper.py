@@ -22,7 +22,7 @@ from hopsight.api.repair.wiring import Wiring
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.repairs import Work
-from hopsight.ledger.alerts.routed import first_labels, forget_labels
+from hopsight.ledger.alerts.routed import first_labels, forget_labels, stored_labels
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -36,7 +36,6 @@ from hopsight.ledger.repairs.works import read_works
 from hopsight.topology.fabric import Fabric
 
 NOTE_S, FOLLOW_S, DELAYS_S = 1.0, 1.0, 2.0
-LABELS_FRESH_S = 3 * FOLLOW_S
 READ_AHEAD_S = 60.0  # derived: the timeline gains a stretch each minute
 SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
 
@@ -52,11 +51,12 @@ class RepairKeeper:
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
+        self.stored_labels = partial(stored_labels, ledger.etcd)
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
         self._wiring = Wiring(tracker.fabric)
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: tuple[float, list[Work]] = -math.inf, []  # with when they were asked for
-        self._labels_read_at, self._works_lock = -math.inf, threading.Lock()
+        self._works_lock = threading.Lock()
         self._mitigated: tuple[Picture, AlertState, dict[str, str]] | None = None
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
@@ -135,22 +135,17 @@ class RepairKeeper:
     def catch_up(self) -> None:
         """Before a page, so that it is held back and routed alike at every node. Raises LedgerUnavailable."""
         self._read_works()
-        if time.monotonic() - self._labels_read_at > LABELS_FRESH_S:
-            self._read_labels()
+        if self.label_store.read() is not self.last_labels.labels:
+            self.labels(self._tracker.fabric)
 
     def _follow(self) -> None:
-        self._read_works()
-        self._read_labels()
+        self.catch_up()
+        self.labels(self._tracker.fabric)
 
     def _read_works(self) -> None:
         read = time.monotonic(), list(read_works(self._etcd, time.time()).in_force.values())
         with self._works_lock:
             self._works = max(self._works, read, key=lambda each: each[0])
-
-    def _read_labels(self) -> None:
-        self.label_store.read()
-        self.labels(self._tracker.fabric)
-        self._labels_read_at = time.monotonic()
 
     def _read_delays(self) -> None:
         asked_at = time.monotonic()

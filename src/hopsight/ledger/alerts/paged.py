@@ -13,23 +13,29 @@ from hopsight.ledger.rollback import in_generation
 
 class Paged(BaseModel):
     seqs: dict[str, int]
+    owed: dict[str, int] = {}  # the `seq` of the last page after that which a node has found ended, and not sent
 
 
-def raise_paged(ledger: Ledger, alerts: AlertState, reached: Mapping[str, int]) -> dict[str, int]:
-    """Returns the record, with no `seq` below those `reached`. Raises LedgerUnavailable, also if the generation in
+def raise_paged(ledger: Ledger, alerts: AlertState, reached: Mapping[str, int], owed: Mapping[str, int]) -> Paged:
+    """Returns the record, with no `seq` below those given. Raises LedgerUnavailable, also if the generation in
     which the alerts were read is over."""
     generation = alerts.lineage.current.id
     while True:
         stored, current = ledger.etcd.read(get(keys.PAGED), get(keys.GENERATION))
         if keys.number_held(current) != generation:
             raise LedgerUnavailable("the ledger has just begun a generation")
-        before = codec.decode_model(Paged, stored[0].value).seqs if stored else _at_first(ledger, alerts)
-        after = before | {switch: seq for switch, seq in reached.items() if seq > before.get(switch, 0)}
+        before = codec.decode_model(Paged, stored[0].value) if stored else Paged(seqs=_at_first(ledger, alerts))
+        seqs = before.seqs | _above(reached, before.seqs)
+        after = Paged(seqs=seqs, owed=_above(before.owed | _above(owed, before.owed), seqs))
         if stored and after == before:
             return after
         unchanged = [written(keys.PAGED, times_written(stored)), in_generation(generation)]
-        if ledger.etcd.txn(unchanged, [put(keys.PAGED, codec.encode_model(Paged(seqs=after)))]).succeeded:
+        if ledger.etcd.txn(unchanged, [put(keys.PAGED, codec.encode_model(after))]).succeeded:
             return after
+
+
+def _above(seqs: Mapping[str, int], others: Mapping[str, int]) -> dict[str, int]:
+    return {switch: seq for switch, seq in seqs.items() if seq > others.get(switch, 0)}
 
 
 def _at_first(ledger: Ledger, alerts: AlertState) -> dict[str, int]:

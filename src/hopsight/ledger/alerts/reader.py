@@ -7,9 +7,10 @@ somebody asks about their switch, or about a probe that they list.
 import functools
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from itertools import dropwhile
 
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.state import EARLIER_ALERTS, AlertState
@@ -93,6 +94,26 @@ class AlertReader:
         events = {event.seq: event for event in (*past, *known)}
         own = AlertState().followed_by([events[seq] for seq in sorted(events)])
         return replace(alerts, last=alerts.last | own.last, earlier=alerts.earlier | own.earlier)
+
+    def alerts_since(self, alerts: AlertState, seqs: Mapping[str, int]) -> Iterator[tuple[str, AlertState]]:
+        """For each of those switches, a state with all of its alerts that have events after that `seq`, up to where
+        `alerts` ends. It is `lacking` those that only the archive has, if that cannot give them."""
+        summaries, indexed = self._summaries_in(alerts.lineage), alerts.cursor // PAGE * PAGE
+        newest = summaries.events_between(indexed, alerts.cursor) if seqs else []
+        for switch, seq in seqs.items():
+            positions = summaries.positions_of(switch, indexed)
+            positions += (at for at, event in enumerate(newest, indexed + 1) if event.switch == switch)
+            events, lacking = list[AlertEvent](), None
+            try:
+                for event in summaries.events_at(positions[::-1]):
+                    events.append(event)
+                    if event.state == "firing" and event.seq <= seq + 1:
+                        break
+            except (ArchiveUnavailable, AlertHole) as trouble:
+                lacking = str(trouble)
+            whole = [*dropwhile(lambda event: event.state != "firing", reversed(events))]
+            own = AlertState().followed_by(whole, len(whole)).renumbered(positions[-len(whole) :], alerts.cursor)
+            yield switch, replace(own, lacking=lacking)
 
     def may_list(self, alerts: AlertState, probe_id: int) -> Iterator[AlertEvent]:
         """Among them is every event that lists the probe."""

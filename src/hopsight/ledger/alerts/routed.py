@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping, Sequence
 from pydantic import BaseModel
 
 from hopsight.ledger import ages, codec, keys
-from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Etcd, Message, delete, found, get, put, rpc, written
+from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Etcd, Message, delete, found, get, get_under, put, rpc, written
 
 AT_ONCE = MAX_TXN_OPS // 2 - 1  # derived: two operations for each, and room for a nested one
 
@@ -29,6 +29,11 @@ def first_labels(etcd: Etcd, offers: Sequence[tuple[Mapping[str, str], dict[str,
         stored = found(etcd.txn((), [*writes, *(get(key) for key, _ in some)]))[len(writes) :]
         standing += [codec.from_json(Routed, each[0].value).labels for each in stored]
     return standing
+
+
+def stored_labels(etcd: Etcd) -> list[dict[str, str]]:
+    """A warning's are among them until it has been resolved. Raises LedgerUnavailable."""
+    return [codec.from_json(Routed, each.value).labels for each in etcd.read(get_under(keys.ROUTED))[0]]
 
 
 def forget_labels(etcd: Etcd, ended: Sequence[Mapping[str, str]]) -> None:

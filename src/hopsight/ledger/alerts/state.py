@@ -102,14 +102,14 @@ class AlertState:
     forgotten_to: int = 0  # it may lack alerts that had ended by this position
     lacking: str | None = None  # why it lacks a switch's old alerts, though they were asked for
 
-    def followed_by(self, events: list[AlertEvent]) -> "AlertState":
+    def followed_by(self, events: list[AlertEvent], most_earlier: int = EARLIER_ALERTS) -> "AlertState":
         if not events:
             return self
         last, earlier = dict(self.last), dict(self.earlier)
         for position, event in enumerate(events, self.cursor + 1):
             switch = event.switch
             if event.state == "firing" and switch in last:
-                earlier[switch] = [*earlier.get(switch, ()), last.pop(switch)][-EARLIER_ALERTS:]
+                earlier[switch] = [*earlier.get(switch, ()), last.pop(switch)][-most_earlier:]
             if event.state == "resolved" and switch in earlier:  # and so are those that it fired again over
                 earlier[switch] = [
                     alert if alert.last.state == "resolved" else alert.followed_by(event) for alert in earlier[switch]
