@@ -11,7 +11,6 @@
 | a faulty member is not paged, though it does not read healthy | `bundles:62000007`, `:62000011`; by reading, also one towards an empty rack, or for east-west traffic alone |
 | a rate swings between the member's and the bundle's; a page names the ToR and not its link | `bundles:62000016`; `:62000003` |
 | a sound link is listed as a part | two of `bundles:62000008-62000019`; a chip as two links in `production:61000035` |
-| a false `last_hop_loss` at a faulty ToR's partner | `bonds:62000013` |
 | no `link_shut` for a bonded ToR whose uplinks are all shut | a hand-written scenario |
 
 **Cause.** Not traced.

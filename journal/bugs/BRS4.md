@@ -1,6 +1,6 @@
 # BRS4: A leaf that boots with no mirror and no IP-in-IP still counts as off
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/api/repair/test_simulated.py::test_a_leaf_that_is_back_without_its_mirror_and_ip_in_ip_is_not_mitigated`, `tests/api/repair/test_parts.py::test_a_leaf_that_seems_off_is_in_use_if_its_racks_answer_and_have_no_other`
 
@@ -19,4 +19,4 @@ Both cases now end within 4 s of its return.
 
 **Cost.** A switch that is really off is not mitigated while another on the same ways has no working mirror.
 
-**Left.** Its reason and its notice still say `out_of_service`.
+Its `out_of_service` notice ends too, if the mirrors of all the other switches on those ways work.

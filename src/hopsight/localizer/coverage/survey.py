@@ -28,6 +28,7 @@ from hopsight.localizer.tuning import (
     ACTIVE_S,
     HEALTHY_ODDS,
     LEAST_COPIES,
+    LOSSY_MIRROR,
     LOUD,
     RECENT_S,
     SILENT_S,
@@ -36,7 +37,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.plan.rounds import Avoided, join
 from hopsight.prober.losses import SENT
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of
 
 URGENT_WEIGHT = 3  # chosen: further turns for a watch that is urgent
 OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
@@ -287,14 +288,26 @@ class Surveyor:
         away = (node for node in away if evidence.is_shown_off(node, now))
         away = (node for node in away if node in self._were_off or self._would_show_dying(node, now))
         self._were_off = {*away, *(node for node in were_off if not is_heard[node])}
+        if self._were_off:
+            in_doubt = self._were_off.intersection(np.flatnonzero(self.traffic.may_forward_uncopied(now)).tolist())
+            self._were_off -= {node for node in in_doubt if self._forwards_uncopied(node, now)}
         return sorted(self._were_off)
 
     def _would_show_dying(self, node: int, now: float) -> bool:
         """A switch is off, and not dead, if no routed probe dies on its way to it. That is known only while a switch
-        above it has been copying a fair share of them."""
-        graph = self._site.graph
-        overrun_at = self._overrun_at[graph.peer[ports_of(graph, node, UPPER)]]
-        return bool(graph.level[node] == 0 or now - overrun_at.min() > SILENT_S)
+        above it has been copying a fair share of them. And one must pass loopbacks on, or all its links look shut."""
+        graph, passed_at = self._site.graph, self._evidence.links.table["passed_at"]
+        return bool(graph.level[node] == 0) or any(
+            now - self._overrun_at[upper] > SILENT_S and passed_at[ports_of(graph, upper)].max() > now - ACTIVE_S
+            for upper in graph.peer[ports_of(graph, node, UPPER)].tolist()
+        )
+
+    def _forwards_uncopied(self, node: int, now: float) -> bool:
+        """Of one that may: whether the mirrors of all the other switches above its lower neighbours work."""
+        graph, mirrors = self._site.graph, self._evidence.mirrors
+        below = [lower for lower in graph.peer[ports_of(graph, node, LOWER)].tolist() if lower < len(self._site.fabric)]
+        others = [*{peer for lower in below for peer in graph.peer[ports_of(graph, lower, UPPER)].tolist()} - {node}]
+        return bool((mirrors.is_heard(now)[others] & (mirrors.shares[others, 0, ANY_COPY] < LOSSY_MIRROR)).all())
 
     def _probed_since(self) -> np.ndarray:
         """For each switch. The first probe may have come a little after the start, or the last view without any."""

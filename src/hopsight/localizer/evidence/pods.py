@@ -82,6 +82,7 @@ class Outage:
     until: float
     tors: list[int]  # but for those that had stopped before it
     voids_losses: bool = True  # or else it is only worth a notice
+    is_news: bool = True  # or else all but one of the ToRs that lost probes have known faults
 
 
 @dataclass
@@ -179,12 +180,14 @@ class Pods:
             is_wide = len({stop.tor for stop in stops}) >= min(LEAST_EVENTS, len(tors) // 2 + 1)
             if not (is_long and is_wide and {*self._leaves_in_use(pod, now).tolist()} <= {it.leaf for it in stops}):
                 continue
+            is_news = sum(self._known.faults["rate"][[*{stop.tor for stop in stops}]] < LOUD) > 1
             if traffic.outages and since < traffic.outages[-1].until + RECENT_S:  # one round may straddle its start
                 traffic.outages[-1].until = max(traffic.outages[-1].until, until)
+                traffic.outages[-1].is_news |= is_news
                 continue
             were_sound = (self._mirrors.passed_at[tors] > since - TOLD_S) & (self._known.faults["rate"][tors] < 0.5)
             if np.count_nonzero(were_sound) > 1:  # the last ToR to stop is one cause, and its leaves would be several
-                traffic.outages.append(Outage(since, until, tors[were_sound].tolist()))
+                traffic.outages.append(Outage(since, until, tors[were_sound].tolist(), is_news=is_news))
 
     def _find_heavy_loss(
         self, pod: int, kind: Kind, traffic: Traffic, seconds: float, now: float, can_tell: bool

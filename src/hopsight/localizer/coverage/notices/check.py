@@ -60,6 +60,7 @@ class Rival(IntEnum):
     missing_copies = 7  # most, to a policer or to loss. Routed probes may then die on its links unseen
     only_slow_hosts = 8  # no loopback gets to it, and its hosts answer late. Then nothing shows if its copies are lost
     proved_loss = 9  # at any rate. What a ToR loses may seem lost at the hosts of its partner, which are its own too
+    only_late_replies = 10  # no loopback has lately passed it, and what its stalled hosts drop may seem lost in it
 
 
 class Rule(NamedTuple):
@@ -75,7 +76,10 @@ RULES = {  # the most urgent first
     "prober_loss": Rule(),
     "ambiguous_loss": Rule(lasts_s=SILENT_S, rivals=((Rival.only_slow_hosts, STEADY_S),), is_inherited=True),
     "unobserved_loss": Rule(
-        lasts_s=SILENT_S, gap_s=SILENT_S, rivals=((Rival.routed_round, STEADY_S),), is_inherited=True
+        lasts_s=SILENT_S,
+        gap_s=SILENT_S,
+        rivals=((Rival.routed_round, STEADY_S), (Rival.only_late_replies, WINDOW_S)),
+        is_inherited=True,
     ),
     "last_hop_loss": Rule(gap_s=WINDOW_S, rivals=((Rival.new_loss_above, ACTIVE_S),), is_inherited=True),
     "host_port_silent": Rule(gap_s=STEADY_S, rivals=SILENCE_RIVALS),

@@ -77,6 +77,8 @@ class Gear:
         faults = evidence.known.faults[nodes]
         is_faulty = (faults["rate"] > NEARLY_ALL) & (faults["port"] == NONE) & (passed_at > 0)
         is_shown = (shown_at > now - ACTIVE_S) & ~is_mute[nodes] & evidence.mirrors.is_heard(now)[nodes]
+        # Replies that are late, or that are fading from the counts, may be of probes from before the loopbacks stopped.
+        is_shown &= (evidence.mirrors.passed_at[nodes] > passed_at + 2 * SHUT_S) | evidence.links.is_hostless[nodes]
         return nodes[is_shown & ~is_faulty & (np.maximum(passed_at, dead_at + SILENT_S) < now - SILENT_S)]
 
     def _closed_tops(self) -> list[int]:

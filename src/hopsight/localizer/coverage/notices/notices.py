@@ -18,7 +18,7 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import LOUD, RECENT_S, SILENT_S
 from hopsight.prober.losses import SENT, TO_SLOW
-from hopsight.topology.graph import NONE, UPPER
+from hopsight.topology.graph import NONE, UPPER, ports_of
 
 LAGGING_SHARE = 0.9  # measured: a mirror whose copies take a second has missed more than this by each look
 MOST_NOTICES = 1000
@@ -79,6 +79,7 @@ class Notices:
         is_unpoliced = np.isinf(evidence.policers.limits[COPIES])
         for rival, nodes in (
             (Rival.only_slow_hosts, slow[~evidence.can_loop[slow]]),
+            (Rival.only_late_replies, self._with_only_late_replies(now)),
             (Rival.heavy_loss, evidence.known.faults["rate"] > 0.5),
             (Rival.proved_loss, evidence.known.faults["rate"] > 0),
             (Rival.no_copies, ~evidence.mirrors.is_heard(now)),
@@ -91,3 +92,11 @@ class Notices:
             (Rival.new_loss_above, self._is_below_loss & ~was_below_loss),
         ):
             self._check.rival_at[rival, nodes] = now
+
+    def _with_only_late_replies(self, now: float) -> list[int]:
+        """Of the ToRs that send no copies."""
+        evidence, tors = self._evidence, slice(self._site.fabric.first_tor, len(self._site.fabric))
+        is_so = evidence.baselines.is_short_of_replies() & (evidence.baselines.late_reply_at[tors] > now - SILENT_S)
+        found = tors.start + np.flatnonzero(is_so & ~evidence.mirrors.is_heard(now, tors))
+        looped_at, graph = evidence.links.table["passed_at"], self._site.graph
+        return [tor for tor in found.tolist() if looped_at[ports_of(graph, tor, UPPER)].max() < now - SILENT_S]

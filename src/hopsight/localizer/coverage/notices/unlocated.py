@@ -134,10 +134,11 @@ class Unlocated:
         troubled = self._evidence.pods.troubled()
         for kind, traffic in troubled:
             words = f"no ToR of its pod gets any {_name_of(kind)}: {EITHER_SIDE}"
-            for last in traffic.outages[-1:]:
+            outages = [outage for outage in traffic.outages if outage.is_news]
+            for last in outages[-1:]:
                 texts = dict.fromkeys(self._lasting_at(last, now), words) | texts
-                if len(traffic.outages) > 1 and now - last.until < 2 * ACTIVE_S:
-                    tors = [tor for tor in last.tors if traffic.outages[-2].since > self._worked_at[tor]]
+                if len(outages) > 1 and now - last.until < 2 * ACTIVE_S:
+                    tors = [tor for tor in last.tors if outages[-2].since > self._worked_at[tor]]
                     texts = dict.fromkeys(tors, f"again and again, {words}") | texts
         for kind, traffic in troubled:
             if traffic.heavy:

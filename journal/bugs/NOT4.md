@@ -1,0 +1,13 @@
+# NOT4: A dead spine is called `out_of_service` just after a restart
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_true_notices.py::test_a_dead_spine_is_not_called_off_below_borders_that_end_no_ip_in_ip`
+
+**How it showed.** With `--reseed 1`, for two seconds, where no switch ends IP-in-IP.
+
+**Cause.** Until a new localizer has found that out, every link below a border looks shut. The dead spine was silent as well.
+
+**Fix.** A switch is newly called off only while one above it passes loopbacks on.
+
+**What is left.** A dead switch with no host below it gets this notice by design, since one that is off brings the same bytes. Its text says so, but sweeps report it, as in `empty-racks:62000003`.
