@@ -13,7 +13,7 @@ from typing import Any, get_args
 from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from hopsight.api.counters import COUNTERS, GAUGES
+from hopsight.api.counters import COUNTERS, GAUGES, TIMES
 from hopsight.api.coverage import LEFT_OUT, Picture
 from hopsight.api.notify.notifier import Notifier
 from hopsight.api.schema import Status
@@ -89,7 +89,7 @@ class Scrape:
         for role, meanings in COUNTERS.items():
             of_role = {name: counters for (its_role, name), counters in counting.items() if its_role == role}
             # Known counters start at 0, or Prometheus would miss their first increase.
-            for counter in sorted(set(meanings).union(*of_role.values()) - {"started_at"}):
+            for counter in sorted(set(meanings).union(*of_role.values()) - TIMES):
                 values = {(name,): counters.get(counter, 0) for name, counters in of_role.items()}
                 family = gauges if counter in GAUGES else _counters
                 yield family(f"{role}_{counter}", (meanings | GAUGES).get(counter, counter), ("node",), values)

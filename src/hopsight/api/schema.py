@@ -136,7 +136,7 @@ class Status(BaseModel):
     waiting_for: list[str] = Field(description="why it is not ready")
     troubles: list[str] = Field(description="what is wrong with the ledger, the archive or a receiver of alerts")
     coverage: dict[State, int]
-    nodes: dict[str, dict[str, float]] = Field(description="each live node's counters since its `started_at`")
+    nodes: dict[str, dict[str, float]] = Field(description="each live node's counters from `started_at` to `clock_at`")
 
 
 class Hop(BaseModel):

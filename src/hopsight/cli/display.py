@@ -10,6 +10,7 @@ from rich.console import Console
 from rich.status import Status as Spinner
 from rich.text import Text
 
+from hopsight.api.counters import TIMES
 from hopsight.api.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
 from hopsight.api.wording import (
     STALE,
@@ -236,7 +237,7 @@ def show_status(status: Status) -> None:
         say(f"  {obstacle}")
     say("switches: ", Text(", ").join(Text.assemble(f"{n} ", _state(state)) for state, n in status.coverage.items()))
     for node, counters in sorted(status.nodes.items()):
-        counts = (f"{value:,.0f} {name.replace('_', ' ')}" for name, value in counters.items() if name != "started_at")
+        counts = (f"{value:,.0f} {name.replace('_', ' ')}" for name, value in counters.items() if name not in TIMES)
         say(f"{node}: {', '.join(counts) or 'standing by'}")
 
 

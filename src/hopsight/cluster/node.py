@@ -161,6 +161,7 @@ class Node:
         due = 0.0
         while self.running:
             counters["wakeups"] += 1
+            counters["clock_at"] = int(time.time() * 1000)
             due = tick(self._wait(due, expecting()))
             self.transport.filed = self.topology.filed
             if self.topology.outdated and self._may_leave(finished):

@@ -83,7 +83,7 @@ class Events:
     def __init__(self, evidence: Evidence, edge: Edge | None = None) -> None:
         self._evidence, self._site, self._edge = evidence, evidence.site, edge or Edge(evidence.site)
         self._dscps = [traffic.dscp for traffic in self._site.probing.classes.values()]
-        self.naming = Naming(self._site, evidence.links.ancestors)
+        self.naming = Naming(self._site)
         self.port_of, self.servers_of = self.naming.port_of, self.naming.servers_of
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:

@@ -1,18 +1,22 @@
 """How an alert names a part of a switch, and how that part is found again from those names."""
 
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
 
 from hopsight.base.records import Part
 from hopsight.plan.site import Site
+from hopsight.topology.cabling import Cabling
 from hopsight.topology.graph import NONE, ports_of, side_of
+from hopsight.topology.tiers import tiers_of
+
+_cabling_of = lru_cache(1)(Cabling)  # all of a localizer's cells have one fleet
 
 
 class Naming:
-    def __init__(self, site: Site, ancestors: np.ndarray) -> None:
-        """`ancestors` is from `graph.ancestry`."""
-        self._site, self._ancestors = site, ancestors
+    def __init__(self, site: Site) -> None:
+        self._site, self._fleet = site, site.scope.folding.fleet if site.scope.folding else site.fabric
         self._ports: dict[tuple, int] = {}  # by node and `Part.place`
         self._servers: dict[tuple[int, ...], int | None] = {}
 
@@ -24,7 +28,7 @@ class Naming:
         peer, members = int(graph.peer[port]), self._interfaces(port)
         return {
             "peer": site.name_of(peer),
-            "servers_affected": self.servers_below(peer if side_of(graph, port) else node),
+            "servers_affected": self.servers_below(self._lower_end(node, port)),
             "interface": None if len(members) > 1 else members[0],
             "bundle": members if len(members) > 1 else [],
             "peer_interfaces": self._interfaces(int(graph.far_port[port])) if peer < len(site.fabric) else [],
@@ -53,9 +57,17 @@ class Naming:
 
     def servers_of(self, node: int, parts: list[Part]) -> int | None:
         """Those whose traffic can cross any of them, each counted once."""
-        graph, ports = self._site.graph, [self.port_of(node, part) for part in parts]
-        lower_ends = {int(graph.peer[port]) if port != NONE and side_of(graph, port) else node for port in ports}
+        lower_ends = {self._lower_end(node, self.port_of(node, part)) for part in parts}
         return self.servers_below(node) if node in lower_ends else self.servers_below(*sorted(lower_ends))
+
+    def _lower_end(self, node: int, port: int) -> int:
+        """Of that port's link, the end that is nearer to the servers."""
+        if port == NONE:
+            return node
+        site, peer, cabling = self._site, int(self._site.graph.peer[port]), _cabling_of(self._fleet)
+        if (link := cabling.link(site.name_of(node), site.name_of(peer))) is None:
+            return peer if side_of(site.graph, port) else node
+        return node if self._fleet.names[tiers_of(cabling)[0].lower[link]] == site.name_of(node) else peer
 
     def why_unproved(self, node: int, part: Part, dscps: list[int]) -> str | None:
         """For an alert that ends though its link, or the class of traffic with one of those DSCPs, was not probed."""
@@ -72,11 +84,9 @@ class Naming:
 
     def _count_servers(self, *ends: int) -> int | None:
         """Each end is a switch, or a NIC as in `Graph.peer`. None if no probed host is below them."""
-        site, folding = self._site, self._site.scope.folding
-        fleet = folding.fleet if folding else site.fabric
-        tors, hosts = folding.node_of[fleet.target_switch] if folding else fleet.target_switch, fleet.target_host
-        is_below = np.isin(tors, ends)
-        for end in (end for end in ends if end < site.fabric.first_tor):
-            is_below |= np.unpackbits(self._ancestors[end].view(np.uint8), bitorder="little")[tors] > 0
+        site, fleet, folding = self._site, self._fleet, self._site.scope.folding
+        is_end = np.isin(folding.node_of[: len(fleet)] if folding else np.arange(len(fleet)), ends)
+        is_below = tiers_of(_cabling_of(fleet))[0].below(np.flatnonzero(is_end))[fleet.target_switch]
+        hosts = fleet.target_host
         own = {site.name_of(end) for end in ends if end >= site.nodes}
         return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or None

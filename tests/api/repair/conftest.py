@@ -9,7 +9,7 @@ import pytest
 from hopsight.api.coverage import Picture, Reading
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.wiring import Wiring
-from hopsight.base.records import AlertEvent, Coverage, Loss, Notice, Reason
+from hopsight.base.records import AlertEvent, Coverage, Loss, Notice, Reason, Suspect
 from hopsight.base.repairs import Label
 from hopsight.cli.sandbox import on_topology
 from hopsight.ledger.alerts.state import AlertState
@@ -34,6 +34,7 @@ class Scene:
         self.ages_s: dict[
             str, float
         ] = {}  # of the last traffic on a link or a port; by default 0, unless it has a notice
+        self.suspects: list[Suspect] = []
         self.in_maintenance: list[str] = []
         self.labelled: dict[str, list[str]] = {}
 
@@ -61,7 +62,9 @@ class Scene:
         floors = np.full(len(self.fabric), 0.0005, np.float32)
         shown = np.where(np.isin(self.fabric.names, [*self.alerts.open]), Reason.alert_open, reasons).astype(np.uint8)
         shown[np.isin(self.fabric.names, self.in_maintenance) & (shown != Reason.alert_open)] = Reason.maintenance
-        view = Coverage(shown, floors, [*self.notices], port_floors=8 * floors, own_reasons=reasons)
+        view = Coverage(
+            shown, floors, [*self.notices], port_floors=8 * floors, own_reasons=reasons, suspects=self.suspects
+        )
         dead = {name: np.inf for name in self.alerts.open if self.alerts.last[name].claim.kind == "down"}
         view = with_traffic(view, self.wiring, dead | self.ages_s)
         return Picture(self.fabric, Reading(view, 0), self.alerts.open, self.age_s)

@@ -13,10 +13,10 @@ from hopsight.api.repair.drains import check_drain
 from hopsight.api.repair.held_back import is_held_back
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.remains import Remains
-from hopsight.api.repair.tiers import tiers_of
 from hopsight.api.repair.wiring import NotFound, Place
 from hopsight.base.records import Reason
 from hopsight.base.repairs import Work
+from hopsight.topology.tiers import tiers_of
 
 TOPOLOGIES = Path(__file__).parents[3] / "drills" / "topologies"
 

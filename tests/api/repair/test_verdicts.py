@@ -9,7 +9,7 @@ from hopsight.api.repair.verify_plan import plan
 from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
 from hopsight.api.repair.verify_verdict import judge
 from hopsight.base.config import Probing, Promise
-from hopsight.base.records import Reason
+from hopsight.base.records import Reason, Suspect
 
 LINK = "leaf-0-0:tor-0-1"
 
@@ -105,3 +105,9 @@ def test_a_links_pass_does_not_cover_east_west_traffic(scene):
     assert "did not test east-west traffic" in verify(scene).answer
     scene.alert("leaf-0-0", direction="across")
     assert verify(scene).verdict == "unknown"
+
+
+def test_a_switch_does_not_pass_while_probes_go_round_loss_that_maintenance_keeps_unalerted(scene):
+    assert verify(scene, part="leaf-0-0").verdict == "passed"
+    scene.suspects = [Suspect(switch="leaf-0-0", waiting_for="maintenance", text="")]
+    assert verify(scene, part="leaf-0-0").verdict == "unknown"

@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 import yaml
 
-from hopsight.api.repair.shortest import ways_among
+from hopsight.base.config import Probing, Promise
+from hopsight.localizer.naming import Naming
+from hopsight.plan.site import Site
+from hopsight.topology.shortest import ways_among
 from tests.api.repair.test_between import now
 from tests.api.repair.test_drains import TOPOLOGIES, check
 
@@ -98,3 +101,23 @@ def test_a_switch_that_is_off_below_the_probers_may_be_drained(scene, switch):
     scene.notice("out_of_service", switch)
     scene.ages_s[switch] = np.inf
     assert check(scene, switch).verdict == "safe"
+
+
+@pytest.mark.parametrize(
+    ("switch", "peer", "racks"),
+    [
+        ("leaf1", None, "1"),
+        ("spine1", "leaf1", "1"),
+        ("leaf1", "spine1", "1"),
+        ("spine1", "leaf2", "2"),
+        ("spine1", None, "1234"),
+    ],
+)
+def test_the_servers_behind_a_part_are_the_same_with_a_prober_in_a_rack(scene_of, switch, peer, racks):
+    scene = scene_of("prober-under-leaf.yaml")
+    scene.labelled = {f"rack={rack}": [f"srv{rack}-{n}" for n in "1234"] for rack in "1234"}
+    behind = scene.wiring.hosts_behind([scene.wiring.place(switch, peer)])
+    assert scene.labels.among(*behind) == {f"rack={rack}": 4 for rack in racks}
+
+    naming, node = Naming(Site.of(scene.fabric, Promise(), Probing(), b"secret")), scene.fabric.number[switch]
+    assert naming.servers_of(node, [scene.alert(switch, peer=peer)]) == 4 * len(racks)

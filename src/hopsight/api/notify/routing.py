@@ -34,7 +34,7 @@ def routing_of(
     labels = {"scope": scope}
     if (number := fabric.number.get(switch)) is not None:
         labels |= {"pod": fabric.pods[number], "tier": fabric.tiers[number]}
-    behind = [*known.among(known.wiring.hosts_behind(places))] if known.names else []
+    behind = [*known.among(*known.wiring.hosts_behind(places))] if known.names else []
     for key in settings.host_labels:
         values = sorted(name.removeprefix(f"{key}=") for name in behind if name.startswith(f"{key}="))
         labels.setdefault(key, TOO_MANY if len(values) > MOST_VALUES else ",".join(values))

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight.api.repair.clocks import CLOCKS_DIFFER
 from hopsight.api.repair.happenings import is_in_service, within
 from hopsight.api.repair.labels import Labels, Selection
 from hopsight.api.repair.parts import SHUT
@@ -70,6 +71,7 @@ def answer(
         untested=[*["their traffic with any other host"] * (len(chosen.hosts) > 1), *UNTESTED, *seen.untested],
     )
     doubts = _doubts_about_links(paths, seen, found) if is_whole else []
+    doubts += [happening.text for happening in found if happening.kind == CLOCKS_DIFFER][:1]
     is_clear = report.floor < 1 and report.port_floor < 1 and not (chosen.unknown or doubts)
     if not is_stale:
         report.verdict = _trouble(paths, found, nics) or ("clear" if is_clear else "unknown")  # type: ignore[assignment]

@@ -13,9 +13,9 @@ from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.parts import LATELY_S, Parts
 from hopsight.api.repair.reliance import relied_on
 from hopsight.api.repair.remains import Remains
-from hopsight.api.repair.tiers import Tiers, tiers_of
 from hopsight.api.repair.wiring import Place
 from hopsight.api.wording import counted, listed, percent
+from hopsight.topology.tiers import Tiers, tiers_of
 
 MOST_RACKS, MOST_NAMES = 20, 200
 VERDICTS = "unsafe", "unknown", "safe"  # the worst first

@@ -12,6 +12,7 @@ import structlog
 
 from hopsight.api.coverage import Picture
 from hopsight.api.repair import absences, happenings
+from hopsight.api.repair.clocks import of_clock
 from hopsight.api.repair.delays import Delays, of_queues
 from hopsight.api.repair.held_back import is_held_back
 from hopsight.api.repair.labels import Labels
@@ -28,7 +29,7 @@ from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.countdown import TICK_S, Countdown
-from hopsight.ledger.repairs.happening import Happening, hashes_of
+from hopsight.ledger.repairs.happening import EVERYWHERE, Happening, add_happenings, hashes_of
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.ledger.repairs.timeline import TimelineStore
@@ -47,7 +48,7 @@ class RepairKeeper:
 
     def __init__(self, config: Config, ledger: Ledger, tracker: Tracker, node: str = "") -> None:
         self._countdown = Countdown(ledger.etcd, node)
-        self._etcd, self._tracker = ledger.etcd, tracker
+        self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
@@ -116,7 +117,11 @@ class RepairKeeper:
         """Brings the timeline up to now, and returns that time."""
         picture, now = self._tracker.picture(), time.time()
         wiring, alerts = self.wiring(picture.fabric), self._tracker.alerts
-        self.recorder.note(picture, wiring, alerts, lambda since: self.besides_alerts(picture, since, now), now)
+
+        def others(since: float) -> list[Happening]:
+            return [*self.besides_alerts(picture, since, now), *of_clock(self._node, picture.nodes, since, now)]
+
+        self.recorder.note(picture, wiring, alerts, others, now)
         return now
 
     def besides_alerts(self, picture: Picture, since: float, now: float) -> Iterator[Happening]:
@@ -127,9 +132,11 @@ class RepairKeeper:
         self, wiring: Wiring, names: Collection[str], span: tuple[float, float], matters: Callable[[Happening], object]
     ) -> Seen:
         """Of those switches and hosts. Raises LedgerUnavailable."""
-        seen = Seen(np.zeros(len(wiring.fabric), SWITCH), set(hashes_of(names).tolist()))
+        seen = Seen(np.zeros(len(wiring.fabric), SWITCH), set(hashes_of([*names, EVERYWHERE]).tolist()))
         which = np.array([wiring.fabric.number[name] for name in names if name in wiring.fabric.number], int)
         seen.add(self.recorder.stretches(wiring, *span, time.time()), which, *span, matters)
+        doubts = of_clock(self._node, self._tracker.picture().nodes, span[0], time.time())  # the span is by this clock
+        add_happenings(seen.happenings, filter(matters, doubts))
         return seen
 
     def catch_up(self) -> None:

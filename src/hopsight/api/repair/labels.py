@@ -36,14 +36,24 @@ class Labels:
         # Host h has the labels _of_hosts[_first[h] : _first[h + 1]].
         self._of_hosts = np.repeat(np.arange(len(labels)), [*map(len, self.members.values())])[order]
         self._first = np.append(0, np.cumsum(np.bincount(hosts, minlength=len(wiring.hosts) if labels else 0)))
+        self._of_uppers = {host: list[int]() for host in wiring.fabric.upper_hosts}
+        for number, name in enumerate(self.names):
+            if len(self.members[name]) < len(labels[name].hosts):
+                for host in self._of_uppers.keys() & labels[name].hosts:
+                    self._of_uppers[host].append(number)
 
-    def among(self, hosts: np.ndarray) -> dict[str, int]:
-        """How many of those hosts have each label, the commonest first."""
+    def is_host(self, name: str) -> bool:
+        """Whether it is probed, in a rack or above them."""
+        return name in self.wiring.host_number or name in self._of_uppers
+
+    def among(self, hosts: np.ndarray, uppers: Iterable[str] = ()) -> dict[str, int]:
+        """How many of those hosts have each label, the commonest first. `uppers` have NICs only above the racks."""
         if not self.labels:
             return {}
         sizes = self._first[hosts + 1] - self._first[hosts]
         rows = np.repeat(self._first[hosts + 1] - np.cumsum(sizes), sizes) + np.arange(sizes.sum())
-        counts = np.bincount(self._of_hosts[rows])
+        of_uppers = np.array([label for host in uppers for label in self._of_uppers[host]], int)
+        counts = np.bincount(np.append(self._of_hosts[rows], of_uppers))
         order = np.argsort(-counts, kind="stable")[: np.count_nonzero(counts)]
         return {self.names[label]: int(counts[label]) for label in order.tolist()}
 

@@ -5,10 +5,10 @@ from typing import Any
 
 import numpy as np
 
-from hopsight.api.repair.shortest import parted_among, ways_among
-from hopsight.api.repair.tiers import tiers_of
 from hopsight.api.repair.wiring import Place, Wiring
-from hopsight.ledger.repairs.happening import Happening
+from hopsight.ledger.repairs.happening import EVERYWHERE, Happening
+from hopsight.topology.shortest import parted_among, ways_among
+from hopsight.topology.tiers import tiers_of
 
 
 class Paths:
@@ -51,4 +51,4 @@ class Paths:
         return peer in self.hosts or (switch in self.switches and (peer is None or peer in self.switches))
 
     def meets(self, happening: Happening) -> bool:
-        return any(map(self.crosses, happening.places))
+        return any(place[0] == EVERYWHERE or self.crosses(place) for place in happening.places)

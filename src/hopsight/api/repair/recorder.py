@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
 
 import numpy as np
@@ -10,9 +11,10 @@ import numpy as np
 from hopsight.api.coverage import STALE_AFTER_S, Picture
 from hopsight.api.repair import happenings
 from hopsight.api.repair.absences import mitigations
+from hopsight.api.repair.clocks import AlertTimes
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Wiring
-from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.repairs.happening import Happening, Spans, add_happenings, joined
 from hopsight.ledger.repairs.stretch import FLOORS, LINK_UNSEEN, SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import WIDTHS, TimelineStore
@@ -30,6 +32,7 @@ class Recorder:
         self._store, self._lock = store, threading.Lock()
         self._unsaved: dict[int, tuple[Stretch, Wiring]] = {}  # by its start
         self._alerts: dict[tuple[str, int], int] = {}  # of each alert that has ended, the last `seq` that was noted
+        self._times, self._is_in_step = AlertTimes(), False  # the last: the alerts were noted at `noted_at`
         self.noted_at = 0.0
 
     def note(
@@ -44,16 +47,18 @@ class Recorder:
         that is no longer than a view may be old."""
         with self._lock:
             if picture.stale or now - self.noted_at > STALE_AFTER_S or now < self.noted_at - STALE_AFTER_S:
-                self.noted_at = 0.0 if picture.stale else now
+                self.noted_at, self._is_in_step = 0.0 if picture.stale else now, False
                 return
             since, self.noted_at = self.noted_at, max(now, self.noted_at)
             if since >= now:
                 return
+            timed = partial(self._times.of, since=since if self._is_in_step else None, now=now)
             found = [
                 *others(since),
-                *self._ended(alerts, wiring, now),
-                *_open_alerts(picture, wiring, alerts, since, now),
+                *(happenings.of_alert(timed(alert), wiring, now, with_past=True) for alert in self._ended(alerts)),
+                *_open_alerts(picture, wiring, alerts, since, now, timed),
             ]
+            self._is_in_step = True
             parts = Parts(picture, wiring, alerts)
             for start in range(int(since // MINUTE) * MINUTE, int(now) + 1, MINUTE):
                 seen = Stretch(start, MINUTE, picture.fabric.fingerprint, np.zeros(0), untested=picture.untested)
@@ -71,12 +76,12 @@ class Recorder:
             for old in sorted(self._unsaved)[:-MOST_UNSAVED]:
                 del self._unsaved[old]
 
-    def _ended(self, alerts: AlertState, wiring: Wiring, now: float) -> Iterator[Happening]:
+    def _ended(self, alerts: AlertState) -> Iterator[Alert]:
         ended = {
             (name, alert.fired.seq): alert.last.seq for name, alert in alerts.last.items() if name not in alerts.open
         }
         news, self._alerts = [name for (name, _), _ in ended.items() - self._alerts.items()], ended
-        return (happenings.of_alert(alerts.last[name], wiring, now, with_past=True) for name in news)
+        return (alerts.last[name] for name in news)
 
     def save(self) -> None:
         """Raises LedgerUnavailable."""
@@ -121,10 +126,12 @@ def _coverage_by_switch(parts: Parts, slots: np.uint64) -> np.ndarray:
     return switches
 
 
-def _open_alerts(picture: Picture, wiring: Wiring, alerts: AlertState, since: float, now: float) -> Iterator[Happening]:
+def _open_alerts(
+    picture: Picture, wiring: Wiring, alerts: AlertState, since: float, now: float, timed: Callable[[Alert], Alert]
+) -> Iterator[Happening]:
     mitigated = mitigations(picture, wiring, alerts)
     for alert in alerts.worst_first():
-        found = happenings.of_alert(alert, wiring, now, with_past=since < now)
+        found = happenings.of_alert(timed(alert), wiring, now, with_past=since < now)
         yield happenings.as_mitigated(found, why, since, now) if (why := mitigated.get(found.switch)) else found
 
 
@@ -150,7 +157,7 @@ class Seen:
         matters: Callable[[Happening], object],
         now: float,
     ) -> "Seen":
-        found = [*_open_alerts(picture, wiring, alerts, now, now), *others]
+        found = [*_open_alerts(picture, wiring, alerts, now, now, lambda alert: alert), *others]
         met = {each.key: each for each in found if matters(each)}
         switches = happenings.coverage_of(picture, np.uint64(1))
         return cls(switches, None, met, dict.fromkeys(picture.untested), parts=Parts(picture, wiring, alerts))

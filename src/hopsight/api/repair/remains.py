@@ -4,8 +4,8 @@ from functools import cached_property
 
 import numpy as np
 
-from hopsight.api.repair.tiers import Tiers
 from hopsight.api.repair.wiring import Wiring
+from hopsight.topology.tiers import Tiers
 
 
 class Remains:

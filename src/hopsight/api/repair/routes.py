@@ -61,7 +61,7 @@ def set_label(node: Node, name: LabelName, asked: LabelRequest, caller: Caller, 
     """Gives the label to these hosts, and to no others. A host may have several values of one key. Safe to repeat."""
     known = node.repairs.fresh_labels(node.tracker.picture())
     chosen = known.select_devices(asked.hosts) if asked.literal else known.select(asked.hosts)
-    if not len(chosen.hosts):
+    if not (len(chosen.hosts) or any(map(known.is_host, chosen.unknown))):
         raise NotFound(_none_of(chosen.unknown))
     hosts = sorted(
         [*(known.wiring.hosts[host] for host in chosen.hosts.tolist()), *filter(str.isprintable, chosen.unknown)]
@@ -88,7 +88,7 @@ def _write(node: ApiNode, label: Label, as_of: int) -> None:
 
 def _label_report(known: Labels, label: Label) -> LabelReport:
     is_whole = known.labels.get(label.name) is label and len(known.members[label.name]) == len(label.hosts)
-    unknown = [] if is_whole else [host for host in label.hosts if host not in known.wiring.host_number]
+    unknown = [] if is_whole else [host for host in label.hosts if not known.is_host(host)]
     counts = {"hosts": len(label.hosts) - len(unknown), "unknown_hosts": unknown[:MOST_UNKNOWN_SHOWN]}
     return LabelReport.model_validate(label.model_dump(exclude={"hosts"}) | counts)
 
@@ -157,14 +157,14 @@ def impact(node: Node, switch: str, limit: Annotated[int | None, Query(ge=0, le=
     """The servers and labels that are now behind the parts which the switch's last alert names."""
     claim, known = last_alert(node, switch).claim, node.repairs.fresh_labels(node.tracker.picture())
     places = happenings.faulty_places(claim, known.wiring)
-    hosts = known.wiring.hosts_behind(places)
+    hosts, uppers = known.wiring.hosts_behind(places)
     return Impact(
         switch=switch,
         parts=[*map(str, places)],
         ends=ends_of(claim, known.wiring),
-        count=len(hosts),
-        servers=[known.wiring.hosts[host] for host in hosts[:limit].tolist()],
-        labels=dict([*known.among(hosts).items()][:limit]),
+        count=len(hosts) + len(uppers),
+        servers=[*(known.wiring.hosts[host] for host in hosts[:limit].tolist()), *uppers][:limit],
+        labels=dict([*known.among(hosts, uppers).items()][:limit]),
     )
 
 

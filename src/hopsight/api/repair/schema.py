@@ -38,7 +38,7 @@ class LabelReport(BaseModel):
 
 
 class Event(BaseModel):
-    source: str = Field(description="alert, notice, maintenance, queue, or a rule on probing")
+    source: str = Field(description="alert, notice, maintenance, queue, a rule on probing, or an api node's clock")
     kind: str = Field(description="an alert's severity, or `mitigated`; or a notice's kind")
     switch: str
     seq: int | None = Field(description="of an alert's firing event")

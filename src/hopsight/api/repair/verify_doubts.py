@@ -69,6 +69,12 @@ def doubts_about(
     uppers, left_out = _left_out(asked.part, wiring.fabric)
     if legs and all(leg.kind != "across" for leg in asked.legs):
         left_out += ("east-west traffic",)
+    elif losing := sorted(
+        it.switch for it in picture.suspects if it.switch in ends and it.waiting_for == "maintenance"
+    ):
+        unproved.append(
+            f"{listed(losing)} is losing probes in its maintenance, and east-west probes go round that loss"
+        )
     if unsound := [name for name in uppers if picture.own_reasons[numbers[name]] not in HEALTHY_ON_LINKS]:
         unproved.append(f"it cannot probe the servers' ports of {listed(unsound)}, which is not healthy either")
     is_alerted, is_carrying = any(places & (names | ends) for places in named.values()), parts.carrying()[parts.links]

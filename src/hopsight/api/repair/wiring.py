@@ -10,8 +10,10 @@ import numpy as np
 from hopsight.api.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher
 from hopsight.base.caches import cached_method
 from hopsight.base.sightings import Rows
+from hopsight.topology.cabling import Cabling, spread
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, number_hosts
+from hopsight.topology.tiers import tiers_of
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
 
@@ -30,19 +32,9 @@ class Place(NamedTuple):
         return f"{self.switch}:{self.peer}" if self.peer else self.switch
 
 
-class Wiring:
-    """Parallel links are one link of several `cables`. Links are in order of their lower end."""
-
+class Wiring(Cabling):
     def __init__(self, fabric: Fabric) -> None:
-        self.fabric, size = fabric, len(fabric)
-        is_link = fabric.port_kind == TO_SWITCH
-        owner, peer = np.repeat(np.arange(size), np.diff(fabric.port_start))[is_link], fabric.port_peer[is_link]
-        is_up = fabric.level[peer] < fabric.level[owner]
-        self._keys, self.cables = np.unique((owner * size + peer)[is_up], return_counts=True)
-        self.lower, self.upper = np.divmod(self._keys, size)
-        self.uplinks = np.searchsorted(self.lower, np.arange(size + 1))  # switch s has links uplinks[s]:uplinks[s + 1]
-        levels = fabric.level[self.lower]
-        self.layers = [np.flatnonzero(levels == level) for level in np.unique(levels)]  # of links, from the top down
+        super().__init__(fabric)
         self.positions = cached_method(self._positions, PLACES_CACHED)
 
     @cached_property
@@ -61,13 +53,6 @@ class Wiring:
     @cached_property
     def hosts(self) -> list[str]:
         return list(self.host_number)
-
-    @cached_property
-    def has_hosts(self) -> np.ndarray:
-        """For each switch, whatever its level."""
-        fabric, has_hosts = self.fabric, np.zeros(len(self.fabric), bool)
-        has_hosts[fabric.target_switch] = has_hosts[[fabric.number[name] for name in fabric.with_unprobed_hosts]] = True
-        return has_hosts
 
     @cached_property
     def link_rows(self) -> Rows:
@@ -92,15 +77,6 @@ class Wiring:
         if (link := self.link(place.switch, place.peer)) is not None:
             return [switches + link]
         return [switches + len(self.lower) + nic for nic in self.nics_at(place)]
-
-    def link(self, one: str, other: str) -> int | None:
-        """Between two switches."""
-        ends = [self.fabric.number.get(name, -1) for name in (one, other)]
-        for lower, upper in (ends, ends[::-1]) if min(ends) >= 0 else ():
-            at = int(np.searchsorted(self._keys, key := lower * len(self.fabric) + upper))
-            if at < len(self._keys) and self._keys[at] == key:
-                return at
-        return None
 
     def place_of_link(self, link: int) -> Place:
         return Place(self.fabric.names[self.upper[link]], self.fabric.names[self.lower[link]])
@@ -139,37 +115,26 @@ class Wiring:
         found = np.flatnonzero((fabric.port_kind[rows] == TO_SWITCH) & (fabric.port_peer[rows] == fabric.number[peer]))
         return [interface_of(fabric, number, rows.start + row) for row in found.tolist()]
 
-    def below(self, switches: Iterable[int]) -> np.ndarray:
-        """For each switch, whether it is one of those or lies under one."""
-        return self._spread(switches, self.layers, self.upper, self.lower)
-
     def above(self, switches: Iterable[int]) -> np.ndarray:
-        return self._spread(switches, self.layers[::-1], self.lower, self.upper)
+        """For each switch, whether it is one of those or on the probers' way to one."""
+        return spread(len(self.fabric), switches, self.layers[::-1], self.lower, self.upper)
 
-    def _spread(
-        self, switches: Iterable[int], layers: list[np.ndarray], near: np.ndarray, far: np.ndarray
-    ) -> np.ndarray:
-        reached = np.zeros(len(self.fabric), bool)
-        reached[list(switches)] = True
-        for links in layers:
-            reached[far[links[reached[near[links]]]]] = True
-        return reached
-
-    def hosts_behind(self, places: Iterable[Place]) -> np.ndarray:
-        """The numbers of the hosts under any of those parts."""
-        fabric, nics, uppers = self.fabric, list[int](), []
-        for place in places:
-            if (lower := fabric.number.get(place.peer or place.switch)) is None:
-                nics += self.nics_at(place)
-            elif lower >= fabric.first_tor:
-                nics += self.nics_under(lower)
+    def hosts_behind(self, places: Iterable[Place]) -> tuple[np.ndarray, list[str]]:
+        """Under any of those parts: the numbers of the hosts in racks, and the names of those that are only above."""
+        fabric, tiers, nics, ends, named = self.fabric, tiers_of(self)[0], list[int](), [], set(places)
+        for place in named:
+            if (link := self.link(place.switch, place.peer) if place.peer else None) is not None:
+                ends.append(int(tiers.lower[link]))
+            elif (end := fabric.number.get(place.peer or place.switch)) is not None:
+                ends.append(end)
             else:
-                uppers.append(lower)
-        if not uppers:
-            return np.unique(self.host_of_nic[nics])
-        is_behind = np.zeros(len(self.hosts), bool)
-        is_behind[self.host_of_nic[nics]] = is_behind[self.host_of_nic[self.below(uppers)[fabric.nic_switch]]] = True
-        return np.flatnonzero(is_behind)
+                nics += self.nics_at(place)
+        is_below, is_behind = tiers.below(ends), np.zeros(len(self.hosts), bool)
+        is_behind[self.host_of_nic[nics]] = is_behind[self.host_of_nic[is_below[fabric.nic_switch]]] = True
+        ports = zip(fabric.upper_switches, fabric.upper_hosts, strict=True)
+        uppers = {host for switch, host in ports if is_below[fabric.number[switch]] or (switch, host) in named}
+        is_behind[[self.host_number[host] for host in uppers if host in self.host_number]] = True
+        return np.flatnonzero(is_behind), sorted(host for host in uppers if host not in self.host_number)
 
     def named(self, terms: Iterable[str]) -> list[Place]:
         """Each term is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, and each of those may be a pattern."""

@@ -16,13 +16,15 @@ import numpy as np
 ROW = np.dtype([("key", "<u8"), ("began", "<f8"), ("ended", "<f8"), ("is_notice", "?")])
 PLACE = np.dtype([("row", "<u4"), ("switch", "<u4"), ("far_end", "<u4")])  # hashes; the last of its peer, if it has one
 
+EVERYWHERE = "*"  # in place of a switch, for what bears on all paths
+
 Spans = Sequence[Sequence[float]]  # each from and until, by the wall clock; in order, and apart
 
 
 class Happening(NamedTuple):
     """An alert, a notice or the like, with the times at which it held. Stored, so fields are only added at the end."""
 
-    source: str  # alert, notice, maintenance, queue or rule
+    source: str  # alert, notice, maintenance, queue, rule or clock
     switch: str
     tag: str  # tells it from the others of its source and switch
     kind: str  # an alert's severity, or a notice's kind
@@ -58,7 +60,17 @@ def add_happenings(known: dict[tuple[str, str, str], Happening], more: Iterable[
             if parts != (old.spans, new.spans):  # most notices stand all the while, and so have the same
                 parts, spans = (old.spans, new.spans), joined([*old.spans, *new.spans])
             later = new if new.spans[-1][1] >= old.spans[-1][1] else old
-            known[key] = Happening(*key, later.kind, later.text, spans, later.places)
+            known[key] = Happening(
+                *key, later.kind, later.text, spans, _begun_first(later, old if later is new else new)
+            )
+
+
+def _begun_first(later: Happening, earlier: Happening) -> Sequence[Sequence[Any]]:
+    """The later one's places. A node that has just started may not know when each was first named."""
+    if later.source != "alert":
+        return later.places
+    began = {tuple(place[:3]): place[4] for place in earlier.places if place[4:]}
+    return [(*it[:4], min(it[4], began.get(tuple(it[:3]), it[4])), it[5]) if it[4:] else it for it in later.places]
 
 
 def hashes_of(names: Iterable[str]) -> np.ndarray:

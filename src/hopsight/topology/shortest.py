@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.api.repair.wiring import Wiring
+from hopsight.topology.cabling import Cabling
 
 AT_ONCE = 64  # searches, each a bit of one word
 
@@ -14,7 +14,7 @@ class Ways(NamedTuple):
     middles: tuple[np.ndarray, ...]  # the switches halfway along the longest of those; two sets if its length is odd
 
 
-def ways_among(wiring: Wiring, switches: np.ndarray) -> Ways:
+def ways_among(wiring: Cabling, switches: np.ndarray) -> Ways:
     size, has_link, longest = len(wiring.fabric), np.zeros(len(wiring.lower), bool), 0
     is_middle, ends = np.zeros((2, size), bool), _ends_of(wiring)
     for sources in _sources(ends, switches):
@@ -36,7 +36,7 @@ def ways_among(wiring: Wiring, switches: np.ndarray) -> Ways:
     return Ways(has_link, tuple(np.flatnonzero(side) for side in is_middle if side.any()))
 
 
-def parted_among(wiring: Wiring, switches: np.ndarray, has_link: np.ndarray) -> tuple[int, int] | None:
+def parted_among(wiring: Cabling, switches: np.ndarray, has_link: np.ndarray) -> tuple[int, int] | None:
     """Two of the switches that have none of their shortest ways left, with only those links."""
     size, ends = len(wiring.fabric), _ends_of(wiring)
     left = ends[:, np.tile(has_link, 2)]
@@ -50,7 +50,7 @@ def parted_among(wiring: Wiring, switches: np.ndarray, has_link: np.ndarray) -> 
     return None
 
 
-def distances_from(wiring: Wiring, switches: np.ndarray) -> np.ndarray:
+def distances_from(wiring: Cabling, switches: np.ndarray) -> np.ndarray:
     """For each switch, how many links it is from the nearest of those."""
     distances, ends = np.full(len(wiring.fabric), -1), _ends_of(wiring)
     distances[switches] = distance = 0
@@ -59,7 +59,7 @@ def distances_from(wiring: Wiring, switches: np.ndarray) -> np.ndarray:
     return distances
 
 
-def _ends_of(wiring: Wiring) -> np.ndarray:
+def _ends_of(wiring: Cabling) -> np.ndarray:
     """From where and to where each link leads one way, and then the other way."""
     return np.array([np.append(wiring.lower, wiring.upper), np.append(wiring.upper, wiring.lower)])
 

@@ -1,12 +1,13 @@
 """Which way is up. A topology's levels count from the probers, which need not be at the top of the fabric. No I/O."""
 
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.api.repair.shortest import distances_from, ways_among
-from hopsight.api.repair.wiring import Wiring
+from hopsight.topology.cabling import Cabling, spread
+from hopsight.topology.shortest import distances_from, ways_among
 
 
 class Tiers(NamedTuple):
@@ -18,14 +19,18 @@ class Tiers(NamedTuple):
     layers: list[np.ndarray]  # of links, from the top down
 
     @classmethod
-    def of(cls, wiring: Wiring, level: np.ndarray) -> "Tiers":
+    def of(cls, wiring: Cabling, level: np.ndarray) -> "Tiers":
         is_turned = level[wiring.lower] < level[wiring.upper]
         lower, upper = np.where(is_turned, [wiring.upper, wiring.lower], [wiring.lower, wiring.upper])
         return cls(level == 0, lower, upper, [np.flatnonzero(level[lower] == each) for each in np.unique(level[lower])])
 
+    def below(self, switches: Iterable[int]) -> np.ndarray:
+        """For each switch, whether it is one of those or lies under one."""
+        return spread(len(self.is_top), switches, self.layers, self.upper, self.lower)
+
 
 @lru_cache(2)
-def tiers_of(wiring: Wiring) -> list[Tiers]:
+def tiers_of(wiring: Cabling) -> list[Tiers]:
     """Each set of switches to which a rack must keep its paths.
 
     The probers' switches are the top if they are the *core*, halfway between the racks that are farthest apart; or if
@@ -45,5 +50,5 @@ def tiers_of(wiring: Wiring) -> list[Tiers]:
     return [by_core] if wiring.has_hosts[by_probers.is_top].all() else [by_core, by_probers]
 
 
-def _rank_as_core(wiring: Wiring, switches: np.ndarray) -> tuple[bool, int]:
+def _rank_as_core(wiring: Cabling, switches: np.ndarray) -> tuple[bool, int]:
     return not wiring.has_hosts[switches].any(), int(np.isin([wiring.lower, wiring.upper], switches).sum())

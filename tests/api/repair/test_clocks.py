@@ -1,0 +1,43 @@
+"""The past is neither cleared nor emptied by a wrong clock."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from hopsight.api.repair import keeper
+from hopsight.api.repair.recorder import Recorder
+from hopsight.base.config import Probing, Repair
+from tests.api.repair.test_between import ONE_RACK, ZERO, Store, past, watch
+
+
+@pytest.mark.parametrize("ahead_s", [-120, 0, 120])
+@pytest.mark.parametrize("node", ["running", "restarted"])
+def test_an_alert_is_kept_at_the_time_it_came_whatever_its_writers_clock(scene, node, ahead_s):
+    watch(recorder := Recorder(store := Store()), scene, 0, 15)
+    scene.alert("tor-0-0", at=ZERO + 16 + ahead_s)
+    watch(recorder, scene, 16, 30)
+    watch(recorder := recorder if node == "running" else Recorder(store), scene, 45, 50)
+    scene.alert("tor-0-0", "resolved", at=ZERO + 51 + ahead_s)
+    watch(recorder, scene, 51, 200)
+    said = [past(store, scene, ONE_RACK, *span).verdict for span in ((1, 4), (20, 25), (140, 160))]
+    assert said == ["clear", "network", "clear"]
+
+
+@pytest.mark.parametrize(
+    ("behind_s", "verdict"),
+    [((1, 2, 1, 1), "clear"), ((1, 1, 1, 90), "clear"), ((60,) * 4, "unknown"), ((0, 0, -60, -60), "unknown")],
+)
+def test_nothing_is_clear_that_was_recorded_by_a_clock_which_few_others_share(scene, monkeypatch, behind_s, verdict):
+    picture, store = scene.picture, Store()
+    tracker = SimpleNamespace(fabric=scene.fabric, alerts=scene.alerts, picture=lambda: picture)
+    node = keeper.RepairKeeper(
+        SimpleNamespace(probing=Probing(), repair=Repair()), SimpleNamespace(etcd=None), tracker, "api-1"
+    )
+    node.recorder = Recorder(store)
+    for at in (ZERO + second for second in range(30)):
+        monkeypatch.setattr(keeper, "time", SimpleNamespace(time=lambda at=at: at, monotonic=lambda: 0))
+        picture.nodes = {f"prober-{n}": {"clock_at": 1000 * (at - lag)} for n, lag in enumerate(behind_s)}
+        node.note()
+    node.recorder.save()
+    said = past(store, scene, ONE_RACK, 5, 25)
+    assert (said.verdict, "The clock of api-1 differs" in said.answer) == (verdict, verdict == "unknown")
