@@ -1,7 +1,8 @@
 """How an alert names a part of a switch, and how that part is found again from those names."""
 
-from functools import lru_cache
+from functools import cached_property
 from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -11,7 +12,7 @@ from hopsight.topology.cabling import Cabling
 from hopsight.topology.graph import NONE, ports_of, side_of
 from hopsight.topology.tiers import tiers_of
 
-_cabling_of = lru_cache(1)(Cabling)  # all of a localizer's cells have one fleet
+_cablings = WeakValueDictionary[int, Cabling]()  # by the fleet's `id`: all of a localizer's cells have one fleet
 
 
 class Naming:
@@ -19,6 +20,10 @@ class Naming:
         self._site, self._fleet = site, site.scope.folding.fleet if site.scope.folding else site.fabric
         self._ports: dict[tuple, int] = {}  # by node and `Part.place`
         self._servers: dict[tuple[int, ...], int | None] = {}
+
+    @cached_property
+    def _cabling(self) -> Cabling:
+        return _cablings.get(id(self._fleet)) or _cablings.setdefault(id(self._fleet), Cabling(self._fleet))
 
     def of_link(self, node: int, port: int) -> dict[str, Any]:
         """The fields of a `Part` for that port's link, or for the whole switch if the port is NONE."""
@@ -64,7 +69,7 @@ class Naming:
         """Of that port's link, the end that is nearer to the servers."""
         if port == NONE:
             return node
-        site, peer, cabling = self._site, int(self._site.graph.peer[port]), _cabling_of(self._fleet)
+        site, peer, cabling = self._site, int(self._site.graph.peer[port]), self._cabling
         if (link := cabling.link(site.name_of(node), site.name_of(peer))) is None:
             return peer if side_of(site.graph, port) else node
         return node if self._fleet.names[tiers_of(cabling)[0].lower[link]] == site.name_of(node) else peer
@@ -86,7 +91,7 @@ class Naming:
         """Each end is a switch, or a NIC as in `Graph.peer`. None if no probed host is below them."""
         site, fleet, folding = self._site, self._fleet, self._site.scope.folding
         is_end = np.isin(folding.node_of[: len(fleet)] if folding else np.arange(len(fleet)), ends)
-        is_below = tiers_of(_cabling_of(fleet))[0].below(np.flatnonzero(is_end))[fleet.target_switch]
+        is_below = tiers_of(self._cabling)[0].below(np.flatnonzero(is_end))[fleet.target_switch]
         hosts = fleet.target_host
         own = {site.name_of(end) for end in ends if end >= site.nodes}
         return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or None
