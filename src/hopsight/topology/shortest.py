@@ -36,17 +36,19 @@ def ways_among(wiring: Cabling, switches: np.ndarray) -> Ways:
     return Ways(has_link, tuple(np.flatnonzero(side) for side in is_middle if side.any()))
 
 
-def parted_among(wiring: Cabling, switches: np.ndarray, has_link: np.ndarray) -> tuple[int, int] | None:
-    """Two of the switches that have none of their shortest ways left, with only those links."""
+def parted_among(
+    wiring: Cabling, switches: np.ndarray, others: np.ndarray, had_link: np.ndarray, has_link: np.ndarray
+) -> tuple[int, int] | None:
+    """One of the switches and one of the others that had some of their shortest ways, and now have none."""
     size, ends = len(wiring.fabric), _ends_of(wiring)
-    left = ends[:, np.tile(has_link, 2)]
-    for sources in _sources(np.hstack([ends, left]), switches):
+    before, left = (ends[:, np.tile(links, 2)] for links in (had_link, has_link))
+    for sources in _sources(np.hstack([ends, before, left]), switches):
         layers = _search(size, ends, sources)
-        reached = layers[0]
+        met = meets = layers[0]
         for layer in layers[1:]:
-            reached = _step(left, reached) & layer
-            for other in switches[reached[switches] != layer[switches]].tolist():
-                return int(sources[int(reached[other] ^ layer[other]).bit_length() - 1]), other
+            met, meets = _step(before, met) & layer, _step(left, meets) & layer
+            for other in others[(parted := met & ~meets)[others] != 0].tolist():
+                return int(sources[int(parted[other]).bit_length() - 1]), other
     return None
 
 

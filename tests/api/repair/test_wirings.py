@@ -121,3 +121,10 @@ def test_the_servers_behind_a_part_are_the_same_with_a_prober_in_a_rack(scene_of
 
     naming, node = Naming(Site.of(scene.fabric, Promise(), Probing(), b"secret")), scene.fabric.number[switch]
     assert naming.servers_of(node, [scene.alert(switch, peer=peer)]) == 4 * len(racks)
+
+
+def test_a_way_round_by_the_top_switches_is_not_relied_on_between_two_pods(scene):
+    """They may be the probers' own, and carry nobody else's traffic."""
+    assert check(scene, "leaf-1-0", beside="leaf-0-0").verdict == "safe"
+    found = check(scene, "leaf-1-1", beside="leaf-0-0")
+    assert (found.verdict, "only by a longer way" in found.answer) == ("unknown", True)

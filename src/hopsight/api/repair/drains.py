@@ -84,6 +84,7 @@ class _Drain:
         seen = relied_on(parts, tiers, sound, self._absent, loses_uplinks, since)
         self._is_unseen, self._seen = sound & ~seen, Remains(wiring, tiers, seen)
         self._tiers, self._is_seen = tiers, seen
+        self._carrying = Remains(wiring, tiers, sound & parts.carrying(since))
         self._is_rack = (wiring.has_hosts | fabric.is_empty_rack) & after[: len(fabric)]
         is_touched = self._is_rack & (self._after.paths < self._before.paths)
         racks = np.flatnonzero(is_touched)
@@ -207,6 +208,10 @@ class _Drain:
         if pair := self._seen.parted(self._before, self._racks, others):
             dark = np.flatnonzero(self._is_rack & ~is_end) if not self._is_rack[pair[1]] else np.array(pair[1:])
             return f"{self._fabric.names[pair[0]]} is not seen to keep a path to {listed(self._parts_at(dark))}"
+        for remains in (self._sound, self._carrying):
+            if pair := remains.detoured(self._before, self._racks, self._racks_with_paths()):
+                both = " and ".join(self._parts_at(np.array(pair)))
+                return f"{both} may be joined only by a longer way, which their traffic may not be routed over"
         return None
 
     def _but_for_racks_out_of_sight(self) -> str:

@@ -42,7 +42,9 @@ class Paths:
         is_there = np.ones(size + len(wiring.lower) + len(wiring.fabric.nic_host), bool)
         is_there[[at for place in places for at in wiring.positions(place)]] = False
         has_link = is_there[size:][: len(wiring.lower)] & is_there[wiring.lower] & is_there[wiring.upper]
-        pair = None if has_link[self.has_link].all() else parted_among(wiring, self.tors, has_link)
+        if has_link[self.has_link].all():
+            return []
+        pair = parted_among(wiring, self.tors, self.tors, self.has_link, has_link)
         return sorted(wiring.fabric.names[switch] for switch in pair or ())
 
     def crosses(self, place: Sequence[Any]) -> bool:

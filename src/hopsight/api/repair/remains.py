@@ -5,6 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from hopsight.api.repair.wiring import Wiring
+from hopsight.topology.shortest import parted_among
 from hopsight.topology.tiers import Tiers
 
 
@@ -71,6 +72,11 @@ class Remains:
             is_taken[links] &= is_reached[tiers.lower[links]]
             is_reached[tiers.upper[links[is_taken[links]]]] = True
         return is_reached, is_taken
+
+    def detoured(self, before: "Remains", racks: np.ndarray, others: np.ndarray) -> tuple[int, int] | None:
+        """One of those racks and one of the others, which both have paths left, but now no shortest one to the other."""
+        racks, others = (tors[self.paths[tors] > 0] for tors in (racks, others))
+        return parted_among(self._wiring, racks, others, before._has_link, self._has_link) if len(racks) else None
 
     def parted(self, before: "Remains", racks: np.ndarray, others: np.ndarray) -> tuple[int, int] | None:
         """One of those racks and one of the others, which had a switch above them both, and which now have none."""
