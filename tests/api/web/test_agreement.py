@@ -1,5 +1,7 @@
 """Every screen of the console agrees with the API's alerts, and no form drops what was typed in silence."""
 
+import signal
+
 import pytest
 from playwright.sync_api import expect
 
@@ -65,3 +67,19 @@ def test_a_link_is_found_by_its_name_and_its_form_sends_no_blank_name_or_impossi
         page.get_by_label("Hours").fill(hours)
         page.get_by_role("button", name="Begin").click()
         expect(page.get_by_label(wrong)).to_be_focused()
+
+
+def test_its_alerts_stay_while_a_restarted_node_has_yet_to_read_the_ledger(page, desk):
+    desk.append("tor-1-5")
+    page.goto(f"http://{desk.addresses[0]}")
+    expect(page.locator(".legend")).to_contain_text("1 faulty", timeout=60_000)
+    desk.etcd.send(signal.SIGSTOP)
+    try:
+        desk.supervisor.kill("api-0")
+        expect(page.get_by_text("This page is stale")).to_be_visible(timeout=60_000)
+        desk.supervisor.start("api-0")
+        expect(page.get_by_text("and the alerts are as last known")).to_be_visible(timeout=60_000)
+        expect(page.locator(".alerts .sentence")).to_contain_text("tor-1-5")
+        expect(page.locator(".legend")).to_contain_text("1 faulty")
+    finally:
+        desk.etcd.send(signal.SIGCONT)

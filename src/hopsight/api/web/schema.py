@@ -72,6 +72,7 @@ class Overview(BaseModel):
     troubles: list[str] = Field(description="with hopsight itself")
     reasons: str = Field(description="a letter for each switch")
     alerts: list[AlertLine] = Field(description="the open ones, worst first")
+    alert_events: int = Field(description="how far this node has read the alert feed")
     notices: list[Notice]
     queues: list[StandingQueue] = []
     suspects: list[Suspect]

@@ -61,6 +61,7 @@ class Views:
             troubles=troubles,
             reasons=(self.picture.reasons + FIRST_LETTER).tobytes().decode(),
             alerts=[self._line(alert) for alert in self.alerts.worst_first()],
+            alert_events=self.alerts.cursor,
             notices=self.picture.first_notices,
             suspects=self.picture.suspects,
             untested=self.picture.untested,

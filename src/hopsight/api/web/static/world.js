@@ -21,9 +21,18 @@ export class World {
     ]);
     if (layout.version !== overview.layout) layout = await read("console/layout");
     if (layout.version !== overview.layout) return;
+    if (overview.stale && overview.alert_events < this.overview?.alert_events) overview = this.#withKnownAlerts(overview, layout);
     if (layout !== this.layout) this.#numbers = new Map(layout.names.map((name, number) => [name, number]));
     [this.layout, this.overview, this.#askedAt, this.#askedAtWallClock] = [layout, overview, ...asked];
     this.warned = new Set(overview.alerts.filter((line) => line.severity === "warning").map((line) => line.switch));
+  }
+
+  /** A node that has restarted without the ledger knows less than this page does. */
+  #withKnownAlerts(overview, { names, meanings }) {
+    const { alerts, alert_events } = this.overview;
+    const faulty = Object.keys(meanings).find((letter) => meanings[letter].coverage === "faulty");
+    const reasons = names.map((name, at) => (this.meaningOf(name).coverage === "faulty" ? faulty : overview.reasons[at]));
+    return { ...overview, alerts, alert_events, reasons: reasons.join("") };
   }
 
   /** The monotonic clock may stand still while a laptop sleeps, so the wall clock gets a say too. */
