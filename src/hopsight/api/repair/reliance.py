@@ -6,9 +6,9 @@ from hopsight.api.repair.absences import UNPLACED_LOSS
 from hopsight.api.repair.happenings import HEALTHY_ON_LINKS
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.remains import Remains
-from hopsight.api.repair.tiers import Tiers
 from hopsight.api.repair.wiring import Place
 from hopsight.base.records import Reason, Wait
+from hopsight.topology.tiers import Tiers
 
 HELD_BACK = Wait.maintenance.name, Wait.mirror.name, Wait.severity.name  # what a proved loss may still wait for
 CLEAN_UPLINKS = *HEALTHY_ON_LINKS, Reason.members_untested

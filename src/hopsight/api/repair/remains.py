@@ -74,7 +74,7 @@ class Remains:
         return is_reached, is_taken
 
     def detoured(self, before: "Remains", racks: np.ndarray, others: np.ndarray) -> tuple[int, int] | None:
-        """One of those racks and one of the others, which both have paths left, but now no shortest one to the other."""
+        """One of those racks and one of the others, which have paths left, but now no shortest one to each other."""
         racks, others = (tors[self.paths[tors] > 0] for tors in (racks, others))
         return parted_among(self._wiring, racks, others, before._has_link, self._has_link) if len(racks) else None
 
