@@ -271,3 +271,32 @@ def test_random_loss_that_shows_in_the_surviving_repeats_is_no_black_hole_howeve
     for _ in range(5):
         repeats.are_halved(LEAF, "spine-*")
     assert repeats.kind() == "loss"
+
+
+def test_outages_are_none_though_they_take_their_share_of_the_many_repeats_that_die_further_on(repeats, bench) -> None:
+    fault = known_fault(bench, LEAF, 0.01, SHOWN)
+    for _ in bench.rounds(1.5):
+        repeats.die(1)
+        repeats.survive(2)
+        bench.drop("border-*", 1, behind="spine-*")
+        repeats.survive(100)
+        bench.drops.clear()
+    assert not bench.evidence.flows.is_black_hole(fault, True, bench.now)
+
+
+def test_nor_are_they_once_sprayed_runs_make_them_look_like_random_loss(repeats, bench) -> None:
+    fault = known_fault(bench, LEAF, 0.1, SHOWN)
+    repeats.die_now_and_then(survivors=9)
+    assert not any(bench.evidence.flows.is_black_hole(fault, by_runs, bench.now) for by_runs in (True, False))
+
+
+def test_heavy_loss_that_splits_runs_of_one_flow_is_none_though_every_repeat_dies(bench, monkeypatch) -> None:
+    routes, trace = bench.to_hosts("tor-1-1"), bench._trace
+    bench.drop("tor-1-1", 0.8, behind="leaf-*")
+    bench.probe(routes + bench.loopbacks("tor-1-[023]"), 1)
+    proof = bench.verdict("tor-1-1")
+    monkeypatch.setattr(bench, "_trace", lambda *route_and_more: trace(*route_and_more[:-1], True))
+    bench.drop("tor-1-1", 1, behind="leaf-*")
+    for _ in bench.rounds(1.25):
+        bench.lose_unmarked(routes, 40)
+    assert Events(bench.evidence).kind(proof, -np.inf, bench.now) == "loss"

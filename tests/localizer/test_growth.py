@@ -17,7 +17,9 @@ def part(rate: float, peer: str | None = None, **fields: object) -> Part:
 CABLE, OTHER, WHOLE, DOWN = part(0.005, "gpu1"), part(0.002, "gpu2"), part(0.002), part(1, kind="down")
 
 
-def alert_of(timeline: dict[float, Part | list[Part] | str], is_belied: bool = False) -> Alert:
+def alert_of(
+    timeline: dict[float, Part | list[Part] | str], is_belied: bool = False, was_random: bool = False
+) -> Alert:
     pages, events = Pages(), list[AlertEvent]()
     pages.note_closed("tor")
     for now, says in timeline.items():
@@ -27,7 +29,7 @@ def alert_of(timeline: dict[float, Part | list[Part] | str], is_belied: bool = F
             first, parts = (says[0], says) if isinstance(says, list) else (says, [])
             heading = {"switch": "tor", "seq": len(events) + 1, "state": "updated" if events else "firing", "at": now}
             event = AlertEvent(**heading, **first.part_fields(), parts=parts)
-            events.append(pages.numbered(event, events[-1] if events else None, now, is_belied))
+            events.append(pages.numbered(event, events[-1] if events else None, now, is_belied, was_random))
         pages.note(events[-1], now)
     return Alert(tuple(events))
 
@@ -45,7 +47,7 @@ def alert_of(timeline: dict[float, Part | list[Part] | str], is_belied: bool = F
         ({0: CABLE, 1: DOWN, 20: CABLE, 21: ACK, 22: DOWN}, "scope"),
         ({0: part(0.0005, severity="warning"), 1: ACK, 2: WHOLE}, "severity"),
         ({0: part(0.3), 1: ACK, 2: DOWN}, "kind"),
-        ({0: WHOLE, 1: ACK, 2: part(0.002, kind="corruption")}, "kind"),
+        ({0: WHOLE, 1: ACK, 2: part(0.004, kind="corruption")}, "kind"),
         ({0: WHOLE, 1: ACK, 60: part(0.004, kind="blackhole")}, "kind"),
         ({0: WHOLE, 1: ACK, 100: part(0.006), 200: part(0.015), 300: part(0.04)}, "loss"),
         ({0: part(0.3), 1: ACK, 100: WHOLE, 200: part(0.3)}, "loss"),
@@ -71,6 +73,38 @@ def test_growth_pages_and_needs_a_new_acknowledgement(timeline, grew):
 def test_narrowing_wobbling_and_flapping_page_once(timeline):
     alert = alert_of(timeline)
     assert (alert.last.page, alert.state) == (1, "acknowledged")
+
+
+def with_interval_up_to(high: float, said: Part) -> Part:
+    return said.model_copy(update={"loss": said.loss.model_copy(update={"high": high})})
+
+
+CAUSES = [{"kind": "link", "switches": ["tor", "leaf"], "text": ""}, {"kind": "fault", "switches": ["tor"], "text": ""}]
+LINK_OR_SWITCH = part(0.002, "leaf", either={"causes": CAUSES})
+
+
+@pytest.mark.parametrize(
+    ("first", "then", "seconds", "grew"),
+    [
+        (with_interval_up_to(0.04, part(0.003)), part(0.044), 2, None),
+        (with_interval_up_to(0.04, part(0.003)), part(0.2), 2, "loss"),
+        (part(0.003), part(0.044), 2, "loss"),
+        (part(0.49), DOWN, 2, None),
+        (WHOLE, part(0.002, kind="corruption"), 2, None),
+        (WHOLE, part(0.002, kind="blackhole"), 15, None),
+        (part(1), part(1, kind="blackhole"), 15, None),
+        (LINK_OR_SWITCH, WHOLE, 15, None),
+        (LINK_OR_SWITCH, part(0.05), 15, "loss"),
+        (LINK_OR_SWITCH, DOWN, 15, "kind"),
+        (part(0.002, "leaf"), WHOLE, 15, "scope"),
+    ],
+)
+def test_what_only_puts_an_alert_right_does_not_page(first: Part, then: Part, seconds: float, grew: str | None):
+    assert alert_of({0: first, 1: ACK, seconds: then}).last.grew == grew
+
+
+def test_a_black_hole_that_takes_the_place_of_random_loss_pages():
+    assert alert_of({0: WHOLE, 60: part(0.002, kind="blackhole")}, was_random=True).last.grew == "kind"
 
 
 def test_another_class_is_growth_only_once_it_has_lost_probes():

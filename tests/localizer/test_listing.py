@@ -3,6 +3,7 @@
 import numpy as np
 
 from hopsight.localizer.inference import listing
+from hopsight.localizer.inference.proof import Proof
 
 TOR = "tor-1-1"
 
@@ -13,3 +14,29 @@ def test_in_a_large_fleet_they_are_of_different_moments(bench, monkeypatch):
     bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks("tor-1-*"), seconds=1.5, rate=60_000)
     times = bench.verdict(TOR).rows["at"]
     assert len(np.unique(times)) == len(times) >= 3
+
+
+def test_no_probe_is_listed_that_was_lost_two_hops_on_with_the_copies_between(new_bench) -> None:
+    """One such probe in each round, beside a fault that takes about as many."""
+    proved = 0
+    for seed in range(20):
+        bench, strays = new_bench(seed=seed), set()
+        for _ in bench.rounds(2):
+            bench.drops, bench.missing = [], {}
+            bench.drop("leaf-1-1", 0.001)
+            bench.send(bench.loopbacks("leaf-[01]-*"), 125)
+            bench.drops, bench.missing = [], {"spine-*": 1}
+            bench.drop("border-*", 1, behind="spine-*", eats_copy=True)
+            strays.add(bench._next_id)
+            bench.send(bench.loopbacks("leaf-1-1"), 1, 1)
+        if isinstance(proof := bench.verdict("leaf-1-1"), Proof):
+            assert strays.isdisjoint(proof.rows["loss"]["probe_id"].tolist()), seed
+            proved += 1
+    assert proved >= 5
+
+
+def test_a_page_for_outages_lists_no_loopback_that_an_unknown_policer_took(bench) -> None:
+    bench.drop(TOR, 0.02, behind="leaf-*", shape="whole")
+    bench.drop(TOR, 0.01, behind="leaf-*", ahead="leaf-*", shape="whole")
+    bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks(TOR) * 2 + bench.loopbacks("tor-1-*"), run=4)
+    assert (bench.verdict(TOR).rows["loss"]["nic"] >= 0).all()

@@ -312,7 +312,8 @@ def test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall(new_be
     trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
     for rate in (0.05, *[0.005] * round(4 * lasts_s)):
         proof.extent.worst["rate"], trial.lost_at = rate, bench.now
-        trial.proof = replace(proof, at=bench.now, lost_at=bench.now)
+        extent = proof.extent._replace(by_sort=proof.extent.by_sort * [[rate / 0.05], [1]])
+        trial.proof = replace(proof, at=bench.now, lost_at=bench.now, extent=extent)
         desk.run(0.25)
     assert [state for state, _ in desk.written()] == states
 
@@ -432,3 +433,32 @@ def test_a_large_fleets_fault_that_was_proved_just_as_its_mirror_went_dark_is_pa
     bench.missing.clear()
     desk.run(3)
     assert desk.written()[:1] == [("firing", "critical")]
+
+
+@pytest.mark.parametrize("has_eased", [False, True])
+def test_a_rate_has_not_fallen_because_fewer_of_the_probes_are_large(bench, has_eased: bool) -> None:
+    routes, node = bench.to_hosts(TOR), bench.number[TOR]
+    bench.drop(TOR, 0.05, behind="leaf-*", large_only=True)
+    bench.drop(TOR, 0.005, behind="leaf-*")
+    for _ in bench.rounds(1):
+        bench.send(routes, 40, large=True)
+        bench.send(routes, 20)
+    told = bench.verdict(TOR)
+    bench.evidence.places.forget(node)
+    first_row, bench.drops[1] = bench.evidence.log.end, bench.drops[1]._replace(rate=0.001 if has_eased else 0.005)
+    bench.probe(routes)
+    proof = bench.verdict(TOR, since=first_row)
+    assert proof.extent.worst["rate"] < told.extent.worst["rate"] / 4
+    assert Recount(told.extent.worst, 0, 0, told.extent.by_sort).is_as_before(proof) != has_eased
+
+
+def test_a_rate_that_a_second_count_has_borne_out_is_not_cut_by_a_few_slow_losses(new_bench) -> None:
+    for seed in range(3):
+        desk = Desk(new_bench(searching=True, seed=seed), most=8000)
+        bench, trial = desk.bench, Trial(desk.bench.number[TOR], Stage.suspect, Aim(DOWN, 0), desk.bench.now)
+        bench.watch.trials.count_afresh(trial, bench.now)
+        for rate in [0.001] * 16 + [0.00025] * 9:
+            bench.drops[0] = bench.drops[0]._replace(rate=rate)
+            trial.move(Stage.proved if trial.fault is not None else trial.stage, bench.now)
+            desk.run(0.5)
+        assert desk.written() == [("firing", "critical")], seed

@@ -140,7 +140,7 @@ class Part(BaseModel):
     congestion_ruled_out: bool = False  # the probes that got through beside the lost ones met no queue
     direction: Literal["down", "up", "across", "any"] = "any"
     loss: Loss | None = None
-    paged_loss: float | None = None  # the lowest estimate since this part last paged, from which growth is measured
+    paged_loss: float | None = None  # about the lowest estimate since this part last paged; growth is measured from it
     evidence: list[Evidence] = []
     ruled_out: list[str] = []
     either: Either | None = None
@@ -155,6 +155,11 @@ class Part(BaseModel):
     def width(self) -> int:
         """0 for a link, 1 for a chip and 2 for the whole switch."""
         return 0 if self.peer else 1 if self.chip is not None else 2
+
+    @property
+    def may_be_whole_switch(self) -> bool:
+        """Whether it names a link, and lists a fault of the switch itself as the other cause."""
+        return bool(self.peer and self.either and [cause.kind for cause in self.either.causes] == ["link", "fault"])
 
     @property
     def claims_loss(self) -> bool:

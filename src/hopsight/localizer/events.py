@@ -4,9 +4,10 @@ import time
 
 import numpy as np
 
-from hopsight.base.records import AlertEvent, Kind, Loss, Part
+from hopsight.base.records import AlertEvent, Either, Kind, Loss, Part
 from hopsight.base.records import Evidence as LostProbe
 from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, WHOLE_RUN
+from hopsight.localizer import causes
 from hopsight.localizer.cell import Edge
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
@@ -28,7 +29,8 @@ from hopsight.localizer.evidence.places import (
 )
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference import either
-from hopsight.localizer.inference.neighbours import could_lose
+from hopsight.localizer.inference.beside import loses_alone
+from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
@@ -103,15 +105,27 @@ class Events:
             loss=(Undercount() if routed else proof.extent.undercount).loss_of(worst),
             evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
-            either=either.of_proof(self._evidence, fault, listed, hops, now),
+            either=either.of_proof(self._evidence, fault, listed, hops, now) or self._link_or_switch(proof, now),
             signature=self._signature(fault, aim),
             **self.naming.of_link(node, int(fault["port"])),
         )
         if event.either and any(cause.kind == "full_queue" for cause in event.either.causes):
             event.congestion_ruled_out = False
+        if event.loss and self._may_be_dead(proof):
+            event.loss.high = 1.0  # its count may have begun before it stopped
         event.direction = direction_for(event.kind, self._direction(proof))  # type: ignore[assignment]
         event.chip = self.chip_of(proof) if fault["precise"] > 2 * PRECISE_ODDS else None
         return event
+
+    def _link_or_switch(self, proof: Proof, now: float) -> Either | None:
+        """A link is named alone only once another has been spared. To name just its switch would not be saying less,
+        since the fault may be at the far end. Links behind lossy neighbours have a test of their own."""
+        fault, port = proof.fault, int(proof.fault["port"])
+        if port == NONE or proof.extent.spares_other_links or np.isinf(fault["precise"]):
+            return None
+        if hidden_links(self._evidence, fault, now):
+            return None
+        return causes.link_or_switch(self._site, int(fault["node"]), self._site.graph.peer[port])
 
     def lost_probes(self, rows: np.ndarray) -> list[LostProbe]:
         nowhere = np.zeros(1, FAULT)[0]
@@ -344,12 +358,17 @@ class Events:
 
     def keeps_to_link(self, proof: Proof, said: AlertEvent) -> bool:
         """Whether none of a wider fault's surest losses is off the link that the alert names. While that link gets
-        most of the probes, a wider fault fits them as well, and shows nothing of the other links."""
+        most of the probes, a wider fault fits them as well, and shows nothing of the other links. Nor does a loss on
+        the link to a neighbour that is known to lose about as much."""
         link, _ = self.read_signature(int(proof.fault["node"]), said)
         hops, stage = proof.rows["path"][np.arange(len(proof.rows)), proof.hops], int(link["slot"]) & 1
         is_on, is_unknown = (hops["ports"] == link["port"]).any(axis=1), hops["ports"][:, stage] == NONE
+        rates, peers = self._evidence.known.faults["rate"], self._site.graph.peer[hops["ports"][:, stage]]
+        is_unknown |= (peers < len(rates)) & (WIDE_MARGIN * rates[peers.clip(max=len(rates) - 1)] > proof.fault["rate"])
         is_widened = np.isinf(proof.fault["precise"])  # by what its other links showed
-        return bool(link["port"] != NONE and not is_widened and (is_on | is_unknown).all() and is_on.mean() > 0.5)
+        if link["port"] == NONE or is_widened or not (is_on | is_unknown).all():
+            return False
+        return bool(is_on.mean() > 0.5) or loses_alone(self._evidence, link, proof.at)
 
     def _direction(self, proof: Proof) -> str:
         """One way through it is named only if the ways that share a side with it were probed as much. Loopbacks
@@ -380,10 +399,7 @@ class Events:
         is_reached |= node in evidence.starved.tors and bool(evidence.mirrors.is_heard(now, node))
         is_reached |= proof.extent.spares_small and silent_since >= proof.lost_at  # small ones passed amid its losses
         if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY) and not is_reached:
-            looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
-            routed_at = evidence.mirrors.passed_at[node] + RECENT_S / 2 * (not evidence.can_loop[node])
-            passed_at = max(looped_at + RECENT_S / 2, routed_at)  # each is told of about so long after it was sent
-            passed_at = max(passed_at, evidence.baselines.answered_at[node])  # copies may be late, and replies are not
+            passed_at = self._passed_at(node)
             if fault["rate"] > 0.5 and passed_at < silent_since:
                 return "down"
             if fault["pattern"] == OUTAGE and passed_at < proof.lost_at:
@@ -394,11 +410,26 @@ class Events:
         arrived = proof.rows["loss"]["arrived"]
         is_telling = np.where(is_pinned, (arrived >= LEAST_EVENTS) | (fault["pattern"] == OUTAGE), arrived > 1)
         is_unlike = np.count_nonzero(flags & np.where(is_pinned, WHOLE_RUN, SCATTERED) * is_telling) > 1
-        is_unlike |= proof.takes_all_flows
+        is_unlike |= proof.takes_all_flows or proof.extent.takes_all_flows
         by_runs, by_flows = fault["pattern"] != RANDOM, fault["pattern"] == FLOWS
         is_black_hole = evidence.flows.is_black_hole(fault, by_runs, now, by_flows, bool(is_unlike))
+        is_black_hole &= not proof.extent.splits_flows
         # One that goes with size reads high or low by the sizes that were last sent, and its kind must not follow.
         return "blackhole" if is_black_hole and (evidence.flows.loudest(node) > 0.5 or not is_unlike) else "loss"
+
+    def _may_be_dead(self, proof: Proof) -> bool:
+        """It has passed nothing since its last loss, and may soon be called down."""
+        fault = proof.fault
+        is_like = (fault["mode"], fault["port"], fault["traffic"], fault["pattern"]) == (EATEN, NONE, ANY, OUTAGE)
+        return bool(is_like and fault["rate"] > LOUD and self._passed_at(int(fault["node"])) < proof.lost_at)
+
+    def _passed_at(self, node: int) -> float:
+        """When news last came of a probe that passed that switch."""
+        evidence = self._evidence
+        looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
+        routed_at = evidence.mirrors.passed_at[node] + RECENT_S / 2 * (not evidence.can_loop[node])
+        passed_at = max(looped_at + RECENT_S / 2, routed_at)  # each is told of about so long after it was sent
+        return float(max(passed_at, evidence.baselines.answered_at[node]))  # copies may be late, and replies are not
 
     def _lost_probe(self, fault: np.void, row: np.void, at: int) -> LostProbe:
         """`at` counts the prober as 0. A port that drops what it has just copied never passes it to the next hop."""

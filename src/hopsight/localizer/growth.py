@@ -7,6 +7,9 @@ An alert *grows* when one of its parts is not covered by anything that the alert
 - `kind`: it becomes a black hole, corruption or a dead switch, or a fault after congestion;
 - `loss`: it loses ten times the lowest estimate since it last paged.
 
+What merely puts an alert right is no growth: a rate near its interval, the whole switch where that was listed as a
+cause, or a better name for the same loss.
+
 The update then says so in `grew`, and has the next `page`. Every reader goes by those two fields.
 journal/growing-alerts.md has the reasons.
 """
@@ -15,7 +18,8 @@ import math
 from typing import get_args
 
 from hopsight.base.records import AlertEvent, Growth, Part
-from hopsight.localizer.tuning import QUIET_S
+from hopsight.localizer.evidence.flows import NEARLY_ALL
+from hopsight.localizer.tuning import QUIET_S, WIDE_MARGIN
 
 LOSS_GROWTH = 10  # chosen: an estimate may be out by a factor of 4, so a smaller rise may be only a correction
 NARROWING_GROWTH = 100  # chosen: the same losses are a far larger share of one link's packets than of its switch's
@@ -53,11 +57,14 @@ class Pages:
         for table in (self._said, self._paged_at, self._former):
             table.pop(switch, None)
 
-    def numbered(self, event: AlertEvent, said: AlertEvent | None, now: float, is_belied: bool = False) -> AlertEvent:
+    def numbered(
+        self, event: AlertEvent, said: AlertEvent | None, now: float, is_belied: bool = False, was_random: bool = False
+    ) -> AlertEvent:
         """The event with its `page`, `grew` and `paged_loss`.
 
         A direction, class or size is left out whenever it is not shown. So that is growth only if `said` `is_belied`,
         by lost probes that it says are spared, and not just after a page, while those are still being worked out.
+        The fault `was_random` if repeats had ruled out a black hole.
         """
         known = [part for part, at in self._former.get(event.switch, ()) if now - at < QUIET_S] if said else []
         known += said.all_parts if said else []
@@ -66,12 +73,14 @@ class Pages:
         parts, found = [], list[Growth | None]()
         for part in event.all_parts:
             wider = [old for old in known if old.width > part.width and (old.kind == "down" or not is_second)]
-            rivals = wider + [old for old in known if old.place == part.place]
-            growths = [_growth(old, part, is_new, is_belied) for old in rivals]
+            rivals = wider + [
+                old for old in known if old.place == part.place or (part.width and old.may_be_whole_switch)
+            ]
+            growths = [_growth(old, part, is_new, is_belied, was_random) for old in rivals]
             found.append(max(growths, key=GRAVEST_FIRST.index, default="scope"))
             covering = [old for old, growth in zip(rivals, growths, strict=True) if not growth]
             lowest = max((_paged_loss(old) for old in covering if old.place == part.place), default=1.0)
-            parts.append(part.model_copy(update={"paged_loss": min(lowest, part.share_lost)}))
+            parts.append(part.model_copy(update={"paged_loss": min(lowest, _told_loss(part))}))
         if said and (said.severity, event.severity) == ("warning", "critical"):
             found.append("severity")
         grew = min(found, key=GRAVEST_FIRST.index) if said else None
@@ -84,19 +93,35 @@ def _paged_loss(part: Part) -> float:
     return part.paged_loss or part.share_lost
 
 
-def _growth(old: Part, new: Part, is_new: bool, is_belied: bool) -> Growth | None:
+def _told_loss(part: Part) -> float:
+    """Its estimate, or more if its interval reaches far above that, as when the count began before the fault."""
+    return max(part.share_lost, part.loss.high / WIDE_MARGIN if part.loss else 0)
+
+
+def _growth(old: Part, new: Part, is_new: bool, is_belied: bool, was_random: bool) -> Growth | None:
     """How `new` is graver than `old`, whose place is the same or holds it."""
     if is_belied and not is_new and _hits_more(old, new):
         return "scope"
     if (old.severity, new.severity) == ("warning", "critical"):
         return "severity"
-    # It takes seconds of repeats to show that loss is a black hole, and of silence that total loss is a dead switch.
-    is_renamed = is_new and (new.kind == "blackhole" or (new.kind == "down" and old.share_lost > 1 / 2))
+    is_renamed = _is_renamed(old, new, is_new, was_random)
     is_graver_kind = new.kind not in (old.kind, "loss", "congestion") and old.kind != "down" and not is_renamed
     if is_graver_kind or old.kind == "congestion" != new.kind:
         return "kind"
-    factor = LOSS_GROWTH if old.place == new.place else NARROWING_GROWTH
+    factor = NARROWING_GROWTH if old.width > new.width else LOSS_GROWTH
     return "loss" if new.share_lost >= factor * _paged_loss(old) > 0 else None
+
+
+def _is_renamed(old: Part, new: Part, is_new: bool, was_random: bool) -> bool:
+    """Whether the new kind is only a better name for the same loss. It takes seconds of silence to show that total loss
+    is a dead switch, and of repeats that loss is a black hole. A black hole or corruption is named only if it makes up
+    most of the loss, so one that has just begun has doubled that."""
+    if new.kind == "down":
+        return is_new and bool(old.loss and old.loss.high > 1 / 2)
+    if new.kind == "blackhole" and (is_new or old.share_lost >= NEARLY_ALL):
+        return True
+    is_as_much = old.kind == "loss" and new.share_lost < 2 * old.share_lost
+    return is_as_much and not (was_random and new.kind == "blackhole")
 
 
 def _hits_more(old: Part, new: Part) -> bool:

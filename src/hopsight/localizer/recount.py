@@ -1,11 +1,13 @@
-"""A new alert's rate, measured again between its fault's latest losses. No new proof is needed for that."""
+"""An alert's rate, measured again: by later proofs, or for a new alert between its fault's latest losses."""
 
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from hopsight.base.records import Loss
+from hopsight.cluster.messages import SORTS
 from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, CLEAR_ODDS, LEAST_EVENTS
 
 LEAST_LOSSES = 1.5 * LEAST_EVENTS  # derived: so many seem four times too frequent once in 200
@@ -22,9 +24,19 @@ def allowing_for(told: Loss, lower: Loss) -> Loss:
 class Recount:
     fault: np.void  # as the alert has it
     lost_at: float  # its latest loss
+    proved_at: float = 0.0
+    by_sort: np.ndarray = field(default_factory=lambda: np.zeros((2, SORTS)))  # as in that proof's `Extent`
+    is_borne_out: bool = False  # a proof from a later count has found about that rate, so it was no freak of chance
     began_at: float = 0.0  # the trial's count
     counted: tuple[float, float] = (0.0, 0.0)  # its losses and probes, as of the latest loss
     steps: list[tuple[float, float]] = field(default_factory=list)  # the same, from each loss to the next
+
+    def is_as_before(self, proof: Proof) -> bool:
+        """Whether a lower rate at the same place comes only from another mix of probes. A fault may take far more of
+        large ones, or of routed ones on a bundle. So each sort is compared with itself."""
+        (lost, probed), (lost_now, probed_now) = self.by_sort, proof.extent.by_sort
+        expected = (lost / probed.clip(1)).clip(max=1) @ probed_now
+        return bool(proof.fault["port"] == self.fault["port"] and lost_now[lost > 0].sum() > expected / 2 > 0)
 
     def add(self, began_at: float, lost_at: float, lost: float, probed: float) -> None:
         if began_at != self.began_at:

@@ -75,6 +75,7 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         paging.link_alerted_once,
         paging.no_update_storms,
         paging.growth_is_said,
+        paging.growth_true,
         ordering.alerts_durable,
         ordering.alerts_acknowledged,
     ),

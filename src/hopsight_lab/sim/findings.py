@@ -13,7 +13,6 @@ from hopsight_lab.checks import (
     load,
     notices,
     ordering,
-    paging,
     precision,
     staleness,
 )
@@ -27,7 +26,7 @@ NEED_REAL_PROCESSES = (load.copies_taken_in, ordering.alerts_acknowledged)
 CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
 CHECKS += [precision.alert_kinds_true, notices.notices_true, notices.notices_in_time]
 CHECKS += [staleness.no_stale_alerts]
-CAMPAIGN_CHECKS = [*CHECKS, failover.watched_after_return, paging.growth_true]
+CAMPAIGN_CHECKS = [*CHECKS, failover.watched_after_return]
 # These say that an answer was slow to come. Any other check that fails has found a wrong one.
 LATENESS = {"alerts_in_time", "notices_in_time", "outcomes_in_time", "healthy_when_quiet", "watched_after_return"}
 OF_THE_LAB = {check.__name__ for check in PROMISES["the drill was real"]}

@@ -11,11 +11,21 @@ from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unname
 from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHORT_ROW, LossLog, near_hops, shortened, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
-from hopsight.localizer.tuning import ACTIVE_S, LARGE_SHARE, LEAST_EVENTS, LOUD, SILENT_S, TINY_SHARE, WIDE_MARGIN
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    LARGE_SHARE,
+    LEAST_EVENTS,
+    LOUD,
+    PRECISE_ODDS,
+    SILENT_S,
+    TINY_SHARE,
+    WIDE_MARGIN,
+)
 from hopsight.topology.graph import NONE
 
 ROWS_KEPT = 1 << 13
 NEARLY_ALL = 0.9  # chosen: of the repeats. Random loss takes so many only if it is of nearly every packet
+MOST_BY_CHANCE = 0.98  # derived: of the repeats, what loss of NEARLY_ALL takes in two crossings
 HINDSIGHT_S = 1.0  # measured: a loud neighbour, which kills flows in the same places, is known by then
 LEAST_THINNED = 4  # chosen: repeats; background alone does not take one probe from so many at one switch
 LEAST_IN_A_ROW = 80  # chosen: surviving repeats; another fault that lost so many would have been proved
@@ -41,6 +51,8 @@ class _Tally:
     links: set[int] = field(default_factory=set)  # that they died on
     moments: set[int] = field(default_factory=set)  # and when
     unlike: int = 0  # the looks at which its latest losses were unlike a black hole's, less the others
+    went_on: float = 0.0  # repeats that got through it, and died further on
+    had_outages: bool = False  # it has seemed to take all that comes in some moments
     is_black_hole: bool = False
     is_so_lately: bool = False  # by the repeats since `known_at` alone. More are sought until all of them show it
 
@@ -85,6 +97,11 @@ class Flows:
             tally and (tally.survived > WIDE_MARGIN * (tally.died + 1) or tally.halved > 1 + tally.died / WIDE_MARGIN)
         )
 
+    def is_surely_random(self, node: int) -> bool:
+        """It has taken just one probe of several repeats, or very many of its lost flows in a row have got through."""
+        tally = self._tallies.get(node)
+        return bool(tally and (tally.thinned >= LEAST_THINNED or tally.survived_in_a_row > LEAST_IN_A_ROW))
+
     def has_stopped_killing(self, node: int) -> bool:
         """It still loses probes, and their flows now all get through again. The earlier deaths would outvote them."""
         tally = self._tallies.get(node)
@@ -107,6 +124,8 @@ class Flows:
         holes = np.array([node for node, theirs in self._tallies.items() if theirs.is_black_hole], np.int64)
         counts = _count(self._known, fault, rows, holes, tally.until, until)
         passed, survived, halved, thinned, in_view, links, times = counts
+        tally.went_on += _count_going_on(self._known, fault, rows, tally.until, until)
+        tally.had_outages |= by_runs and not by_flows
         tally.died_in_view, tally.thinned = tally.died_in_view + in_view, tally.thinned + thinned
         if tally.until < tally.known_at < until:
             tally.survived_since += _count(self._known, fault, rows, holes, tally.known_at, until)[1]
@@ -127,9 +146,23 @@ class Flows:
             tally.asks_until = max(tally.asks_until, now + ACTIVE_S)
         far_ends = self._known.places.graph.peer[[link for link in tally.links if link != NONE]]
         is_located = len(tally.links) > 1 or (by_runs and not np.isin(far_ends, holes).any()) or fault["port"] != NONE
-        tally.is_black_hole = bool(is_located and _kills_flows(tally, rate, by_runs, by_flows))
-        tally.is_so_lately = bool(is_located and rate < LOUD and _kills_flows_lately(tally))
+        may_be = is_located and (tally.is_black_hole or tally.is_so_lately or _is_beyond_chance(tally))
+        tally.is_black_hole = bool(may_be and _kills_flows(tally, rate, by_runs, by_flows))
+        tally.is_so_lately = bool(may_be and rate < LOUD and _kills_flows_lately(tally))
         return (tally.is_black_hole or tally.is_so_lately) and not self.has_stopped_killing(int(fault["node"]))
+
+
+def _is_beyond_chance(tally: _Tally) -> bool:
+    """Whether more repeats died there than a fault that ignores flows would take. That meets every repeat which gets to
+    it, whoever lost the flow first and wherever it dies later. Outages take both probes of a repeat at their rate, and
+    random loss at its square. Twice that is allowed for: a repeat may cross twice, and the rate is an estimate."""
+    once = tally.loudest if tally.had_outages or tally.loudest > 1 / 2 else tally.loudest**2
+    chance, arrived = min(1 - (1 - once) ** 2, MOST_BY_CHANCE), tally.died + tally.passed + tally.went_on
+    if tally.died <= chance * arrived:
+        return False
+    spared = arrived - tally.died
+    odds = tally.died * math.log(tally.died / arrived / max(chance, 1e-12))
+    return odds + spared * math.log(max(spared, 1) / arrived / (1 - chance)) > PRECISE_ODDS
 
 
 def _kills_flows_lately(tally: _Tally) -> bool:
@@ -162,10 +195,7 @@ def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> b
     ):
         return True
     # So may a loud one's be a policer's. But loss at random would take one probe of a repeat more often than both.
-    # Those are not seen of every repeat, so the deaths must also be far more than it would cause by chance.
-    by_chance = tally.loudest**2 * tally.passed * (not tally.is_black_hole)
-    is_often = len(tally.moments) >= 2 * LEAST_EVENTS and tally.died > WIDE_MARGIN * by_chance
-    if rate >= LOUD and not by_runs and tally.loudest < 1 / 2 and is_often:
+    if rate >= LOUD and not by_runs and tally.loudest < 1 / 2 and len(tally.moments) >= 2 * LEAST_EVENTS:
         return True
     # Outages that come in most moments, and yet take so little, are over before a lost flow is sent again. But the
     # next may be in step with the repeat; then runs of loopbacks, each a flow of its own, are lost whole too.
@@ -219,6 +249,22 @@ def _would_die_anyway(known, fault, row, holes):
             for node in range(len(known.faults)):
                 is_so |= known.faults[node]["rate"] > LOUD and level[node] == own
     return is_so
+
+
+@kernel
+def _count_going_on(known, fault, rows, since, until):
+    """The repeats that were seen beyond the fault's place, and died elsewhere."""
+    count = 0
+    for number in range(len(rows) - 1, -1, -1):
+        row, has_passed = rows[number], False
+        if row["at"] <= since:
+            break
+        if row["at"] <= until and row["loss"]["flags"] & DEAD_FLOW:
+            for at in range(row["seen_at"] + (fault["mode"] == EATEN)):
+                has_passed |= acts_at(known.places, fault, row["path"][at])
+            last = row["path"][row["seen_at"] + (fault["mode"] == EATEN)]
+            count += has_passed and not acts_at(known.places, fault, last)
+    return count
 
 
 @kernel

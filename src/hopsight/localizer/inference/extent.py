@@ -4,12 +4,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, UNHELD
+from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, UNHELD, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, is_hit
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, ENTERING, LEAVING, PROBES, RUNS, Places
 from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.inference.beside import Beside, links_beside, shared_stage
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM, unit_of
 from hopsight.localizer.inference.undercount import Undercount, undercount_of
@@ -24,6 +25,7 @@ from hopsight.localizer.tuning import (
     RIVAL_ODDS,
     SOUGHT,
     SURE,
+    TINY_SHARE,
     WIDE_MARGIN,
 )
 from hopsight.plan.rounds import RUN
@@ -43,6 +45,12 @@ class Extent(NamedTuple):
     is_one_way: bool  # not so for a link that loses both ways, or whose lost probes were all to cross it both ways
     worst: np.void  # the fault; but fitted to the large probes alone, if it loses far more of those
     undercount: Undercount
+    spares_other_links: bool  # or it is not on a link
+    takes_several_links: bool  # of those whose far ends could have lost the same probes
+    splits_flows: bool  # it takes some probes of a flow and spares later ones, which no black hole does
+    takes_all_flows: bool  # of a run of loopbacks, mostly. Each has its own, so no black hole does
+    by_sort: np.ndarray  # the probes that it lost, and those that met it, by size and whether pinned
+    since: float  # when its count began
 
 
 def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
@@ -89,6 +97,7 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     worst = max(_since_onset(places, weighing, worst), _of_routed(places, weighing), key=lambda each: each["rate"])
     hits_others = _hits_other_classes(fault, evidence.log.since(0), times.max())
     is_one_class = not hits_others and is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY)
+    ports, on_port = np.unique(hops["ports"][is_sure, shared_stage(fault)], return_counts=True)
     return Extent(
         by_size,
         int(fault["traffic"]) if is_one_class and not _baseline_loses_others(evidence, fault, times.min()) else ANY,
@@ -99,7 +108,38 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
         bool(fault["port"] == NONE or _is_one_way(weighing, besides, events)),
         worst := _within_runs(_less_hosts(worst, weighing, hops), weighing, hops),
         undercount_of(evidence, weighing, worst),
+        links_beside(evidence, fault, float(rows["at"][-1])) is Beside.spared,
+        bool(np.count_nonzero(on_port[ports != NONE] > 1) > 1),
+        _splits_flows(rows["loss"][is_sure]),
+        _takes_all_flows(fault, rows["loss"][is_sure]),
+        _by_sort(places, weighing, hops),
+        float(evidence.history.counted_since[fault["node"]]),
     )
+
+
+def _splits_flows(losses: np.ndarray) -> bool:
+    """Beyond what background does. Only a routed run is one flow, and one that was sprayed has `arrived` 1."""
+    losses = losses[(losses["nic"] != NONE) & (losses["arrived"] > 1)]
+    is_split = losses["flags"] & SCATTERED > 0
+    return bool(is_split.sum() >= LEAST_EVENTS and losses["probes"] @ is_split > TINY_SHARE * losses["probes"].sum())
+
+
+def _takes_all_flows(fault: np.void, losses: np.ndarray) -> bool:
+    """A short run may be lost whole by chance, unless the fault takes runs whole as a rule. Heavy loss is told by
+    its repeats alone."""
+    if fault["rate"] > GROSS_LOSS / 2:
+        return False
+    runs = losses[(losses["nic"] == NONE) & (losses["arrived"] >= (2 if fault["pattern"] == OUTAGE else LEAST_EVENTS))]
+    return bool(np.count_nonzero(runs["flags"] & WHOLE_RUN) > max(1, len(runs) / 2))
+
+
+def _by_sort(places: Places, weighing: Weighing, hops: np.ndarray) -> np.ndarray:
+    fault, cells = weighing.fault, np.arange(places.total.shape[1])
+    place, spread = fault["place"], places.spread[fault["place"]]
+    probed = [1, *places.share[place]] @ places.total[[place, spread, spread + 1], :, PROBES]
+    probed *= [is_hit.py_func(fault, cell) for cell in cells]
+    lost = weighing.rows["loss"]["probes"] * weighing.shares
+    return np.array([np.bincount(hops["cell"] % SORTS, lost, SORTS), np.bincount(cells % SORTS, probed, SORTS)])
 
 
 def _hits_other_classes(fault: np.void, logged: np.ndarray, until: float) -> bool:

@@ -4,6 +4,7 @@ import numpy as np
 
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.losses import SHOWN
 from hopsight.localizer.evidence.other_ways import may_be_partners
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.look_alikes import may_be_hosts
@@ -17,7 +18,8 @@ MOMENT_S = 0.125  # chosen: a proof's losses span at least two of these
 def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
     """As many rows as can be listed with hardly a chance that two are another's; none if three cannot. Those that a
     known policer may have taken give way to those that told the fault from it. So do those that may be from
-    before the fault began, and those that a known fault may have taken, whose rate is only an estimate."""
+    before the fault began, and those that a known fault may have taken, whose rate is only an estimate. Then
+    those that a policer which is not yet known may have taken, and those that may have met a gap in the copies."""
     rows, mode, every = weighing.rows, weighing.fault["mode"], np.arange(len(weighing.rows))
     weights, own = rows["path"]["weights"], rows["path"]["weights"][every, weighing.hops, mode]
     doubts = 1 - weighing.shares * own + STRAY_SHAPE / WIDE_MARGIN * (weights.sum(axis=(1, 2)) - own)
@@ -36,10 +38,20 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     )
     by_known = rows["explained"] / (rows["explained"] + weighing.fault["rate"])
     doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known + _way_left(rows))
+    doubts += (1 - SURE) / 2 * ((is_like & (mode == SHOWN)).astype(int) + _lacks_witness(weighing))
     best = every[is_fit][np.argsort(doubts[is_fit], kind="stable")]
     if evidence.site.scope.fleet_nodes > LARGE_FLEET:
         best = _spread_in_time(best, rows["sent_by"][best] // MOMENT_S, doubts[best])
     return np.sort(best[:listed])
+
+
+def _lacks_witness(weighing: Weighing) -> np.ndarray:
+    """For each loss: whether no later probe of its run left a copy at the first mirror beyond the fault. That mirror
+    may then have been out for a moment, and the probe lost further on."""
+    losses, every = weighing.rows["loss"], np.arange(len(weighing.rows))
+    is_measured = losses["due"] > 0
+    beyond = np.minimum(2 * weighing.hops, is_measured.shape[1] - 1)  # the next hop's ingress
+    return np.asarray((is_measured.cumsum(axis=1)[every, beyond] == 0) & (losses["flags"] & CORRUPTED == 0))
 
 
 def _spread_in_time(best: np.ndarray, moments: np.ndarray, doubts: np.ndarray) -> np.ndarray:

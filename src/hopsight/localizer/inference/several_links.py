@@ -15,7 +15,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, QUEUE
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS, TINY_SHARE
-from hopsight.topology.graph import NONE, ports_of, side_of
+from hopsight.topology.graph import NONE, Graph, ports_of, side_of
 
 LEAST_EVENTS = 3.0  # derived: fewer, all on one port of 64, do not reach RIVAL_ODDS
 STRAY_SHARE = 0.1  # chosen: of the losses on one side of a switch, what its sound links may have had
@@ -98,7 +98,7 @@ def _on_link(
     known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray, port: int, stage: int
 ) -> tuple[Weighing, bool]:
     """For losses that all lie on links which are known to be bad. Those show no wider fault, however well one fits."""
-    found = weigh(known, _narrowed(known, wide.fault, port, stage), _without_other_links(wide, rows, port, stage), work)
+    found = weigh(known, narrowed(known, wide.fault, port, stage), _without_other_links(wide, rows, port, stage), work)
     return (found, False) if found else (wide, True)
 
 
@@ -110,7 +110,7 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
     if events[is_here].sum() < LEAST_EVENTS or len(ports) < 2:
         return none
     lost = np.bincount(hops["ports"][is_here, stage] - ports[0], events[is_here], len(ports))
-    is_telling = (lost > 1.5) | _shows_loss(known, ports)
+    is_telling = (lost > 1.5) | shows_loss(known, ports)
     if fault["slot"] >= BY_CHIP:
         is_telling &= graph.chip[ports] == graph.chip[ports[lost.argmax()]]
     ports, lost = ports[is_telling], lost[is_telling]
@@ -118,9 +118,9 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
     stray = lost.sum() - lost[bad].sum()
     if len(bad) in (0, len(ports)) or stray > STRAY_SHARE * lost.sum() + 1:
         return none
-    probed = np.array([probed_by(known.places, _narrowed(known, fault, port, stage)) for port in ports.tolist()]).clip(
-        1
-    )
+    if len(bad) > 1 and np.array_equal(np.sort(ports[bad]), np.intersect1d(ports, ports_beside(graph, ports[bad[0]]))):
+        return none  # no other link of their chip was spared
+    probed = np.array([probed_by(known.places, narrowed(known, fault, port, stage)) for port in ports.tolist()]).clip(1)
     spared = min(probed.sum(), float(fault["probed"])) - probed[bad].sum()  # only those that the wide fault would hit
     if spared < 1 or (stray - 1) / spared > CLEAN_SHARE * (lost[bad] / probed[bad]).min():
         return none
@@ -135,27 +135,34 @@ def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split
     left to compare them with, but one lost alone at first. Were the second fault the whole side's or chip's, it would
     still be true that both links lose."""
     graph, fault, stage = known.places.graph, wide.fault, int(known.faults[wide.fault["node"]]["slot"]) & 1
-    ports = np.array(ports_of(graph, int(fault["node"]), side_of(graph, port)))
-    ports = ports[graph.chip[ports] == graph.chip[port]] if fault["slot"] >= BY_CHIP else ports
+    ports = ports_beside(graph, port)
     is_there = np.isin(hops["ports"][:, stage], ports)
     is_theirs = (
         fault["slot"] - stage in (BY_SIDE, BY_CHIP) and np.average(is_there, weights=wide.shares) > 1 - STRAY_SHARE
     )
     return (
         Split(math.inf, stage, ports.tolist())
-        if len(ports) == 2 and is_theirs and _shows_loss(known, ports).all()
+        if len(ports) == 2 and is_theirs and shows_loss(known, ports).all()
         else None
     )
 
 
-def _shows_loss(known: Known, ports: np.ndarray) -> np.ndarray:
+def ports_beside(graph: Graph, port: int) -> np.ndarray:
+    """That port and those that the next wider fault would hit: its line chip's on its side, or if it is the only such
+    one, all of that side."""
+    side = np.array(ports_of(graph, int(graph.owner[port]), side_of(graph, port)))
+    on_chip = side[graph.chip[side] == graph.chip[port]]
+    return on_chip if len(on_chip) > 1 else side
+
+
+def shows_loss(known: Known, ports: np.ndarray) -> np.ndarray:
     """Not a link that is in doubt, nor one whose losses would be put on a known fault at its far end."""
     peers = known.places.graph.peer[ports]
     is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > 0)
     return np.asarray((known.links["state"][ports] == State.passing) & ~is_hidden)
 
 
-def _narrowed(known: Known, fault: np.void, port: int, stage: int) -> np.void:
+def narrowed(known: Known, fault: np.void, port: int, stage: int) -> np.void:
     narrow = fault.copy()
     narrow["slot"], narrow["port"], narrow["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
     return narrow

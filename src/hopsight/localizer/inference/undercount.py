@@ -18,7 +18,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import LARGE_FLEET, LEAST_EVENTS, RECENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import KNOWN_MARGIN, LARGE_FLEET, LEAST_EVENTS, RECENT_S, WIDE_MARGIN
 
 MOST_AT_ENDS = 2  # derived: in runs of two, as many losses are of a run's last probe as of any other
 # Chosen: losses that no copy placed raise the estimate by this factor, if they are that many. They may be a
@@ -70,6 +70,13 @@ def is_placed_at(fault: np.void, rows: np.ndarray) -> np.ndarray:
     """For each row: whether its copies end just where the fault would end them."""
     hops = np.minimum(rows["seen_at"] + (fault["mode"] == EATEN), rows["hops"] - 1)
     return np.asarray(rows["path"]["node"][np.arange(len(rows)), hops] == fault["node"])
+
+
+def count_placed(fault: np.void, rows: np.ndarray) -> float:
+    """Of rows that the fault could have lost: the probes whose copies end just there, and that no host or other known
+    fault accounts for."""
+    is_own = is_placed_at(fault, rows) & (rows["path"]["weights"][..., HOST] < 0.5).all(axis=1)
+    return float(rows["loss"]["probes"] @ (is_own & (rows["explained"] <= KNOWN_MARGIN * fault["rate"])))
 
 
 def _count_possible(evidence: Evidence, fault: np.void, log: LossLog) -> tuple[float, float, float]:

@@ -10,12 +10,14 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING, PROBES
+from hopsight.localizer.inference.beside import keeps_to_one_neighbour
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
+from hopsight.localizer.inference.several_links import ports_beside
 from hopsight.localizer.inference.undercount import is_placed_at
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.search.other_links import OtherLink
@@ -40,7 +42,7 @@ from hopsight.localizer.tuning import (
     WIDE_MARGIN,
 )
 from hopsight.plan.rounds import RUN
-from hopsight.topology.graph import BOUNCE, NONE, UP, UPPER, ports_of, side_of
+from hopsight.topology.graph import BOUNCE, NONE, UP, UPPER
 
 
 def are_two_links(first: np.void | None, second: np.void) -> bool:
@@ -139,13 +141,31 @@ def _is_elsewhere(evidence: Evidence, trial: Trial, fault: np.void, weighing: We
     return bool(lost <= min(SMALL_SHARE * weighing.fault["events"], sought / 2 * probed_by(evidence.places, fault)))
 
 
+def is_of_another_kind(evidence: Evidence, fault: np.void, weighing: Weighing) -> bool:
+    """Whether whole runs are being lost, perhaps by another switch, where the fault took a probe here and there."""
+    lead = weighing.fault
+    is_unlike = (fault["pattern"], lead["pattern"]) == (RANDOM, OUTAGE) and weighing.margin < RIVAL_ODDS
+    is_light = max(fault["rate"], lead["rate"]) < GROSS_LOSS
+    return bool(is_unlike and is_light and evidence.flows.rules_out_black_hole(int(fault["node"])))
+
+
+def is_of_slow_hosts(weighing: Weighing) -> bool:
+    """Whether the lead is unproved, and most of its probes were for hosts that are known to be slow just now."""
+    losses = weighing.rows["loss"]
+    of_slow = losses["probes"] @ (weighing.shares * (losses["flags"] & SLOW_HOST > 0))
+    return bool(weighing.margin < 0 and of_slow > LARGE_SHARE * (losses["probes"] @ weighing.shares))
+
+
 def note_recurrence(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing, sought: float) -> None:
     """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
     took a probe here and there going on, when a policer beside it takes whole runs."""
     rows, events = weighing.rows, weighing.rows["loss"]["events"] * weighing.shares
     is_there = may_be_there(evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
     trial.is_elsewhere = trial.is_promising and _is_elsewhere(evidence, trial, fault, weighing, sought)
-    if trial.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
+    is_unproved = trial.is_promising and weighing.margin < RIVAL_ODDS
+    if is_unproved and trial.took_several_links and keeps_to_one_neighbour(evidence, fault, trial.weighed_at):
+        trial.is_elsewhere, is_there[:] = True, False
+    elif trial.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
         is_there &= could_lose(evidence.places, fault, rows)
     elif trial.is_elsewhere and trial.clean_s > QUIET_S:
         is_there &= _may_be_own(evidence, fault, weighing.fault, rows)
@@ -191,11 +211,11 @@ def second_fault(
 
 
 def is_further_link(evidence: Evidence, trial: Trial, fault: np.void, now: float) -> bool:
-    """The last link of its side has no sound one beside it, so any fault of the switch may seem to be its own."""
+    """The last link of its chip or side has no sound one beside it, so any wider fault may seem to be its own."""
     if trial.fault is None or trial.aside is not None or not are_two_links(trial.fault, fault):
         return False
     graph, bad = evidence.site.graph, {*trial.links, int(trial.fault["port"]), int(fault["port"])}
-    return trial.has_stood(now) or not bad.issuperset(ports_of(graph, trial.node, side_of(graph, fault["port"])))
+    return trial.has_stood(now) or not bad.issuperset(ports_beside(graph, int(fault["port"])).tolist())
 
 
 def put_by(evidence: Evidence, trial: Trial, now: float) -> None:

@@ -28,6 +28,7 @@ from hopsight.topology.graph import NONE
 
 OVERDUE_ODDS = 4  # chosen: that a fault is gone, if its alert is overdue to resolve
 LONGEST_QUIET_S = 50.0  # derived: the 60 s in which an alert is to resolve, less the 10 s in which loss may be noticed
+NO_BREAK = 0.0, 0.0, -math.inf
 
 
 class Stage(Enum):
@@ -117,8 +118,10 @@ class Trial:
     gaps: tuple[float, float] = (0.0, 0.0)  # in that spell: `clean_s` at the last, and how long they all took
     gap_at: float = -math.inf  # when the last was counted
     broken_spell: tuple[float, float] = (0.0, -math.inf)  # the last long `clean_s`, and when unproved losses ended it
+    first_break: tuple[float, float, float] = NO_BREAK  # in this count: the spell that ended, its gaps, and when
     is_corrupting: bool = False  # which it may take the switch's own copies to show
     takes_small: bool = False  # it has been shown to lose small probes too
+    took_several_links: bool = False  # by its last proof
     needs_proof: bool = False  # anew, before it may explain others' losses again: it has been gone for long
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     was_critical: bool = False  # by a proof of this localizer
@@ -220,12 +223,22 @@ class Trial:
         if self.rival == culprit and now - broken_at < 2 * ACTIVE_S:
             self.clean_s = max(self.clean_s, min(seconds, QUIET_S - 2 * ACTIVE_S))
 
+    def mend_spell(self) -> None:
+        """The few losses that ended its clean spell have grown into a count that shows them to be another cause's. So
+        they are a gap in that spell, as they would have been had that been known at once."""
+        seconds, gaps_s, broken_at = self.first_break
+        if (self.is_masked or self.is_elsewhere) and broken_at >= max(self.began_at, self.weighed_at - ACTIVE_S):
+            self.clean_s, self.first_break = max(self.clean_s, seconds), NO_BREAK
+            self.gaps = self.clean_s, gaps_s + max(self.weighed_at - broken_at, RECENT_S / 2)
+
     def break_spell(self, now: float) -> None:
         """New losses end its clean spell. If they are most likely another cause's, they can only hide some of its own.
         They then count as a gap, which puts off the all-clear no further than its deadline."""
         if self.is_masked or self.is_elsewhere:
             self.gaps = self.clean_s, self.gaps[1] if self.has_gaps else RECENT_S / 2
             return
+        if self.first_break[-1] < self.began_at:
+            self.first_break = self.clean_s, self.gaps[1] * self.has_gaps, now
         if self.clean_s > ACTIVE_S:
             self.broken_spell = self.clean_s, now
         self.clean_s = 0.0

@@ -38,6 +38,8 @@ from hopsight.localizer.search.leads import (
     are_two_links,
     has_lone_losses,
     is_further_link,
+    is_of_another_kind,
+    is_of_slow_hosts,
     is_past_burst,
     may_be_worse_for_large,
     needs_far_end,
@@ -60,7 +62,7 @@ from hopsight.localizer.search.stopping import (
     probes_through,
     telling_probes,
 )
-from hopsight.localizer.search.trial import Aim, Stage, Trial, is_promising
+from hopsight.localizer.search.trial import NO_BREAK, Aim, Stage, Trial, is_promising
 from hopsight.localizer.search.turns import claim_of, has_paged, is_lapsing
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -381,6 +383,7 @@ class Trials(dict[int, Trial]):
         if weighing and trial.fault is not None:
             trial.is_masked = self._is_masked(trial, weighing, now)
             note_recurrence(self._evidence, trial, trial.fault, weighing, self.sought_of(trial.fault))
+            trial.mend_spell()
             if weighing.is_queueing and has_lone_losses(
                 self._evidence, trial.fault, trial.clean_s, now, trial.worked_on
             ):
@@ -501,13 +504,17 @@ class Trials(dict[int, Trial]):
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
     def _is_masked(self, trial: Trial, weighing: Weighing, now: float) -> bool:
-        """Whether its losses are better put on a cause that is known to be there. Hosts do not count as one."""
+        """Whether its losses are better put on a cause that is known to be there. Hosts count only while slow."""
         has_long_runs = bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
         if weighing.has_queue_too and has_long_runs:
             trial.queue_shown_at = now
         if weighing.has_queue_too or (weighing.is_queueing and not has_long_runs):
             # Only long runs tell a fault from a full queue. Short ones show nothing new while those are being sent.
             return weighing.margin < CLEAR_ODDS and now - trial.queue_shown_at < ACTIVE_S
+        if is_of_slow_hosts(weighing):
+            return True
+        if trial.fault is not None and is_of_another_kind(self._evidence, trial.fault, weighing):
+            return True
         rival = self.get(weighing.rival) if weighing.rival != weighing.fault["node"] else None
         is_policed = weighing.is_policer and math.isfinite(self._evidence.policers.limits[LOOPBACKS, weighing.rival])
         is_faulty = bool(rival and rival.fault is not None)
@@ -559,6 +566,7 @@ class Trials(dict[int, Trial]):
         takes_small = proof.extent.lost[..., 0].sum() >= LEAST_EVENTS / 2 and not fault["sort"] & LARGE
         trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
+        trial.took_several_links, trial.first_break = proof.extent.takes_several_links, NO_BREAK
         trial.was_proved |= bool(fault["pattern"] != QUEUE)
         trial.was_critical = proof.is_critical or (trial.was_critical and not is_new)
         trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
@@ -796,7 +804,8 @@ class Trials(dict[int, Trial]):
             trial.lost_at, trial.was_seen = now, trial.was_seen or (is_going_on and not trial.is_elsewhere)
             if is_going_on:
                 trial.break_spell(now)
-        may_be_up = trial.fault["mode"] == EATEN or trial.fault["slot"] == BY_ALL
+        is_dark = not self._evidence.mirrors.is_heard(now, trial.node)
+        may_be_up = trial.fault["mode"] == EATEN or (trial.fault["slot"] == BY_ALL and is_dark)
         may_eat_runs = self._evidence.may_eat_runs(trial.node, bool(may_be_up))
         if may_go_on_unnamed(self._evidence, trial, trial.fault, probed, now) or may_eat_runs:
             trial.clean_s = trial.clean = 0.0

@@ -1,0 +1,81 @@
+"""A link is named alone only if the links beside it were spared."""
+
+import pytest
+
+from hopsight.base.records import Wait
+from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
+from hopsight.localizer.inference.candidates import best_weighing
+from hopsight.localizer.inference.proof import check
+from hopsight.localizer.inference.several_links import narrowed, one_link_of, ports_beside
+from hopsight.localizer.inference.weigh import weigh
+from hopsight.localizer.inference.work import allowance
+from hopsight.localizer.search.trial import Aim
+from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, port_towards, ports_of
+
+TOR, SPINE = "tor-3-3", "spine-0-0"
+
+
+@pytest.mark.parametrize("is_other_probed", [False, True])
+def test_the_whole_switch_is_listed_as_a_cause_until_another_link_is_spared(bench, is_other_probed: bool) -> None:
+    bench.drop(TOR, 0.005, behind="leaf-3-0")
+    bench.probe(bench.to_hosts(TOR))
+    link, known = bench.verdict(TOR).fault, bench.evidence.known
+    if not is_other_probed:
+        other = ports_beside(bench.site.graph, link["port"]).sum() - link["port"]
+        known.places.total[known.places.of_port[other, 0]] = 0
+    proof = check(bench.evidence, weigh(known, link, bench.rows_near(TOR)), bench.now)
+    event = Events(bench.evidence).of(proof, Aim(DOWN, 0), bench.now)
+    assert (event.peer, event.may_be_whole_switch) == ("leaf-3-0", not is_other_probed)
+
+
+@pytest.mark.parametrize(("seconds", "is_narrowed"), [(0.5, False), (5.5, True)])
+def test_one_short_count_does_not_put_a_switchs_proved_loss_on_one_link(bench, seconds, is_narrowed) -> None:
+    evidence, node = bench.evidence, bench.number[TOR]
+    bench.drop(TOR, 0.005, behind="leaf-*")
+    bench.probe(bench.to_hosts(TOR), rate=8000)
+    evidence.known.set(node, bench.verdict(TOR).fault)
+    evidence.places.forget(node)
+    first_row, bench.drops = evidence.log.end, [bench.drops[0]._replace(behind="leaf-3-0")]
+    bench.probe(bench.to_hosts(TOR), seconds, rate=16_000)
+    verdict = bench.verdict(TOR, since=first_row)
+    assert verdict.fault["port"] != NONE if is_narrowed else verdict is Wait.link, verdict
+
+
+@pytest.mark.parametrize("share_a_chip", [False, True])
+def test_two_lossy_links_are_told_apart_unless_they_are_all_of_one_chip(bench, share_a_chip: bool) -> None:
+    graph, known, node = bench.site.graph, bench.evidence.known, bench.number[SPINE]
+    first, *others = ports_of(graph, node, LOWER)
+    second = next(port for port in others if (graph.chip[port] == graph.chip[first]) == share_a_chip)
+    for port in (first, second):
+        bench.drop(SPINE, 0.01, behind=bench.site.name_of(graph.peer[port]))
+    bench.probe(bench.loopbacks("spine-0-*"))
+    rows = bench.rows_near(SPINE)
+    whole = best_weighing(known, node, rows).fault
+    whole["place"], whole["slot"], whole["port"] = known.places.first[node], BY_ALL, NONE
+    found, _ = one_link_of(known, weigh(known, whole, rows), rows, allowance())
+    assert (found.fault["port"] == NONE) == share_a_chip
+
+
+def test_losses_whose_link_no_copy_shows_do_not_widen_a_links_alert(bench) -> None:
+    bench.drop(TOR, 0.005, behind="leaf-3-0")
+    bench.probe(bench.to_hosts(TOR))
+    events, proof = Events(bench.evidence), bench.verdict(TOR)
+    said = events.of(proof, Aim(DOWN, 0), bench.now)
+    proof.rows["path"]["ports"][..., ENTERING] = NONE
+    assert events.keeps_to_link(proof, said)
+    bench.drop(TOR, 0.005, behind="leaf-3-1")
+    bench.probe(bench.to_hosts(TOR), 0.5)
+    assert not events.keeps_to_link(proof, said)
+
+
+@pytest.mark.parametrize("has_own_loss", [False, True])
+def test_what_a_known_bad_link_takes_is_not_put_on_the_link_by_which_it_came_in(bench, has_own_loss: bool) -> None:
+    leaf, evidence = "leaf-3-0", bench.evidence
+    routes = bench.loopbacks("leaf-*-0")
+    bench.drop(leaf, 0.02, behind=TOR, ahead="spine-*" if has_own_loss else SPINE)
+    bench.probe([route for route in routes if has_own_loss or TOR not in route or SPINE in route], 1, rate=96_000)
+    entering = bench.verdict(leaf).fault
+    uplink = port_towards.py_func(bench.site.graph, bench.number[leaf], UPPER, bench.number[SPINE])
+    evidence.known.set(bench.number[leaf], narrowed(evidence.known, entering, uplink, LEAVING))
+    assert (bench.verdict(leaf) is Wait.link) != has_own_loss
