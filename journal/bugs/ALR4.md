@@ -1,6 +1,6 @@
 # ALR4: A drained link is paged in place of a dead member of another bundle
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_bundles.py::test_a_dead_member_is_not_put_on_the_drained_bundle_beside_it`
 
@@ -12,6 +12,7 @@
 
 **A mistake on the way.** Loopbacks that are routed home were at first left out of all that concerns shut links, though their way down is pinned. On real processes some died on the drained link, and got it paged.
 
-**Left.** The sound leaf is no longer named, but the dead member got no page in one run on real processes, after two that passed, and on 1 of 17 simulated seeds. The ToR reads `partial`. Not traced.
+**The page that was still missed.** The dead member then got no page in one run of three on real processes, and on 1 of 17 simulated seeds. Its fault spares pinned loopbacks, but the controls over the leaf's other link were pinned.
+So nothing ruled out that the leaf loses such probes on all its links, unless another trial happened to send some. Those controls now spread over the members too, and that seed's page comes after 2.8 s.
 
 **Cost.** The page takes 3 to 5 s in the simulator, since the shut link is first given time to show that it is dead.

@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from hopsight.base.jit import kernel
-from hopsight.cluster.messages import CORRUPTED, PINNED, UNMARKED
+from hopsight.cluster.messages import CORRUPTED, HEALTH_S, PINNED, UNMARKED
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.evidence.uplinks import count_at
@@ -23,6 +23,7 @@ class Gaps:
         self._places, self._mirrors, self._ancestors, self._reviewed_at = places, mirrors, ancestors, now
         self._lost = np.zeros(2 * len(places.graph.level))  # for each side of each node: such runs, fading
         self._calm_at = np.full(len(self._lost), -np.inf)  # when it last lost far less than one link's share
+        self._uncopied = 0.0  # lost routed runs that left no copy at all, fading: the large less the small
         self.dead: set[int] = set()
         self.were_dead: set[int] = set()  # before this evidence began, so that it could not see them stop
 
@@ -30,6 +31,9 @@ class Gaps:
         """The same losses, with such a switch as their next hop."""
         if not len(losses) or can_loop.all():
             return losses
+        is_uncopied = (losses["nic"] >= 0) & (losses["last"] < 0) & (losses["flags"] & UNMARKED == 0)
+        by_size = np.bincount(losses["large"][is_uncopied], losses["runs"][is_uncopied], 2)
+        self._uncopied += float(by_size[1] - by_size[0])
         if not len(which := _find_unnamed(losses)):
             return losses
         graph, hop = self._places.graph, losses["last"].astype(int) >> 1
@@ -55,7 +59,7 @@ class Gaps:
         self._calm_at[is_calm] = now
         is_between = (graph.level > 0) & (np.arange(len(graph.level)) < first_tor_of(graph))
         passed_at = self._mirrors.passed_at  # a copy may come seconds late, so this goes by when its probe was sent
-        is_silent = np.isfinite(passed_at) & (passed_at < now - SILENT_S)
+        is_silent = np.isfinite(np.maximum(passed_at, self._mirrors.copied_at)) & (passed_at < now - SILENT_S)
         self.were_dead = {node for node in self.were_dead if np.isinf(passed_at[node])}
         is_silent[[*self.were_dead]] = True
         self.dead = {
@@ -63,7 +67,8 @@ class Gaps:
             for node in np.flatnonzero(is_silent & is_between).tolist()
             if not can_loop[graph.peer[ports_of(graph, node, UPPER)]].any() and self._is_still_sent_to(node, now)
         }
-        self._lost *= math.exp((self._reviewed_at - now) / RECENT_S)
+        self._lost *= (fade := math.exp((self._reviewed_at - now) / RECENT_S))
+        self._uncopied *= fade
         self._reviewed_at = now
 
     def may_take_runs(self, node: int, can_loop: np.ndarray, going_up: bool) -> bool:
@@ -93,9 +98,14 @@ class Gaps:
             if not share / margin < lost < share * margin or lost < 2 * LEAST_EVENTS * is_new:
                 return False
         twins = np.setdiff1d(graph.peer[ports_of(graph, above[0] // 2, LOWER)], node)
-        is_at_once = abs(np.median(self._calm_at[above]) - self._mirrors.passed_at[node]) < SILENT_S / WIDE_MARGIN
-        is_at_once |= node in self.were_dead
-        return not is_new or bool(is_at_once and (self._mirrors.passed_at[twins] > now - SILENT_S / 2).all())
+        passed_at = self._mirrors.passed_at
+        # Sprayed runs are not counted as they pass, so its copies must tell. But where large probes leave no copy,
+        # those that it takes would be all that is left unexplained, and seem eaten by a top switch.
+        if len(twins) and (passed_at[twins] < now - SILENT_S).all() and self._uncopied < LEAST_EVENTS:
+            passed_at = self._mirrors.copied_at - HEALTH_S
+        is_at_once = abs(np.median(self._calm_at[above]) - passed_at[node]) < SILENT_S / WIDE_MARGIN
+        is_at_once = (is_at_once or node in self.were_dead) and passed_at[node] < now - SILENT_S
+        return not is_new or bool(is_at_once and (passed_at[twins] > now - SILENT_S / 2).all())
 
 
 @kernel

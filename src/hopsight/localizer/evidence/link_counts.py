@@ -178,13 +178,14 @@ def is_swallowed(loss):
 
 
 @hot
-def note_racks(tallies, replied_at, reached_at, reached_since, routed_at, sent_at):
+def note_racks(tallies, replied_at, reached_at, reached_since, routed_at, sent_at, gap_s):
+    """Up to `gap_s` may pass between two probes that get to a sound ToR."""
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         if 0 <= node < len(replied_at) and what == ROUTED:
             routed_at[node] = max(routed_at[node], sent_at)
         if 0 <= node < len(replied_at) and what in (REPLIED, DELIVERED, UNDELIVERED):
-            reached_since[node] = reached_since[node] if sent_at < reached_at[node] + 2 * SHUT_S else sent_at
+            reached_since[node] = reached_since[node] if sent_at < reached_at[node] + gap_s else sent_at
             reached_at[node] = max(reached_at[node], sent_at)
             replied_at[node] = max(replied_at[node], sent_at) if what == REPLIED else replied_at[node]
 

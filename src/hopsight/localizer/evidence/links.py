@@ -45,9 +45,17 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     SMALL_SHARE,
 )
+from hopsight.plan.rates import CENSUS_RUNS
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, LOWER, UPPER, ancestry, ports_of, side_of
 from hopsight.topology.multipath import Multipath
+
+
+def _longest_gap_s(site: Site) -> float:
+    """Between two rounds in which the census visits a rack. It takes the NICs in turn, and shares its rate among the
+    classes of traffic, so with more classes it comes round less often."""
+    turn_s = site.classes * CENSUS_RUNS[0] / max(site.rates.census - site.rates.large_census, 1e-9)
+    return 2 * SHUT_S + RECENT_S * max(math.ceil(min(turn_s, SILENT_S) / RECENT_S) - 2, 0)
 
 
 class Links:
@@ -60,6 +68,8 @@ class Links:
         self._lost_by_port = np.zeros(len(self.table))  # the same, for links that pass others too
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
+        # For each port: when loopbacks began to die on it, though others may have passed since; and when one last did.
+        self._losing_since, self._losing_at = np.full((2, len(self.table)), -np.inf)
         self._dead_since: dict[int, float] = {}
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
         # For each node: no host is below it, so no routed probe can show whether a link to it is dead or shut.
@@ -73,6 +83,8 @@ class Links:
         # such have got to it without a break.
         self._replied_at, self.reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
         self._routed_at = np.full(site.nodes, -np.inf)  # and when any was last sent to its hosts
+        self._unanswered_since = np.full(site.nodes, np.inf)  # and the first that got to it after its last reply
+        self._gap_s = _longest_gap_s(site)
         self._began_at, self.stopped_tors = now, np.zeros(0, np.int64)  # see `_stopped_with_replies`
         self._stops: dict[int, list[float]] = {}  # when its loopbacks and replies lately stopped together
         self.had_forwarded = np.zeros(site.nodes, bool)  # see `note_forwarding`
@@ -84,7 +96,9 @@ class Links:
         """A stray reply that its ToR swallows does not show that the rack's replies go on."""
         losses = rows["loss"][is_swallowed.py_func(rows["loss"])] if len(self.troubled) and len(rows) else ()
         before = {(tor := loss["path"][loss["outward_hops"]]): self._replied_at[tor] for loss in losses}
-        note_racks(tallies, self._replied_at, self.reached_at, self._reached_since, self._routed_at, sent_at)
+        note_racks(
+            tallies, self._replied_at, self.reached_at, self._reached_since, self._routed_at, sent_at, self._gap_s
+        )
         for tor, replied_at in before.items():
             self._replied_at[tor] = replied_at
 
@@ -137,6 +151,8 @@ class Links:
         """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack. `faults` is for each
         node: the share of probes that it is known to drop with their copies."""
         self._inherit_shut(now)
+        first = np.where(self._unanswered_since > self._replied_at, self._unanswered_since, np.inf)
+        self._unanswered_since = np.where(self.reached_at > self._replied_at, first.clip(max=self.reached_at), np.inf)
         ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
         self._discount_dying(ports)
         links, fade = self.table[ports], math.exp((self._reviewed_at - now) / RECENT_S)
@@ -163,7 +179,8 @@ class Links:
             State.blocked,
         )
         is_unbroken = (links["deaths"] > 0) & (links["passed_at"] < self._reviewed_at - RECENT_S)
-        self.tries[[*self._fresh]] += 1
+        self.tries[fresh := np.array([*self._fresh], np.int64)] += 1
+        self._losing_since[fresh[self._losing_at[fresh] < now - 2 * RECENT_S]], self._losing_at[fresh] = now, now
         self.tries[ports] *= is_unbroken
         links["blocked_at"][is_blocked], links["dead_at"][links["state"] == State.dead] = now, now
         links["dying"] = links["beyond"] = links["unseen"] = links["by_bundle"] = 0
@@ -275,6 +292,13 @@ class Links:
             is_so[at] = is_dead.any() and passed_at > died_at
         return is_so
 
+    def _did_replies_stop(self, tors: np.ndarray, at: np.ndarray) -> np.ndarray:
+        """For each ToR: whether its hosts stopped answering at about that time. Their last reply may be from earlier,
+        if the census did not come by in between."""
+        replied_at = self._replied_at[tors]
+        was_not_asked = (at - self._gap_s < replied_at) & (self._unanswered_since[tors] > at - SHUT_S)
+        return np.asarray((abs(replied_at - at) < 2 * SHUT_S) | (was_not_asked & (replied_at < at)))
+
     def _stopped_with_replies(
         self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray, has_late_replies: np.ndarray, now: float
     ) -> np.ndarray:
@@ -284,7 +308,7 @@ class Links:
         graph, died_at = self._site.graph, links["died_at"]
         upward = np.where(ports >= graph.sides[2 * graph.owner[ports] + 1], graph.far_port[ports], ports)
         tors = graph.owner[upward]
-        is_so = is_blocked & (abs(self._replied_at[tors] - died_at) < 2 * SHUT_S)
+        is_so = is_blocked & self._did_replies_stop(tors, died_at)
         is_so &= self._reached_since[tors] < died_at - SILENT_S
         is_so |= is_blocked & self.had_forwarded[tors] & np.isinf(self._replied_at[tors]) & (links["passed_at"] == 0)
         stopped_at = np.maximum(died_at, self._replied_at[tors])
@@ -305,9 +329,7 @@ class Links:
         graph, first_tor, is_so = self._site.graph, self._site.fabric.first_tor, np.zeros(len(ports), bool)
         owners = graph.owner[ports]
         is_inside = (owners >= first_tor) & (owners < len(self._site.fabric)) & (links["deaths"] >= BLOCKING_DEATHS)
-        is_inside &= (links["shown"] >= LEAST_EVENTS / 2) & (
-            abs(self._replied_at[owners] - links["died_at"]) < 2 * SHUT_S
-        )
+        is_inside &= (links["shown"] >= LEAST_EVENTS / 2) & self._did_replies_stop(owners, links["died_at"])
         for tor in {*owners[is_inside].tolist()}:
             own = links[is_own := is_inside & (owners == tor)]
             began_at = max(own["died_at"].min(), self._replied_at[tor])
@@ -396,9 +418,11 @@ class Links:
         return bool((graph.owner[ports] == node).any() or (graph.peer[ports] == node).any())
 
     def avoided(self) -> np.ndarray:
-        """The switches for which routing goes round nearly all the links from above."""
+        """The switches for which routing goes round nearly all the links from above. Links that go on passing some
+        loopbacks while others die are up: those die further on, as when the switch eats them on one way out."""
         graph, links = self._site.graph, self.table[self.troubled]
         is_avoided = (links["odds"] < -DEAD_ODDS / 2) & (links["state"] != State.dead) | (links["state"] == State.shut)
+        is_avoided &= (links["state"] != State.doubted) | (links["passed_at"] < self._losing_since[self.troubled])
         is_down = self.troubled >= graph.sides[2 * graph.owner[self.troubled] + 1]
         nodes, counts = np.unique(graph.peer[self.troubled[is_avoided & is_down]], return_counts=True)
         return nodes[counts > LARGE_SHARE * (graph.sides[2 * nodes + 1] - graph.sides[2 * nodes])]

@@ -22,6 +22,7 @@ from hopsight.localizer.inference.last_uplink import (
     spares_routed_probes,
     spares_way_down,
 )
+from hopsight.localizer.inference.own_links import weigh_as_chip, weigh_as_link_to_rival, weigh_as_one_link
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.uncopied import copied_rows, short_of_probers
 from hopsight.localizer.inference.weigh import Weighing, floors_of, weigh
@@ -91,6 +92,10 @@ def best_weighing(
         weighing = weighing._replace(fault=link[0], supposed_rate=1.0)
     if weighing and weighing.margin >= RIVAL_ODDS and not is_congestion and (link := _only_way_in(known, weighing)):
         weighing = weighing._replace(fault=link[0])
+    if weighing and not is_congestion and work[0] > 0:
+        weighing = (
+            weigh_as_one_link(known, weighing, rows, work) or weigh_as_chip(known, weighing, rows, work) or weighing
+        )
     if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion or work[0] <= 0:
         return weighing
     if weighing.rival != NONE and known.places.graph.level[weighing.rival] < 0 and weighing.fault["events"] > ENOUGH:
@@ -118,7 +123,7 @@ def best_weighing(
     found = weigh(known, link[0], rows, work) if link else None
     if found and (found.margin > RIVAL_ODDS or found.fault["events"] > weighing.fault["events"]):
         return found
-    return weighing
+    return weigh_as_link_to_rival(known, first, rows, work) or weighing
 
 
 def _is_misread(weighing: Weighing) -> bool:

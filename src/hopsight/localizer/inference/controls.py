@@ -162,7 +162,9 @@ def outage_odds(known, fault, logged, since, missing):
     egress copies are `missing`. Those count as far as they are more than the hosts' share.
 
     A queue has a new chance to spare each run, even in one moment, so each counts. But where many copies are missing,
-    those that it spoils in part may go unseen, and the runs of one moment count as one."""
+    those that it spoils in part may go unseen, and the runs of one moment count as one.
+
+    A run that another switch's known fault may have lost is left out, unless that is far less likely than this one."""
     odds = by_ends = ends = by_hosts = 0.0
     for row in logged:
         loss, hop = row["loss"], row["path"][row["seen_at"]]
@@ -170,7 +172,7 @@ def outage_odds(known, fault, logged, since, missing):
         if row["at"] < since or not acts_at(known.places, fault, hop) or (may_be_hosts and not loss["flags"] & TAIL):
             continue
         by_hosts += loss["events"] * (may_be_hosts and hop["weights"][SHOWN] < 0.5)
-        if hop["weights"][SHOWN] < 0.5 or known_rate(known, row, fault["node"]):
+        if hop["weights"][SHOWN] < 0.5 or known_rate(known, row, fault["node"]) > STRAY_SHAPE * fault["rate"]:
             continue
         whole = DEEPEST_DROP ** loss["arrived"] / (1 - (1 - DEEPEST_DROP) ** loss["arrived"])
         runs = loss["probes"] / loss["together"] if missing < LOSSY_MIRROR else loss["events"]

@@ -1,4 +1,4 @@
-"""A switch that shows no sign of life, and whose twin stopped with it: see `evidence/twins.py`.
+"""A switch that shows no sign of life. For one whose twin stopped with it, see `evidence/twins.py`.
 
 Once its mirror is thought to miss copies, a loopback that was to cross it three times counts as three probes, of which
 it lost one. A fault on each link from above then fits better. Its side towards those links counts each probe once.
@@ -18,12 +18,30 @@ from hopsight.topology.graph import NONE, UPPER
 def weigh_as_dead(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
     """None unless it is such a switch, and no rival comes close. A top switch is left to its links from the probers:
     with one prober, all its losses lie on one link, which proves nothing against a whole switch."""
-    twin, fault = evidence.twins.twin_of(node), np.zeros(1, FAULT)[0]
+    twin = evidence.twins.twin_of(node)
     if node not in evidence.lifeless or twin not in evidence.lifeless or evidence.site.graph.level[node] == 0:
         return None
+    return _weigh_way_in(evidence, node, take(rows, np.flatnonzero(~evidence.twins.may_have_gone_to(twin, rows))), work)
+
+
+def weigh_as_dead_alone(
+    evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray, now: float
+) -> Weighing | None:
+    """The same for one between the top and the racks that has stopped by itself, once its copies have ceased too."""
+    is_between = evidence.site.graph.level[node] > 0 and node < evidence.site.fabric.first_tor
+    if not is_between or node not in evidence.lifeless or evidence.mirrors.is_heard(now, node):
+        return None
+    # Where copies are missing before it too, it fits as well as its links do, but only those may claim the loss.
+    path = rows["path"]
+    is_beyond = (path["node"] == node) & (path["weights"][..., EATEN] > 0.5)
+    is_next = path["node"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)] == node
+    return _weigh_way_in(evidence, node, take(rows, is_next | ~is_beyond.any(axis=1)), work)
+
+
+def _weigh_way_in(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
+    fault = np.zeros(1, FAULT)[0]
     fault["node"], fault["port"], fault["traffic"], fault["mode"], fault["rate"] = node, NONE, ANY, EATEN, 1
     fault["slot"], fault["place"] = BY_SIDE + ENTERING, evidence.places.first[node] + SIDE + 2 * ENTERING + UPPER
-    rows = take(rows, np.flatnonzero(~evidence.twins.may_have_gone_to(twin, rows)))
     found = weigh(evidence.known, fault, rows, work)
     if not found or found.margin < RIVAL_ODDS or found.fault["rate"] < LARGE_SHARE:
         return None

@@ -9,6 +9,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import policed_apart
 from hopsight.localizer.inference.patterns import RANDOM
+from hopsight.localizer.inference.second_visits import echoes_of
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import ENOUGH, LEAST_EVENTS, LOUD, SURE, WIDE_MARGIN
 from hopsight.topology.graph import NONE, UPPER, ports_of
@@ -116,4 +117,5 @@ def _drops_copied_ones_too(evidence: Evidence, weighing: Weighing) -> bool:
     is_there = (last["node"] == weighing.fault["node"]) & (last["way"] >> 1 == UPPER)
     copied = losses[is_there & (logged["explained"] < LOUD) & fits_a_policer(losses)]
     eaten = weighing.rows["loss"]["probes"] @ weighing.shares
-    return bool(len(copied) >= LEAST_EVENTS and copied["probes"].sum() > eaten / ENOUGH)
+    echoes = weighing.rows["loss"]["probes"] @ echoes_of(evidence, weighing)
+    return bool(len(copied) >= LEAST_EVENTS and copied["probes"].sum() > eaten / ENOUGH + 2 * echoes)

@@ -37,6 +37,7 @@ from hopsight.localizer.inference.look_alikes import (
 from hopsight.localizer.inference.neighbours import is_apart, lost_beside_known_way
 from hopsight.localizer.inference.odds import odds_against, odds_of_critical, odds_of_own
 from hopsight.localizer.inference.onward import loss_in_view, may_be_bound_for_bad_uplink
+from hopsight.localizer.inference.outages import is_no_policer
 from hopsight.localizer.inference.own_end import may_be_its_probers
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.policed import (
@@ -137,6 +138,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_like_gear = not is_dead and is_like_a_policer(own)
     is_overrun = not is_dead and weighing.supposed_rate > LOUD and is_like_an_overrun_policer(own)
     is_policed = (is_like_gear or is_overrun) and may_be_policed(evidence, weighing, now)
+    is_policed = is_policed and not is_no_policer(evidence, weighing, now)
     if (is_policed and not is_an_outage(evidence, weighing)) or (not is_dead and is_padded(evidence, weighing)):
         return Wait.rival
     if (is_like_gear and may_be_flapping(evidence, weighing)) or (is_dead and is_switched_off(evidence, fault)):

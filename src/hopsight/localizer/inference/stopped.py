@@ -14,6 +14,7 @@ from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.link_faults import is_on_dead_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.second_visits import echoes_of
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import DEAD_ODDS, ENOUGH, LARGE_SHARE, LEAST_EVENTS, RECENT_S, SHUT_S, SURE, WIDE_MARGIN
 from hopsight.topology.graph import ACROSS, DOWN, NONE, ports_of, side_of
@@ -43,6 +44,10 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
         is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & np.isin(left_by, ports)
         if fault["mode"] == SHOWN and np.count_nonzero(is_down) < LEAST_EVENTS:
             return False
+        # And it would take them before they came back up it.
+        is_down = is_whole & (losses["nic"] < 0) & np.isin(left_by, graph.far_port[ports])
+        if fault["mode"] == EATEN and 2 * WIDE_MARGIN * (losses["runs"] @ is_down) < rows["loss"]["runs"].sum():
+            return False
     if not is_on_one:
         # Several links may flap, and then loopbacks die on their way down too. No routed probe need show a fault
         # across a switch, and those whose replies a ToR eats seem lost by its hosts.
@@ -53,6 +58,7 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
         if (
             fault["port"] != NONE
             or np.count_nonzero(is_down) < max(LEAST_EVENTS, len(rows) / (2 * WIDE_MARGIN))
+            or losses["runs"] @ is_down < 2 * rows["loss"]["runs"] @ echoes_of(evidence, weighing)
             or by_hosts > LEAST_EVENTS
         ):
             return False

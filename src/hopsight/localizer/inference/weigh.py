@@ -73,9 +73,15 @@ def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:
 
 
 def weigh(
-    known: Known, supposed: np.void, rows: np.ndarray, work: np.ndarray | None = None, cleared: int = NONE
+    known: Known,
+    supposed: np.void,
+    rows: np.ndarray,
+    work: np.ndarray | None = None,
+    cleared: int | np.ndarray = NONE,
+    may_police: bool = True,
 ) -> Weighing | None:
-    """None if it could have lost none of the rows. `cleared` is a place that a control has ruled out."""
+    """None if it could have lost none of the rows. A control may have ruled out some rivals: those at the `cleared`
+    places, and with `may_police` false, a policer of IP-in-IP at the fault's own switch."""
     fault, work = np.array([supposed])[0], allowance() if work is None else work
     work -= PER_WEIGHING + PER_ROW * len(rows)
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
@@ -90,7 +96,9 @@ def weigh(
     if fault["pattern"] == RANDOM and fault["rate"] > GROSS_LOSS:  # then chance takes the ends of runs, and whole runs
         chances[own, ANYTHING] = chances[own, RANDOM]
     rivals = list_rivals(known.places, fault, rows, chances)
-    rivals = rivals if cleared == NONE else rivals[rivals["key"] // KINDS != cleared]
+    rivals = rivals if np.all(cleared == NONE) else rivals[~np.isin(rivals["key"] // KINDS, cleared)]
+    if not may_police:
+        rivals = rivals[(rivals["key"] % KINDS != DECAP_POLICER) | (rivals["node"] != fault["node"])]
     mixture, causes = _mix(known, fault, rows, hops, chances, rivals, work)
     work -= PER_ENTRY * len(mixture.rows)
     margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)

@@ -86,14 +86,16 @@ class Dispatcher:
         self.needing_copies = [node for node in suspects if math.isfinite(self._evidence.policers.limits[COPIES, node])]
         self._room.reset(suspects, self.tried_elsewhere)
         self._rows, self._left = list[tuple](), site.rates.marked
+        overdue, link_tests = streams.of_overdue(now), streams.of_links()
         if self._trials.is_crowded:
-            self._give_to_new_pages({node: urgent.pop(node) for node in [*urgent] if self._trials[node].may_page}, fade)
+            new_pages = {node: urgent.pop(node) for node in [*urgent] if self._trials[node].may_page}
+            self._give_to_new_pages(new_pages, link_tests, fade)
             self._give(by_stage[Stage.followed], STEADY_SHARE, site.rates.marked / 2)  # or alerts would resolve late
             by_stage[Stage.followed].clear()
             half = site.rates.marked / 2  # the rest of a cell's share is for whichever cells are likely to page
             self._left = half / 2 if site.scope.folding else max(self._left, half)
-        self._give(streams.of_overdue(now), 1 - STEADY_SHARE, self._left / SEARCH_STEP)
-        self._give(streams.of_links(), STEADY_SHARE, self._left / SEARCH_STEP)
+        self._give(overdue, 1 - STEADY_SHARE, self._left / SEARCH_STEP)
+        self._give(link_tests, STEADY_SHARE, self._left / SEARCH_STEP)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / SEARCH_STEP)
         leisure = self._trials.leisure_rate(now)
         self._left /= 1 + self._trials.is_starved(now)
@@ -137,9 +139,10 @@ class Dispatcher:
         is_policed = np.isfinite(self._evidence.policers.limits[COPIES, peers[peers < self._site.nodes]]).any()
         return bool(is_policed and trial.lead["mode"] == EATEN)
 
-    def _give_to_new_pages(self, wanted: dict[int, list[Stream]], fade: float) -> None:
+    def _give_to_new_pages(self, wanted: dict[int, list[Stream]], link_tests: list[Stream], fade: float) -> None:
         """One cause can make suspects of a whole pod. Those that have lost marked probes share what two would get, and
-        the others what one would."""
+        the others what one would. At a policer they leave room for the tests of their own links, without which their
+        lost loopbacks may have died on a shut link."""
         trials = self._trials
         groups = {node: (trials.area_of[node], trials[node].is_promising) for node in wanted}
         sizes = Counter(groups.values())
@@ -149,7 +152,8 @@ class Dispatcher:
         later = [stream for streams in wanted.values() for stream in streams]
         for node, streams in wanted.items():
             later = later[len(streams) :]
-            given = self._give(streams, 1 - STEADY_SHARE, each * shares[node], later)
+            own_tests = [stream for stream in link_tests if stream.node == node]
+            given = self._give(streams, 1 - STEADY_SHARE, each * shares[node], later + own_tests)
             trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(given)
 
     def _give_by_need(self, wanted: dict[int, list[Stream]], fade: float) -> None:

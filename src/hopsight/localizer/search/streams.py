@@ -10,6 +10,7 @@ import numpy as np
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import UNPINNED
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.members import has_bundle, is_on_bundle, way_over_link
@@ -32,6 +33,7 @@ from hopsight.localizer.tuning import (
     FOCUS,
     FULL_RATE,
     LEAST_EVENTS,
+    LOUD,
     QUIET_S,
     SEARCH_STEP,
     SMALL_SHARE,
@@ -325,7 +327,9 @@ class Streams:
             )
             port = self._random.choice([port for port in others if port != far_port] or [NONE])
             if peer < switches:
-                streams.append(self._aimed(peer, Aim(ACROSS, aim.cell | PINNED, port), rate, run))
+                way = BOUNCE if self._may_die_as_they_turn(trial, peer) else ACROSS
+                streams.append(self._aimed(peer, Aim(way, aim.cell | PINNED, port), rate, run))
+                streams += self._hashed_control(trial.lead, port, aim.cell, rate, run)
         elif rival not in (NONE, node) and rival < switches:
             is_below = graph.level[rival] > graph.level[node]
             streams += self._through(rival, Aim(BOUNCE if is_below else ACROSS, aim.cell | PINNED), rate / 2, run)
@@ -361,6 +365,19 @@ class Streams:
         elif run == SHORT_RUN and aim.way == BOUNCE:
             streams.append(Stream(ROUTED, node, rate, aim.cell, run))
         return streams
+
+    def _may_die_as_they_turn(self, trial: Trial, peer: int) -> bool:
+        """Heavy loss of the loopbacks that turn at a link's lower end. Only others that turn there can clear it."""
+        is_loud = trial.lead is not None and trial.lead["rate"] > LOUD and trial.lead["events"] > ENOUGH
+        is_below = self._site.graph.level[peer] > self._site.graph.level[trial.node]
+        return bool(is_loud and is_below and trial.aim.way == ACROSS and trial.rival == peer)
+
+    def _hashed_control(self, lead: np.void | None, port: int, cell: int, rate: float, run: int) -> list[Stream]:
+        """Over that other link of a bundle's far end. A member's fault may spare pinned loopbacks, and then it shows
+        nothing that they are spared elsewhere too."""
+        if lead is None or port == NONE or not lead["sort"] & UNPINNED:
+            return []
+        return [self._hashed_over(port, Aim(way_over_link(self._site.graph, lead), cell), 2 * rate, run)]
 
     def _is_only_looped_leaf(self, node: int) -> bool:
         graph = self._site.graph

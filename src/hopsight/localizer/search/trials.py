@@ -17,12 +17,13 @@ from hopsight.localizer.evidence.members import has_bundle
 from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, LEAVING, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.candidates import best_weighing
-from hopsight.localizer.inference.dead_twin import weigh_as_dead
+from hopsight.localizer.inference.dead_twin import weigh_as_dead, weigh_as_dead_alone
 from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.inference.outages import weigh_as_outages
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import takes_only_some_flows
 from hopsight.localizer.inference.proof import Proof, check
@@ -358,7 +359,11 @@ class Trials(dict[int, Trial]):
                 if not link.has_changed and node not in evidence.lifeless:
                     rows = rows_elsewhere(evidence.places, link.fault, rows)
             weighing = weigh_as_dead(evidence, node, rows, work) or weigh_as_worse_leaf(evidence, node, rows, work)
+            if trial.fault is None:
+                weighing = weighing or weigh_as_dead_alone(evidence, node, rows, work, now)
             weighing = weighing or self._fault_or_congestion(trial, rows, work)
+            if weighing:
+                weighing = weigh_as_outages(evidence, weighing, rows, work, now) or weighing
             if not weighing or weighing.margin <= 0:
                 break
         if weighing and self._shows_policer(weighing):
@@ -699,10 +704,15 @@ class Trials(dict[int, Trial]):
                 self.count_afresh(trial, now)
             else:
                 self.end(node)
-        elif is_stale or has_enough(self._evidence, trial, now):
+        elif is_stale or (has_enough(self._evidence, trial, now) and not self._lacks_only_time(trial, now)):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
+
+    def _lacks_only_time(self, trial: Trial, now: float) -> bool:
+        """Its many losses have not yet lasted as long as a proof asks. The latest are weighed late, and outages leave
+        gaps, so a count that begins again every two seconds may never get that far."""
+        return trial.wait is Wait.losses and not trial.is_congested and now - trial.began_at < ACTIVE_S
 
     def _loses_unmarked_bursts(self, trial: Trial, now: float) -> bool:
         """As outages take them. A late prober's marked probes can miss all of those for a second or two."""

@@ -1,0 +1,12 @@
+# LOUD3: A ToR that eats all on one uplink is taken for switched off
+
+- **State:** fixed
+- **Kind:** late or missed
+- **Test:** `tests/localizer/test_avoided_switches.py`
+- **Found by:** a sweep of simulated campaigns
+
+**How it showed.** In `loud/large-fleet:63300100` the fault had a margin of 50 for 10 s, and none of its losses counted.
+
+**Cause.** The eaten loopbacks seem to die on their way down, on every link to the ToR. Routed probes do not die there, so routing seemed to go round those links, though they passed other loopbacks several times a second. What dies at a switch that is off proves nothing.
+
+**Fix.** A link that has passed loopbacks since it began to lose them does not count as routed round until it is blocked. That run's page comes after 3.6 s.
