@@ -26,6 +26,11 @@ def test_a_verification_that_passed_says_nothing_of_a_later_alert(page, desk):
     page.goto(f"{site}/alert/leaf-0-0/{second.seq}")
     expect(page.get_by_text("probe it hard")).to_be_visible()
     desk.append("leaf-0-0", "resolved")
+    page.goto(f"{site}/")
+    expect(page.locator("h1")).to_have_text("No open alerts", timeout=60_000)
+    page.goto(f"{site}/repair?parts=leaf-0-0:tor-0-1")
+    page.reload()
+    expect(page.get_by_text("Verify it again")).to_be_visible(timeout=20_000)
 
 
 def test_a_bad_link_shows_at_its_far_end_and_in_that_ends_pod(page, desk):

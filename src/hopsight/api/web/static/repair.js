@@ -30,7 +30,7 @@ export function repairSteps(parts, details, occasion = "") {
   const remembered = `verification ${occasion} ${parts}`; // so that it outlasts a look at another page
   const followed = (id) => id && follow(`verifications/${id}`, 1000);
   let begun = JSON.parse(sessionStorage.getItem(remembered)); // {id, pages}
-  let [verification, pages] = [followed(begun?.id), []]; // the open alerts at these parts, each by its last page
+  let [verification, pages] = [followed(begun?.id), []]; // those seen for these parts
 
   const action = (label, send) => h("button", {
     async onclick({ currentTarget: button }) {
@@ -56,7 +56,7 @@ export function repairSteps(parts, details, occasion = "") {
   function draw(world) {
     const [{ data: found, problem: why }, { data: tested }] = [check(), verification?.() ?? {}];
     const isNamed = (end) => parts.some((part) => part === end || part.startsWith(`${end}:`));
-    pages = world.overview.alerts.filter((line) => line.ends.some(isNamed)).map((line) => `${line.switch}/${line.raised_seq}`);
+    pages = [...world.pages].filter(([, ends]) => ends.some(isNamed)).map(([page]) => page);
     const isOutdated = tested?.verdict === "passed" && pages.some((page) => !begun.pages.includes(page));
     const own = (works().data ?? []).filter((work) => found?.parts.includes(partOf(work)));
     const [isWorkedOn, verdict] = [own.length === found?.parts.length, world.stale || !found ? "unknown" : found.verdict];

@@ -3,6 +3,7 @@
 import { read } from "./api.js";
 
 const STALE_AFTER_MS = 2500;
+const MOST_PAGES = 5000;
 const OUT_OF_DATE = { coverage: "unobserved", why: "this page has lost touch with the API" };
 
 export class World {
@@ -12,6 +13,7 @@ export class World {
   #askedAtWallClock = 0;
   #numbers = new Map();
   warned = new Set(); // the switches whose alert is only a warning
+  pages = new Map(JSON.parse(sessionStorage.getItem("pages"))); // each that this tab has seen raised, with its alert's ends
 
   async refresh() {
     const asked = [performance.now(), Date.now()];
@@ -25,6 +27,15 @@ export class World {
     if (layout !== this.layout) this.#numbers = new Map(layout.names.map((name, number) => [name, number]));
     [this.layout, this.overview, this.#askedAt, this.#askedAtWallClock] = [layout, overview, ...asked];
     this.warned = new Set(overview.alerts.filter((line) => line.severity === "warning").map((line) => line.switch));
+    this.#notePages(overview.alerts);
+  }
+
+  #notePages(alerts) {
+    const open = alerts.map((line) => [`${line.switch}/${line.raised_seq}`, line.ends]);
+    const news = open.filter(([page, ends]) => String(this.pages.get(page)) !== String(ends));
+    if (!news.length) return;
+    this.pages = new Map([...this.pages, ...news].slice(-MOST_PAGES - open.length));
+    sessionStorage.setItem("pages", JSON.stringify([...this.pages]));
   }
 
   /** A node that has restarted without the ledger knows less than this page does. */
