@@ -22,7 +22,7 @@ def apply(
     after: int = 0,
     from_files: bool = False,
 ) -> Applied | None:
-    """None if another was applied after the revision `since`. A repeat returns the first. Raises LedgerUnavailable.
+    """None if another was applied after the revision `since`. A repeat is only counted. Raises LedgerUnavailable.
     `after` is the fingerprint of the topology before it, if this one is a small step from it."""
     fingerprint = fabric.fingerprint
     while True:
@@ -36,7 +36,7 @@ def apply(
         if last and (last.fingerprint, last.from_files, last.is_binding) == (fingerprint, from_files, True):
             again = last.model_copy(update={"repeats": last.repeats + 1})  # it too overtakes earlier requests and files
             if from_files or _write(etcd, again, stored[0].mod_revision):
-                return last
+                return last if from_files else again
             continue
         if last and last.number and stored[0].mod_revision > since:
             return None
