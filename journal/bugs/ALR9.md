@@ -11,6 +11,8 @@ Neither was paged, and each read healthy for one or two readings, 11 s after it 
 
 **Fix.** `coverage/uneven_links.py` compares each link's unmarked losses with those of its lower end's other uplinks. It sends no probe, so no run's draws move.
 
+**A wrong guess:** that a switch's uplinks get equal shares of the loopbacks. Those go round a faulty switch, so the other uplinks seemed lossy, and in `production:63400000` 5% more switches read `partial`. A link that was avoided is now no fellow.
+
 **The chip lost nothing.** Its only link upwards led to the dead border. By the lab's record it harmed no packet until that border was back, and the spine read `masked` within a second of that.
 So the test was wrong. It now shows that, and puts the same fault on each of the other two chips, where the spine must not read healthy. A sweep still reports the seed.
 

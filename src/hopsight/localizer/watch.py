@@ -66,7 +66,7 @@ class Watch:
         self.bounds.add_probes(baselines.counts, marked, now)
         self.surveyor.notices.review(now)
         self.surveyor.traffic.fade()
-        self.surveyor.uneven_links.review(baselines.counts, now)
+        self.surveyor.uneven_links.review(baselines.counts, self.dispatcher.avoided, now)
         by_way[:] = baselines.counts[:] = 0
         baselines.review(now)
         self.surveyor.lossy_links.review(now)

@@ -36,3 +36,10 @@ def test_a_quiet_chip_beside_a_dead_border_reads_healthy_only_if_no_packet_can_m
         assert (record.wire.sent_at[record.wire.harmed & (record.wire.event == 13)] > dead_until - 0.01).all()
         problems = [problem for problem in problems if not problem.startswith("event 13 ")]
     assert problems == []
+
+
+def test_a_link_is_not_doubted_for_the_loopbacks_that_it_takes_over_from_a_faulty_switchs(monkeypatch) -> None:
+    simulation = Simulation(draw_scenario("production", 63400000))
+    monkeypatch.setattr(simulation, "_length_s", lambda: 14)
+    beside_faults = {"spine-2-1", "leaf-2-2", "spine-3-1", "leaf-2-3"}
+    assert not any(beside_faults <= reading.partial for reading in simulation.run().coverage if reading.seen_at > 10)

@@ -18,9 +18,11 @@ from hopsight.localizer.evidence.losses import SHORT_ROW, LossLog, shortened, ta
 from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, LEAST_EVENTS, LINK_SHARE, RECENT_S, WINDOW_S
+from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import BOUNCE, NONE, UP, UPPER
 
 ROWS_KEPT = 1 << 11
+APART_S = 0.05  # chosen: a link's losses that are closer together count as one, since they may be a burst's
 LEAST_SHARE = 1 / 3  # chosen: of the losses that the due rate would give
 
 
@@ -30,6 +32,7 @@ class UnevenLinks:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, self._log, self._reviews = evidence, LossLog(ROWS_KEPT, SHORT_ROW), 0
         self._looped = np.zeros((PERIODS, len(evidence.site.fabric)), np.float32)  # that left each switch upwards
+        self._avoided_at = np.full(evidence.site.nodes, -np.inf)  # when the baseline last went round each switch
         self.lossy: list[int] = []
 
     def add(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
@@ -40,11 +43,13 @@ class UnevenLinks:
             is_looped = (losses["nic"] == NONE) & (losses["flags"] == UNMARKED)
             self._log.add(shortened(rows, is_looped & is_steady & (rows["explained"] < BACKGROUND)))
 
-    def review(self, counts: np.ndarray, now: float) -> None:
+    def review(self, counts: np.ndarray, avoided: Avoided, now: float) -> None:
         """Once in each period. `counts` are as `Baselines.counts`."""
         evidence, fabric, rows = self._evidence, self._evidence.site.fabric, self._log.since(0)
         if evidence.site.rates.is_busy:
             return
+        self._avoided_at[[*avoided.switches, *avoided.spared]] = now
+        self._avoided_at[(evidence.known.faults["rate"] > 0) | ~evidence.can_loop] = now  # a standby orders nothing
         looped, self._reviews = self._looped[self._reviews % PERIODS], self._reviews + 1
         looped[:] = counts[: len(fabric), BOUNCE].sum(axis=(1, 2))
         looped[: fabric.first_tor] += counts[: fabric.first_tor, UP].sum(axis=(1, 2))
@@ -53,32 +58,36 @@ class UnevenLinks:
         is_on_route = np.arange(rows["path"].shape[1]) < rows["hops"][:, None]
         is_policed = (np.isfinite(evidence.policers.limits[LOOPBACKS, rows["path"]["node"]]) & is_on_route).any(axis=1)
         rows = take(rows, (rows["explained"] < BACKGROUND) & ~is_policed)
+        rows = take(rows, np.sort(np.unique(rows["loss"]["key"], return_index=True)[1]))  # each route counts once
         if_due = LINK_SHARE * evidence.site.promise.loss * self._looped.sum(axis=0, dtype=float)
         graph, owned = evidence.site.graph, evidence.site.scope.owned
-        links = _uneven(graph, evidence.links.table, rows, if_due, now - WINDOW_S)
+        odds = _odds(graph, evidence.links.table, self._avoided_at, rows, if_due, now - WINDOW_S)
+        odds[self.lossy] += HEALTHY_ODDS / 2  # or each would come and go as single losses leave the window
+        links = np.flatnonzero(odds > HEALTHY_ODDS)
         self.lossy = links[owned[graph.owner[links]] & owned[graph.peer[links]]].tolist()
 
 
 @kernel
-def _uneven(graph, links, rows, if_due, since):
-    """The links that lost far more than their fellows, in several periods, and not far less than `if_due`, which is by
-    their lower end. A link that was lately blocked is no fellow."""
-    lost, periods, last = np.zeros(len(links)), np.zeros(len(links)), np.zeros(len(links))
+def _odds(graph, links, avoided_at, rows, if_due, since):
+    """For each link, that it loses more than its fellows; 0 if by far less than `if_due`, which is by its lower end.
+    A link that was lately blocked or avoided had fewer loopbacks, and is no fellow."""
+    lost, steady, last = np.zeros(len(links)), np.zeros(len(links)), np.full(len(links), -np.inf)
     for row in rows:
         for at in range(1, row["hops"] - 2):
             port = row["path"][at]["ports"][LEAVING]
             if port != NONE:
                 lost[port] += 1
-                periods[port] += last[port] != row["at"] // RECENT_S
-                last[port] = row["at"] // RECENT_S
-    is_so = periods > LEAST_EVENTS
-    for link in np.flatnonzero(is_so):
+                if row["sent_by"] > last[port] + APART_S:
+                    steady[port], last[port] = steady[port] + 1, row["sent_by"]
+    odds = np.zeros(len(links))
+    for link in np.flatnonzero(steady > LEAST_EVENTS):
         lower, fellows, others = max(graph.owner[link], graph.peer[link]), 0, 0.0
         for uplink in range(graph.sides[2 * lower + UPPER], graph.sides[2 * lower + UPPER + 1]):
             fellow = uplink if graph.owner[link] == lower else graph.far_port[uplink]
-            if fellow != link and links[fellow]["blocked_at"] < since and links[fellow]["passed_at"] > since:
+            is_in_use = max(links[fellow]["blocked_at"], avoided_at[graph.peer[uplink]]) < since - RECENT_S
+            if fellow != link and is_in_use and links[fellow]["passed_at"] > since:
                 fellows, others = fellows + 1, others + lost[fellow]
-        mean, usual = (lost[link] + others) / (fellows + 1), others / max(fellows, 1)
-        odds = lost[link] * math.log(lost[link] / mean) + others * math.log(usual / mean + 1e-9)
-        is_so[link] = odds > HEALTHY_ODDS and lost[link] - usual > LEAST_SHARE * if_due[lower]
-    return np.flatnonzero(is_so)
+        mean, usual = (steady[link] + others) / (fellows + 1), others / max(fellows, 1)
+        if steady[link] - usual > LEAST_SHARE * if_due[lower]:
+            odds[link] = steady[link] * math.log(steady[link] / mean) + others * math.log(usual / mean + 1e-9)
+    return odds
