@@ -183,7 +183,9 @@ def warm_up_localizer() -> None:
 
 def warm_up_controls(evidence: Evidence) -> None:
     fault, rows = np.zeros(1, FAULT)[0], np.zeros(1, ROW)
-    controls.is_side_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, 0.0, False)
+    controls.is_side_clear(
+        evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, 0.0, rows, 0.0, False
+    )
     controls.is_link_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, 0.0)
     controls.lost_at_hosts(fault, rows, 0.0)
     doubt.unexplained(evidence.known, 0, rows, np.zeros(1), False, 0.0)

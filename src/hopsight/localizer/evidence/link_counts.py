@@ -258,13 +258,15 @@ def _chance_unseen(graph, links, ancestors, missing, row):
     loss, node = row["loss"], signed(row["path"][row["seen_at"]]["node"])
     tor, to_go = signed(row["path"][loss["outward_hops"]]["node"]), signed(loss["outward_hops"]) - row["seen_at"]
     at_tor, worst = _chance_uncopied(missing, tor, loss), 0.0
-    if to_go < 2 or at_tor < 1 / 2:
+    if to_go < 2:
         return 0.0
     for port in range(graph.sides[2 * node + LOWER], graph.sides[2 * node + LOWER + 1]):
         peer = signed(graph.peer[port])
         if not links[port]["deaths"] and is_above(graph, ancestors, peer, tor):
             worst = max(worst, _chance_uncopied(missing, peer, loss))
-    return min(worst, at_tor) ** to_go
+            # A ToR's mirror can read sound by loopbacks, which have shrunk by the time that they get there.
+            at_tor = 1.0 if loss["large"] and cannot_copy_large(missing, peer) else at_tor
+    return min(worst, at_tor) ** to_go if at_tor >= 1 / 2 else 0.0
 
 
 @inner

@@ -12,6 +12,7 @@ import math
 import numpy as np
 
 from hopsight.cluster.messages import PINNED, REPLIED, ROUTED, SORTS
+from hopsight.localizer.evidence.crossed import CrossedUplinks
 from hopsight.localizer.evidence.link_counts import (
     EATEN_ODDS,
     LINK,
@@ -70,11 +71,14 @@ class Links:
         self._fresh: set[int] = set()
         # For each port: when loopbacks began to die on it, though others may have passed since; and when one last did.
         self._losing_since, self._losing_at = np.full((2, len(self.table)), -np.inf)
+        self._crossed = CrossedUplinks(places)
         self._dead_since: dict[int, float] = {}
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
         # For each node: no host is below it, so no routed probe can show whether a link to it is dead or shut.
         below = multipath.spread(np.diff(site.fabric.rack_start))
         self.is_hostless = np.append(below == 0, np.zeros(site.nodes - len(below), bool))
+        # For each node: the NICs whose probes cross it, each by the share that do. A prober's may be all.
+        self.nics_below = np.append(below, np.full(site.nodes - len(below), site.fabric.rack_start[-1]))
         self._ways, self._ways_home = site.ways, WaysHome(site.graph)
         # The share of the routed probes for each switch that get past the dead ones above it.
         self._dead, self._arriving = np.zeros(site.fabric.first_tor), np.ones(len(site.fabric))
@@ -165,6 +169,8 @@ class Links:
         links["odds"] = (links["odds"] + self._odds(ports, links, tallies, faults, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
         self._take_back_unseen(ports, links, now)
+        is_crossed = self._crossed.review(ports, links, now)
+        links["odds"][is_crossed] = links["odds"][is_crossed].clip(max=0)
         links["odds"][self._die_with_the_others(ports, links, is_blocked)] = 2 * DEAD_ODDS
         was_dead, was_shut = links["state"] == State.dead, links["state"] == State.shut
         is_quiet = (links["odds"] <= -DEAD_ODDS) | ((links["odds"] < -1) & (now - links["died_at"] > ACTIVE_S))
@@ -315,11 +321,20 @@ class Links:
         is_so &= self.reached_at[tors] > np.maximum(stopped_at + ACTIVE_S, now - SILENT_S)
         for tor in {*tors[is_so].tolist()}:
             is_so[tors == tor] &= not has_late_replies[tor - self._site.fabric.first_tor]
+            is_so[tors == tor] &= not self._do_its_leaves_stop_all(tor)
             is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
             # A death is dated by its round's end and a reply by its round's start, so this order is certain.
             is_so[tors == tor] &= self._replied_at[tor] <= died_at[is_blocked & (tors == tor)].max()
         self.stopped_tors = tors[is_so]
         return is_so
+
+    def _do_its_leaves_stop_all(self, tor: int) -> bool:
+        """Whether loopbacks die on every link down from them, to other ToRs too. They then end no IP-in-IP, and
+        loopbacks say nothing of this ToR."""
+        graph = self._site.graph
+        down = [port for leaf in graph.peer[ports_of(graph, tor, UPPER)] for port in ports_of(graph, leaf, LOWER)]
+        others_replied = self._replied_at[graph.peer[down]].max() > self._replied_at[tor] + SILENT_S
+        return bool(others_replied and (self.table["deaths"][down] >= BLOCKING_DEATHS).all())
 
     def _stop_again_with_replies(
         self, ports: np.ndarray, links: np.ndarray, has_late_replies: np.ndarray, now: float

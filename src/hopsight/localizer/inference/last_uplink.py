@@ -71,6 +71,8 @@ def spares_loopbacks(known: Known, fault: np.void, hops: np.ndarray, rows: np.nd
     ahead = rows["path"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
     is_there = (ahead["ports"][:, ENTERING] == port) & (ahead["way"] == BOUNCE) & np.isin(ahead["cell"], cells)
     expected, lost = places.total[place, cells, PROBES].sum() * fault["rate"], rows["loss"]["probes"] @ is_there
+    if known.links["state"][places.graph.far_port[port]] >= State.blocked:
+        return False  # they are counted as they die on that link, and are not among the losses
     is_on_one = len(hops) >= 2 * LEAST_EVENTS and (hops["ports"][:, ENTERING] == port).all()
     return bool(is_on_one and expected > 2 * RIVAL_ODDS + 2 * WIDE_MARGIN * lost)
 

@@ -8,7 +8,13 @@ from hopsight.localizer.evidence.known import FAULT, is_hit
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
-from hopsight.localizer.inference.controls import is_far_end_clear, is_link_clear, is_side_clear, lost_at_hosts
+from hopsight.localizer.inference.controls import (
+    events_in,
+    is_far_end_clear,
+    is_link_clear,
+    is_side_clear,
+    lost_at_hosts,
+)
 from hopsight.localizer.inference.counted_links import is_count_misled
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.even_uplinks import is_on_every_uplink
@@ -28,6 +34,7 @@ from hopsight.localizer.inference.policed import may_be_policers
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere
 from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.inference.witnesses import may_be_hosts_uncopied
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ENOUGH,
@@ -57,6 +64,7 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     known, logged, own_events = evidence.known, evidence.log.since(0), rows["loss"]["events"] * weighing.shares
     if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
         is_located[by_host] = _are_beyond_hosts(weighing, own, by_host, logged)[by_host]
+    is_located &= ~may_be_hosts_uncopied(evidence, weighing)
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         # Most may have been dropped inside it, before its egress copy. But if the far end eats them, the few that lack
@@ -71,6 +79,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
             if is_far_end_clear(known, fault, rows, weighing.hops, share * events * is_shared, in_view, is_tor):
                 return is_located
         return np.zeros(len(rows), bool)
+    if fault["port"] != NONE:  # what vanished on a dead link says nothing of the port at the switch's other side
+        is_located &= ~(is_shared & (rows["is_on_dead_link"] > 0))
     # Policers cut runs on every link, and a share of those would make one neighbour's random loss seem spread.
     least = SURE * (may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM))
     # A loss that is as likely another's shows nothing: that neighbour may lose as much on all its links.
@@ -110,7 +120,10 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
             since - RECENT_S, peers[known.beside[peers, side] > LOUD / WIDE_MARGIN]
         )
         is_even = side == UPPER and is_on_every_uplink(known, weighing)
-        is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since, is_even)
+        in_all = float(events_in.py_func(rows["loss"][those]) @ (events[those] > 0))
+        is_located[those] &= is_side_clear(
+            known, shares, fault, hop, events[those].sum(), in_all, logged, since, is_even
+        )
         # Loopbacks that have only just begun to pass a neighbour do not clear it of what was lost before.
         far_ports = evidence.site.graph.far_port[ports_of(evidence.site.graph, int(hop["node"]), side)]
         links = evidence.links.table[far_ports[far_ports != NONE]]
@@ -121,8 +134,9 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
         is_located &= ~going_up
     for side in {*(own["way"][beside["node"] == NONE] & 1).tolist()} if step > 0 else ():
         those = np.flatnonzero((beside["node"] == NONE) & (own["way"] & 1 == side))  # some only lack an egress copy
+        named = rows["loss"][(beside["node"] != NONE) & (own["way"] & 1 == side) & is_shared]
         is_located[those] &= not may_have_gone_elsewhere(
-            evidence, take(rows, those), own[those[-1]], fault["rate"], now
+            evidence, take(rows, those), named, own[those[-1]], fault["rate"], now
         )
     # If most of them may be one prober's own, so may the rest, with a copy missing.
     is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
@@ -155,7 +169,7 @@ def _are_beyond_hosts(weighing: Weighing, own: np.ndarray, by_host: np.ndarray, 
 def _went_to_one(evidence: Evidence, node: int, now: float) -> bool:
     """Of the replies that were lately last seen at that switch: whether those whose next hop is known were nearly all
     bound for one neighbour, though routing uses others too. Then so were the rest, unless they are far more. It may eat
-    them on a way through it that the loopbacks do not take."""
+    them on a way through it that the loopbacks do not take. Without IP-in-IP no link reads as in use."""
     logged = evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], now - ACTIVE_S) :]
     losses, last = logged["loss"], logged["path"][np.arange(len(logged)), logged["seen_at"]]
@@ -166,7 +180,7 @@ def _went_to_one(evidence: Evidence, node: int, now: float) -> bool:
     unnamed, *named = np.bincount(ahead + 1, losses["events"][those], 2).tolist()
     in_use = evidence.links.table["state"][ports_of(evidence.site.graph, node, UPPER)] < State.blocked
     return bool(
-        in_use.sum() > 1 and max(named) > max(WIDE_MARGIN * (sum(named) - max(named)) + 1, unnamed / WIDE_MARGIN**2)
+        in_use.sum() != 1 and max(named) > max(WIDE_MARGIN * (sum(named) - max(named)) + 1, unnamed / WIDE_MARGIN**2)
     )
 
 

@@ -76,6 +76,14 @@ def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> 
     return bool((losses["events"] * np.where(is_whole, weighing.shares, is_most)) @ odds < PRECISE_ODDS)
 
 
+def may_be_its_queues(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """For each loss: whether it is of a late reply, at a switch that is known to have had a full queue. Such a reply
+    comes alone, at an unknown time, so nothing tells a queue's drop from a fault's."""
+    rows, known = weighing.rows, evidence.known.faults[weighing.fault["node"]]
+    is_beside_queue = known["rate"] > 0 and known["pattern"] == QUEUE != weighing.fault["pattern"]
+    return np.asarray(is_beside_queue & (rows["loss"]["arrived"] == 1) & (rows["at"] > rows["sent_by"] + RECENT_S))
+
+
 def may_still_forward(evidence: Evidence, node: int, now: float) -> bool:
     """A ToR whose processor hangs sends no copies and ends no IP-in-IP, but it forwards. Above stalled hosts only
     their late replies tell it from a dead one. A localizer that has never heard it waits until those can have come."""

@@ -30,6 +30,7 @@ from hopsight.localizer.inference.look_alikes import (
     lacks_witnesses,
     may_be_few_outages,
     may_be_hosts,
+    may_be_its_queues,
     may_still_forward,
     spares_no_flow,
     was_overrun,
@@ -125,7 +126,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= ~went_past_unseen(evidence, weighing) & ~would_die_on_any_link(evidence, weighing)
     is_sure &= ~may_be_its_probers(site, int(fault["node"]), rows["loss"], weighing.shares)
     is_sure &= ~may_be_of_ended_fault(evidence, weighing) & (rows["loss"]["flags"] & BY_NEW_SWITCH == 0)
-    is_sure &= ~evidence.members.may_have_taken(rows["loss"], now)
+    is_sure &= ~evidence.members.may_have_taken(rows["loss"], now) & ~may_be_its_queues(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(LEAST_EVENTS, events / WIDE_MARGIN**2):
         return Wait.rival

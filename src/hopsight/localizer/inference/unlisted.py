@@ -2,20 +2,25 @@
 What it loses is last seen at a neighbour whose listed links all pass their loopbacks, and so seems that one's own.
 """
 
+import math
+
 import numpy as np
 
-from hopsight.cluster.messages import PINNED, SCATTERED
+from hopsight.cluster.messages import LARGE, PINNED, SCATTERED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, has_many_left
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.places import LEAVING, PROBES, RUNS, WAY
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import ENOUGH, LOUD, RECENT_S, SILENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import COPY_MARGIN, ENOUGH, LOUD, RECENT_S, SILENT_S, WIDE_MARGIN
 from hopsight.topology.graph import LOWER, UP, UPPER, is_above, ports_of
 
 
-def may_have_gone_elsewhere(evidence: Evidence, rows: np.ndarray, hop: np.void, rate: float, now: float) -> bool:
-    """For routed losses whose last copy is from that hop, and whose next hop no copy showed."""
+def may_have_gone_elsewhere(
+    evidence: Evidence, rows: np.ndarray, named: np.ndarray, hop: np.void, rate: float, now: float
+) -> bool:
+    """For routed losses whose last copy is from that hop, and whose next hop no copy showed. `named` are the fault's
+    other losses on that side of the switch."""
     graph, node, side = evidence.site.graph, int(hop["node"]), int(hop["way"]) & 1
     peers = graph.peer[ports_of(graph, node, side)]
     if not len(peers) or peers.max() >= len(evidence.site.fabric):
@@ -23,11 +28,42 @@ def may_have_gone_elsewhere(evidence: Evidence, rows: np.ndarray, hop: np.void, 
     tors = np.unique(rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]) if side == LOWER else ()
     if not all(is_above.py_func(graph, evidence.links.ancestors, node, tor) for tor in tors):
         return True  # no listed way leads from it to that rack
-    # The rest of a long run shows where it went, even if the mirror there misses half of its copies.
-    is_copied = (evidence.mirrors.shares[peers, 0, ANY_COPY] < LOSSY_SHARE) & evidence.mirrors.is_heard(now)[peers]
-    if is_copied.all() and has_many_left.py_func(rows["loss"]).any():
+    # The rest of a long run shows where it went, even if the mirror there misses most of its copies. The switch's
+    # own fault would take probes of those that are seen to go on, too.
+    missing = np.where(evidence.mirrors.is_heard(now)[peers], evidence.mirrors.shares[peers, 0, ANY_COPY], 1)
+    unseen, seen = (each["events"] @ has_many_left.py_func(each) for each in (rows["loss"], named))
+    if seen < (seen + unseen) * np.mean(1 - missing) / 2 or _goes_on_unseen(evidence, hop, now):
         return True
     return rate > LOUD and _do_all_lose_alike(evidence, hop, graph.peer[ports_of(graph, peers[0], 1 - side)], now)
+
+
+def _goes_on_unseen(evidence: Evidence, hop: np.void, now: float) -> bool:
+    """Whether the listed neighbours copy fewer of the routed runs that pass that hop than their mirrors should. Either
+    one more neighbour has its share, or those mirrors miss more than is known. A missing copy then places no loss."""
+    site, places, mirrors, node = evidence.site, evidence.places, evidence.mirrors, int(hop["node"])
+    ports = np.array(ports_of(site.graph, node, int(hop["way"]) & 1))
+    counted = np.append(places.first[node] + WAY + hop["way"], places.of_port[ports, 0] + LEAVING)
+    runs = RECENT_S * places.summed_rates(counted, RUNS, now, pinned=False)
+    # The census is not counted by port, and comes a round at a time.
+    census = 2 * RECENT_S * site.rates.census * evidence.links.nics_below[node]
+    lost = _lost_unseen(evidence, hop, "runs", now)[node]
+    peers, passed = site.graph.peer[ports], runs[0] - census - lost
+    missing = np.where(mirrors.is_heard(now)[peers], mirrors.shares[peers, hop["cell"] & LARGE, ANY_COPY], 1)
+    in_view = (1 - COPY_MARGIN * missing).clip(0).mean() * (len(ports) + 1 / 2) / (len(ports) + 1)
+    return bool(passed > 0 and runs[1:].sum() < in_view * passed - math.sqrt(passed))
+
+
+def _lost_unseen(evidence: Evidence, hop: np.void, unit: str, now: float) -> np.ndarray:
+    """For each node, fading: the routed losses that were last seen on that hop's way through it, with no next hop."""
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
+    last, ahead = (
+        logged["path"][np.arange(len(logged)), np.minimum(logged["seen_at"] + step, logged["hops"] - 1)]
+        for step in (0, 1)
+    )
+    is_like = (last["way"] == hop["way"]) & (ahead["node"] < 0) & (logged["loss"]["nic"] >= 0)
+    lately = logged["loss"][unit] * np.exp((logged["at"] - now) / RECENT_S)
+    return np.bincount(last["node"][is_like], lately[is_like], evidence.site.nodes)
 
 
 def went_past_unseen(evidence: Evidence, weighing: Weighing) -> np.ndarray:
@@ -43,15 +79,8 @@ def went_past_unseen(evidence: Evidence, weighing: Weighing) -> np.ndarray:
 
 def _do_all_lose_alike(evidence: Evidence, hop: np.void, nodes: np.ndarray, now: float) -> bool:
     """Those that lead to the same switches as the hop's own. Whole runs leave no other sign."""
-    places, logged, nodes = evidence.places, evidence.log.since(0), np.unique(nodes)
-    logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
-    last, ahead = (
-        logged["path"][np.arange(len(logged)), np.minimum(logged["seen_at"] + step, logged["hops"] - 1)]
-        for step in (0, 1)
-    )
-    is_like = (last["way"] == hop["way"]) & (ahead["node"] < 0) & (logged["loss"]["nic"] >= 0)
-    lately = logged["loss"]["probes"] * np.exp((logged["at"] - now) / RECENT_S)
-    lost = np.bincount(last["node"][is_like], lately[is_like], evidence.site.nodes)[nodes]
+    places, nodes = evidence.places, np.unique(nodes)
+    lost = _lost_unseen(evidence, hop, "probes", now)[nodes]
     is_routed = np.arange(places.total.shape[1]) & PINNED == 0
     probed = RECENT_S * places.rates(places.first[nodes] + WAY + hop["way"], now)[:, is_routed, PROBES].sum(axis=1)
     shares, is_own = lost / probed.clip(1), nodes == hop["node"]
