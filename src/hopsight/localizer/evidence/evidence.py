@@ -61,7 +61,7 @@ class Evidence:
         self.is_missed = np.zeros(site.nodes, bool)
         self._short_since = np.full(site.nodes, -np.inf)  # each ToR's first such probe since its last copy
         self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
-        self._nearly_dead = NearlyDead(site, self.mirrors, self.known.is_nearly_dead, now)
+        self._nearly_dead = NearlyDead(site, self.mirrors, self.places, self.known.is_nearly_dead, now)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.members = Members(site, self.places, self.mirrors.in_view, self.links)

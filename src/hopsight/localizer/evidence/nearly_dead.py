@@ -13,17 +13,19 @@ from hopsight.base.jit import hot
 from hopsight.cluster.messages import CORRUPTED, LOOPED, REPLIED, SCATTERED, TAIL, UNMARKED
 from hopsight.localizer.evidence.link_counts import is_swallowed
 from hopsight.localizer.evidence.mirrors import Mirrors
+from hopsight.localizer.evidence.places import LEAVING, PROBES, Places
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LEAST_EVENTS, RECENT_S, SURE, WIDE_MARGIN
 from hopsight.plan.rounds import RUN
 from hopsight.plan.site import Site
+from hopsight.topology.graph import UPPER, ports_of
 
 SPARED_FIRST, SPARED_OTHER = range(2)
 
 
 class NearlyDead:
-    def __init__(self, site: Site, mirrors: Mirrors, is_so: np.ndarray, now: float) -> None:
+    def __init__(self, site: Site, mirrors: Mirrors, places: Places, is_so: np.ndarray, now: float) -> None:
         """It keeps `is_so` up to date, for each node."""
-        self._mirrors, self._is_so, self._reviewed_at = mirrors, is_so, now
+        self._mirrors, self._places, self._is_so, self._reviewed_at = mirrors, places, is_so, now
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self._lost = np.zeros(site.nodes)  # loopbacks that were last copied there, fading as those that passed do
         self._runs = np.zeros((site.nodes, 2))  # fading: long runs of which it spared a probe or two, by which ones
@@ -40,10 +42,17 @@ class NearlyDead:
         is_no_policer = other > WIDE_MARGIN * first + np.where(self._is_so[tors], 1, LEAST_EVENTS)
         excess = self._excess + 2 * self._swallowed[tors] - self._mirrors.tallies[tors, REPLIED]
         self._excess, self._swallowed[:] = excess.clip(0, ENOUGH), 0
+        for rack in np.flatnonzero(self._excess >= LEAST_EVENTS).tolist():
+            self._excess[rack] *= self._excess[rack] > self._replies_passed_on(tors.start + rack, now)
         is_no_policer |= self._excess >= LEAST_EVENTS
         self._is_so[tors] = is_no_policer & (lost > SURE * (lost + passed) + 1)
         self._lost *= math.exp(-seconds / RECENT_S)
         self._runs *= math.exp(-seconds / ACTIVE_S)
+
+    def _replies_passed_on(self, tor: int, now: float) -> float:
+        """Those that its leaves have lately copied. A stalled host's come one by one, and are not in REPLIED."""
+        uplinks = self._places.of_port[ports_of(self._places.graph, tor, UPPER), 0] + LEAVING
+        return RECENT_S * float(self._places.summed_rates(uplinks, PROBES, now, pinned=False).sum())
 
 
 @hot

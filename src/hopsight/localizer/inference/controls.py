@@ -41,18 +41,11 @@ def _may_be_dead(known, port):
     return is_dead and link["state"] >= State.blocked
 
 
-@inner
-def events_in(loss):
-    """A row counts as one event at most, though it may stand for many probes that were each lost alone."""
-    return np.maximum(loss["events"], loss["probes"] * (loss["arrived"] == 1))
-
-
 @kernel
-def is_side_clear(known, shares, fault, hop, events, in_all, logged, since, is_even):
-    """For `events` routed losses whose last copy is from that hop, and whose next hop no copy showed; by `events_in`
-    they are so many `in_all`. Loopbacks must be crossing every link that they could have taken, unless the loss
-    `is_even` over those; and they must be more than missing copies would make of the losses further on, or than several
-    switches beside it lose in the same way."""
+def is_side_clear(known, shares, fault, hop, events, logged, since, is_even):
+    """For `events` routed losses whose last copy is from that hop, and whose next hop no copy showed. Loopbacks must be
+    crossing every link that they could have taken, unless the loss `is_even` over those; and they must be more than
+    missing copies would make of the losses further on, or than several switches beside it lose in the same way."""
     places, node, side, echoes, lost = known.places, signed(hop["node"]), signed(hop["way"]) & 1, 0.0, 0.0
     first, links, cell = places.graph.sides[2 * node + side], width(places.graph, node, side), hop["cell"] | PINNED
     by_known, least, unit = known.beside[node, side], np.inf, unit_of(fault["pattern"], True)
@@ -97,11 +90,11 @@ def is_side_clear(known, shares, fault, hop, events, in_all, logged, since, is_e
             missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
             odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
             echoes += (
-                events_in(row["loss"])
+                row["loss"]["events"]
                 * odds
                 * (row["path"][at - 1]["node"] == node and row["path"][at - 1]["way"] == hop["way"])
             )
-    echoes = echoes * events / max(in_all, 1e-9) + (alike.sum() - alike.max()) / 2
+    echoes += (alike.sum() - alike.max()) / 2
     expected = least * links * fault["rate"]
     are_links_clear = is_even or (expected > LEAST_EVENTS + WIDE_MARGIN * lost and lost < events / WIDE_MARGIN + 1)
     return are_links_clear and events > WIDE_MARGIN * echoes and fault["rate"] > WIDE_MARGIN * by_known
@@ -128,7 +121,6 @@ def is_link_clear(known, shares, fault, hop, events, logged, since):
             missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
             odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
             echoes += row["loss"]["events"] * odds * (row["path"][at - 1]["ports"][LEAVING] == port)
-    looped *= known.links[port]["passed_at"] > since  # those that die on a link that looks shut are not in the log
     is_spared = looped * fault["rate"] > 2 * LEAST_EVENTS + WIDE_MARGIN * lost and lost < events / WIDE_MARGIN + 1
     return is_spared and events > WIDE_MARGIN * echoes and fault["rate"] > WIDE_MARGIN * by_known
 

@@ -8,14 +8,9 @@ from hopsight.localizer.evidence.known import FAULT, is_hit
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
-from hopsight.localizer.inference.controls import (
-    events_in,
-    is_far_end_clear,
-    is_link_clear,
-    is_side_clear,
-    lost_at_hosts,
-)
+from hopsight.localizer.inference.controls import is_far_end_clear, is_link_clear, is_side_clear, lost_at_hosts
 from hopsight.localizer.inference.counted_links import is_count_misled
+from hopsight.localizer.inference.echoes import may_be_echoes
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.even_uplinks import is_on_every_uplink
 from hopsight.localizer.inference.last_uplink import (
@@ -34,7 +29,6 @@ from hopsight.localizer.inference.policed import may_be_policers
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.inference.witnesses import may_be_hosts_uncopied
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ENOUGH,
@@ -64,7 +58,10 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     known, logged, own_events = evidence.known, evidence.log.since(0), rows["loss"]["events"] * weighing.shares
     if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
         is_located[by_host] = _are_beyond_hosts(weighing, own, by_host, logged)[by_host]
-    is_located &= ~may_be_hosts_uncopied(evidence, weighing)
+    mirrors = evidence.mirrors
+    is_located &= by_host | ~may_be_echoes(
+        evidence.site.fabric.egress, mirrors.shares, mirrors.measured_at, rows, logged
+    )
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         # Most may have been dropped inside it, before its egress copy. But if the far end eats them, the few that lack
@@ -120,10 +117,7 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
             since - RECENT_S, peers[known.beside[peers, side] > LOUD / WIDE_MARGIN]
         )
         is_even = side == UPPER and is_on_every_uplink(known, weighing)
-        in_all = float(events_in.py_func(rows["loss"][those]) @ (events[those] > 0))
-        is_located[those] &= is_side_clear(
-            known, shares, fault, hop, events[those].sum(), in_all, logged, since, is_even
-        )
+        is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since, is_even)
         # Loopbacks that have only just begun to pass a neighbour do not clear it of what was lost before.
         far_ports = evidence.site.graph.far_port[ports_of(evidence.site.graph, int(hop["node"]), side)]
         links = evidence.links.table[far_ports[far_ports != NONE]]

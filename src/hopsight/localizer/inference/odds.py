@@ -24,8 +24,10 @@ def odds_of_critical(critical: float, rate: float, events: float) -> float:
 
 def odds_of_own(weighing: Weighing) -> float:
     """Against background. A small share of each of a known fault's many losses is only an error in that one's rate, and
-    would lift a sound switch's few above it. So would a row that stands for many, which may have been unlike it."""
+    would lift a sound switch's few above it. So would a row that stands for many, which may have been unlike it;
+    and a neighbour's background, which is this switch's loss only if a copy went missing as well."""
     fault, events = weighing.fault, weighing.rows["loss"]["events"] * weighing.shares
-    own = 1 - events[(weighing.rows["explained"] > 0) & (weighing.shares < 0.5)].sum() / events.sum()
+    is_unplaced = weighing.rows["path"]["weights"][np.arange(len(events)), weighing.hops, fault["mode"]] < 0.5
+    own = 1 - events[is_unplaced | ((weighing.rows["explained"] > 0) & (weighing.shares < 0.5))].sum() / events.sum()
     most = WIDE_MARGIN / 2 * weighing.shares.sum()
     return odds_against(own * float(fault["rate"]), BACKGROUND, own * min(float(fault["events"]), most))

@@ -59,7 +59,7 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
             fault["port"] != NONE
             or np.count_nonzero(is_down) < max(LEAST_EVENTS, len(rows) / (2 * WIDE_MARGIN))
             or losses["runs"] @ is_down < 2 * rows["loss"]["runs"] @ echoes_of(evidence, weighing)
-            or by_hosts > LEAST_EVENTS
+            or (by_hosts > LEAST_EVENTS and fault["node"] >= evidence.site.fabric.first_tor)
         ):
             return False
         # Of a loud fault's runs only a few have rows, so there it is the runs that must be counted.

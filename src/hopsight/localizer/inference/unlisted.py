@@ -68,13 +68,15 @@ def _lost_unseen(evidence: Evidence, hop: np.void, unit: str, now: float) -> np.
 
 def went_past_unseen(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """The routed losses that it is to have eaten, though its working mirror copied none of the rest of their runs.
-    It is then on their path only because no other listed switch could be."""
+    It is then on their path only because no other listed switch could be. If that is so of most losses that can show
+    it, it is so of the others too."""
     fault, losses = weighing.fault, weighing.rows["loss"]
     if fault["mode"] != EATEN or evidence.mirrors.shares[fault["node"], :, ANY_COPY].max() > LOSSY_SHARE:
         return np.zeros(len(losses), bool)
     at_ingress = np.arange(len(losses)), (2 * weighing.hops - 2).clip(0, losses["due"].shape[1] - 1)
     was_followed = (losses["flags"] & SCATTERED > 0) & (losses["arrived"] > losses["together"])
-    return np.asarray((losses["nic"] >= 0) & was_followed & (losses["due"][at_ingress] == 0))
+    is_guessed, followed = (losses["nic"] >= 0) & (losses["due"][at_ingress] == 0), losses["events"] * was_followed
+    return np.asarray(is_guessed & (was_followed | (followed @ is_guessed > followed.sum() / 2)))
 
 
 def _do_all_lose_alike(evidence: Evidence, hop: np.void, nodes: np.ndarray, now: float) -> bool:
