@@ -1,10 +1,9 @@
 # ALR5: Sound ToRs are paged for a faulty leaf that has left the topology
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_unlisted_switch.py::test_nor_are_they_while_the_mirrors_miss_many_copies`; still failing: `test_nor_are_they_beside_a_listed_leaf_with_no_mirror`
+- **Test:** `tests/lab/sim/test_unlisted_switch.py::test_nor_are_they_while_the_mirrors_miss_many_copies`, `test_nor_are_they_beside_a_listed_leaf_with_no_mirror`
 - **Found by:** an independent test of the localizer, on real processes
-- **Known issue:** Sound ToRs are paged for a lossy leaf that the topology lacks, if one of their listed leaves has no mirror or misses over 60% of its copies.
 
 **How it showed.** A leaf that lost 2% was taken out of the topology, and went on forwarding. Its ToRs were paged in 7 of 8 runs on busy cores, and in none of 2 on idle ones. The simulator showed it with 30% of the copies lost, and with an analyzer paused for 0.4 s every 3 s.
 
@@ -14,5 +13,4 @@
 
 **Cost.** Beside a mirror that misses 25 to 60%, fewer of a real fault's losses count as sure.
 
-**Left.** With no mirror at one listed leaf, or 62% of all copies lost, the pod's ToRs are still paged. Trusting the sign once any one listed leaf copies would mend the first.
-It was not tried: it could hide a ToR's own loss of replies while its link to that leaf is shut, and so needs a sweep.
+**Second fix.** With no mirror at one listed leaf, or 62% of all copies lost, the pod's ToRs were still paged. The threshold is gone. A switch's own fault also takes probes of the long runs that are seen to go on, as often as the mirrors allow. If it has under half as many of those, the others do not count.

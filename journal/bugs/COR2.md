@@ -1,6 +1,6 @@
 # COR2: A sound ToR is paged for what its leaves drop in their maintenance
 
-- **State:** partly fixed: [BRS3](BRS3.md) is left
+- **State:** fixed, with [BRS3](BRS3.md)
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_held_for_maintenance.py::test_a_tor_is_not_paged_for_what_all_its_leaves_drop_in_their_maintenance`
 

@@ -11,4 +11,5 @@
 **Fix.** It covers several links, if loopbacks also die on their way down and the ToR's hosts do not seem to lose whole runs. The routed probes must be four times
 as many as missing copies would give. Eight true faults that come as outages, on whole switches and on links, are still alerted within 5 s.
 
-**Left.** By reading, several links that flap at once above hosts that drop much are not covered, since a ToR that eats replies in outages looks so too.
+**Second fix.** Two links of one leaf that flapped above policed hosts still paged it, in 1 run of 30 of [the search](../false-pages.md). The exception for hosts that lose whole runs is meant for a ToR that eats replies, and now holds only for a ToR.
+By reading, it can still let through a ToR whose own uplinks flap above such hosts. No run has shown that.

@@ -1,6 +1,6 @@
 # N115: A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent
 
-- **State:** fixed
+- **State:** open
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_look_alikes.py::test_a_mirror_that_stops_just_as_its_hosts_drop_everything_is_listed_beside_a_death`
 - **Found by:** an attack on the fix for L14
@@ -16,3 +16,6 @@ copies included, are the same for a dead ToR, whose ports stay up. Only a packet
 are ruled out there.
 
 **What was done.** The page now says only that the ToR and its rack are unreachable, and lists both causes: see [two-causes.md](../two-causes.md).
+
+**Still open.** The page is true, but it is a page for overloaded hosts, which the promise forbids. `test_a_sound_tor_is_not_paged_if_its_mirror_stops_just_as_its_hosts_drop_everything` is its expected failure.
+Hosts that drop everything while the mirror works get no page.

@@ -15,4 +15,7 @@ run left no copy at any listed neighbour, though their mirrors work; or, for lou
 
 **Cost.** The unlisted switch is not alerted, and its neighbours read `partial`. If every ToR of a pod drops over 1% of replies, and no loopback, in whole runs, none is named.
 
-**Not covered.** Under 1% in whole runs on the way up, as from a small black hole, leaves none of these signs. It was not tried.
+**Second fix.** Loss of under 1% in whole runs, or of lone replies, left none of these signs, and did page the neighbours in [the search](../false-pages.md). The runs that get through are now counted too. If the listed neighbours copy half a link's share fewer than their mirrors should, a loss with no next hop counts against no switch.
+Where only one listed switch could be the hop, the ends of runs were still put on it. They now go with the losses that show it to be passed by. The cases are in `tests/lab/sim/test_piled_up_trouble.py`.
+
+**Left.** [PILE8](PILE8.md).

@@ -1,6 +1,6 @@
 # W2: Congestion pages as loss if a full queue drops most of what meets it
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_full_queues.py::test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage`, `tests/localizer/test_deep_queue.py`, `tests/lab/sim/test_full_queues.py::test_one_that_drops_all_of_it_is_listed_beside_outages`
 - **Found by:** the simulator
@@ -29,3 +29,5 @@ But an outage of 0.1%, which is due in 10 s and had been paged after 3.4 to 6.2 
 **Attacked.** Queues that drop 80% paged neither a ToR nor a leaf, and outages of 0.2 and 1 ms were alerted within 4 s. An outage beside such a queue was not ([N116](N116.md)).
 
 **Last fix.** The page lists both causes, and no longer says that congestion was ruled out: see [two-causes.md](../two-causes.md).
+
+**Still open.** That is still a page for sound gear. `test_nor_if_its_queue_drops_everything_while_it_is_full` in `tests/lab/sim/test_look_alikes.py` is its expected failure.

@@ -50,6 +50,20 @@ def test_a_mirror_that_stops_just_as_its_hosts_drop_everything_is_listed_beside_
     assert causes_paged(run(14, NO_IP_IN_IP, *events)) == [{("fault", TOR), ("hosts_and_mirror", TOR)}]
 
 
+def test_a_sound_tor_is_not_paged_if_its_mirror_stops_just_as_its_hosts_drop_everything() -> None:
+    assert not [alert.switch for alert in run(14, NO_IP_IN_IP, STALL | {"drop": 1}, DARK).firing]
+
+
+def test_nor_if_its_queue_drops_everything_while_it_is_full() -> None:
+    queue = {"at": 1, "kind": "congestion", "switch": TOR, "direction": "up", "rate": 0.1, "drop": 1}
+    assert not [alert.switch for alert in run(5, queue).firing if alert.severity == "critical"]
+
+
+@pytest.mark.parametrize("gear", [[], [NO_IP_IN_IP]], ids=["with IP-in-IP", "without"])
+def test_hosts_that_drop_everything_get_no_page_by_themselves(gear: list[dict]) -> None:
+    assert not [*map(str, run(16, *gear, STALL | {"drop": 1}, mirror_egress=False).firing)]
+
+
 @pytest.mark.parametrize(
     "events",
     [

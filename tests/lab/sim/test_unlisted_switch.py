@@ -11,7 +11,7 @@ FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 3, "spines_per_plane":
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 300]}
 
 
-def named(unlisted: str, fault: dict, monkeypatch: pytest.MonkeyPatch, **more: dict) -> set[str]:
+def named(unlisted: str, fault: dict, monkeypatch: pytest.MonkeyPatch, **more: object) -> set[str]:
     def as_told(scenario: Scenario) -> TopologyFile:
         told = topology_of(scenario)
         told.switches = [switch for switch in told.switches if switch.name != unlisted]
@@ -44,6 +44,15 @@ def test_nor_are_they_while_the_mirrors_miss_many_copies(monkeypatch: pytest.Mon
 def test_nor_are_they_beside_a_listed_leaf_with_no_mirror(monkeypatch: pytest.MonkeyPatch) -> None:
     paged = named("leaf-1-1", REPLY_LOSS, monkeypatch, fabric=FABRIC | {"unmirrored": ["leaf-1-0"]})
     assert not paged, f"paged: {' '.join(sorted(paged))}"
+
+
+def test_nor_are_they_while_the_mirrors_miss_most_copies(monkeypatch: pytest.MonkeyPatch) -> None:
+    fields = {"fabric": FABRIC | {"tors_per_pod": 2}, "noise": NOISE | {"mirror_loss": 0.62}}
+    assert not named("leaf-1-1", REPLY_LOSS, monkeypatch, **fields)
+
+
+def test_nor_is_a_leaf_for_the_lone_replies_that_an_unlisted_spine_loses(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert not named("spine-1-1", {"kind": "loss", "switch": "spine-1-1", "rate": 0.01}, monkeypatch, seed=100000001)
 
 
 def test_one_that_loses_replies_itself_is(monkeypatch: pytest.MonkeyPatch) -> None:

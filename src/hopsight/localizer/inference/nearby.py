@@ -41,9 +41,10 @@ def samples_near(known: Known, node: int, logged: np.ndarray, overrun_at: np.nda
     """Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
     enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last.
     `overrun_at` is when each node's policer of IP-in-IP last was."""
-    picked, kinds, is_beside = _pick(known, node, logged, overrun_at)
+    is_large = len(known.faults) > LARGE_FLEET
+    picked, kinds, is_beside = _pick(known, node, logged, overrun_at, is_large)
     # In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those.
-    most = np.where(kinds & 2, ENOUGH, 2 if len(known.faults) > LARGE_FLEET else ENOUGH)
+    most = np.where(kinds & 2, ENOUGH, 2 if is_large else ENOUGH)
     sample = _sample(picked, kinds, most)
     for limit in (FIRST_ROWS, MOST_ROWS) if len(sample[0]) > FIRST_ROWS else (MOST_ROWS,):
         numbers, stands_for = sample
@@ -95,14 +96,14 @@ def _may_have_gone_to_dead(known, row):
 
 
 @kernel
-def _rival_places(places, node, rows):
+def _rival_places(places, node, rows, is_large):
     """The places that could have had the node's losses. A loss at the end of a run could be any switch's on its way
     home, and in a large fleet those have hundreds of others. So there a place that is two or more hops from the last
     copy counts only if a good share of the node's losses could have got as far."""
     own = [number for number in range(len(rows)) if may_be_at(rows[number], node)]
     reach, total, near = np.zeros((NEAR_HOPS, 2)), 0.0, {signed(NONE)}  # `reach`: to a hop; to a layer there
     for turn in range(2):
-        least = total * LEAST_RIVAL_SHARE * (len(places.graph.level) > LARGE_FLEET)
+        least = total * LEAST_RIVAL_SHARE * is_large
         for number in own:
             row = rows[number]
             total += row["loss"]["events"] * (not turn)
@@ -135,11 +136,11 @@ def _may_be_policed(row, overrun_at):
 
 
 @kernel
-def _pick(known, node, rows, overrun_at):
+def _pick(known, node, rows, overrun_at, is_large):
     places, numbers, kinds, is_beside = known.places, [0][:0], [0][:0], [0][:0]
-    near = _rival_places(places, node, rows)
+    near = _rival_places(places, node, rows, is_large)
     # A large fleet has many known faults at once. Their losses support no rival, and would be most of the work.
-    most_known = WIDE_MARGIN * BACKGROUND if len(places.graph.level) > LARGE_FLEET else LOUD
+    most_known = WIDE_MARGIN * BACKGROUND if is_large else LOUD
     for number, row in enumerate(rows):
         is_wanted, last, loss = False, row["path"][row["seen_at"]], row["loss"]
         for at in near_hops(row):

@@ -1,0 +1,12 @@
+# PILE8: A switch that is off is paged as down for what its unlisted twin eats
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_piled_up_trouble.py`
+- **Found by:** [the search](../false-pages.md) of piled-up trouble
+
+**How it showed.** A spine that the topology lacked black-holed 90% with its copies, just as a listed spine of its plane was switched off.
+
+**Cause.** Loopbacks die on their way to the listed spine, and as many routed probes vanish after the border as its death would take. Only the replies, which go round it, differ.
+
+**Fix.** None tried. A switch that routing avoids on all its links from below could count as off; but a dead one's links read so for a moment too ([SRCH4](SRCH4.md)).
