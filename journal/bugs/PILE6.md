@@ -9,4 +9,4 @@
 
 **Cause.** As in [BRS3](BRS3.md): loopbacks were taken to be spared on the link to that leaf, though none was passing it.
 
-**Fix.** That of BRS3, and the count of [N423](N423.md)'s second fix. They were not tried apart.
+**Fix.** That of BRS3 was not enough: once loopbacks passed again, they cleared the link of late replies that had been lost before. A reply now counts so only if it was sent after the leaf's mirror was measured again.

@@ -64,6 +64,7 @@ class Mirrors:
         self.copied_at, self.passed_at = np.full((2, site.nodes), -np.inf)  # the latter when a probe was sent that did
         self.working_at = self.copied_at.copy()  # like `copied_at`, but a gap of hopsight's own does not age it
         self.measured_at = np.full((site.nodes, 2), -np.inf)  # by size: when a probe was last sent that `shares` count
+        self.measured_since = np.full(site.nodes, -np.inf)  # without a break, by either size
         self._mended = np.zeros(site.nodes)  # the odds of that, by its latest small copies
         self._spans = np.full(round(SILENT_S / SPAN_S), -1)
         self._by_span = np.zeros((len(self._spans), site.nodes, RUN_END, 2), np.float32)
@@ -73,7 +74,7 @@ class Mirrors:
         _note_passed(tallies, self.passed_at, sent_at, self.tallies, self._sums, self.shares)
         _add(tallies, self.tallies, self._sums, self.shares, self.in_view, self.is_flickering)
         _note_mended(tallies, self._mended)
-        _note_measured(tallies, self.measured_at, sent_at)
+        _note_measured(tallies, self.measured_at, self.measured_since, sent_at)
         span = int(sent_at / SPAN_S)
         if self._spans[slot := span % len(self._spans)] < span:
             self._spans[slot], self._by_span[slot] = span, 0
@@ -208,10 +209,12 @@ def _add(tallies, totals, sums, shares, in_view, is_flickering):
 
 
 @hot
-def _note_measured(tallies, measured_at, sent_at):
+def _note_measured(tallies, measured_at, measured_since, sent_at):
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         if 0 <= node < len(measured_at) and what in (DUE, DUE + FOR_LARGE):
+            if sent_at > max(measured_at[node, 0], measured_at[node, 1]) + SILENT_S:
+                measured_since[node] = sent_at
             measured_at[node, what // FOR_LARGE] = max(measured_at[node, what // FOR_LARGE], sent_at)
 
 

@@ -234,6 +234,8 @@ def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, 
     fault, rows, ports = weighing.fault, weighing.rows, own["ports"][:, LEAVING]
     are_so = (events > 0) & (rows["loss"]["nic"] >= 0) & (own["way"] == UP) & (ports != NONE)
     are_so &= ~evidence.places.is_bundle[ports]  # loopbacks clear only the one member that they take
+    # A late reply may have passed before the loopbacks did, when nothing measured its leaf's mirror.
+    are_so &= rows["sent_by"] > evidence.mirrors.measured_since[evidence.site.graph.peer[ports]]
     is_like = fault["node"] >= evidence.site.fabric.first_tor and (fault["mode"], fault["pattern"]) == (SHOWN, RANDOM)
     if not is_like or events[are_so].sum() < LEAST_EVENTS:
         return np.zeros(len(rows), bool)
