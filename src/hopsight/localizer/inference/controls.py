@@ -121,6 +121,7 @@ def is_link_clear(known, shares, fault, hop, events, logged, since):
             missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
             odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
             echoes += row["loss"]["events"] * odds * (row["path"][at - 1]["ports"][LEAVING] == port)
+    looped *= known.links[port]["passed_at"] > since  # those that die on a link that looks shut are not in the log
     is_spared = looped * fault["rate"] > 2 * LEAST_EVENTS + WIDE_MARGIN * lost and lost < events / WIDE_MARGIN + 1
     return is_spared and events > WIDE_MARGIN * echoes and fault["rate"] > WIDE_MARGIN * by_known
 
