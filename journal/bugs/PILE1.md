@@ -5,7 +5,7 @@
 - **Test:** `tests/lab/sim/test_piled_up_trouble.py`
 - **Found by:** [the search](../false-pages.md) of piled-up trouble
 
-**How it showed.** Three ways. Stalled hosts alone paged their leaf for 0.6%. A leaf's black hole paged a ToR below it, with sprayed replies. And in `real-gear:63200002` a border's outages paged a spine.
+**How it showed.** Four ways. Stalled hosts alone paged their leaf for 0.6%. A leaf's black hole paged a ToR below it, with sprayed replies. In `real-gear:63200002` a border's outages paged a spine. And in `bonds:63300002` a ToR's paged its partner.
 
 **Cause.** About one loss in a hundred lacks its last copy, and so seems lost a step sooner. The weighing allows for that only as far as it has the loud cause right, from a thin sample. In the third case the spine's mirror had last been measured 47 s before.
 

@@ -185,7 +185,8 @@ def warm_up_controls(evidence: Evidence) -> None:
     fault, rows = np.zeros(1, FAULT)[0], np.zeros(1, ROW)
     controls.is_side_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, 0.0, False)
     controls.is_link_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, 0.0)
-    echoes.may_be_echoes(evidence.site.fabric.egress, evidence.mirrors.shares, evidence.mirrors.measured_at, rows, rows)
+    fabric, mirrors = evidence.site.fabric, evidence.mirrors
+    echoes.may_be_echoes(fabric.egress, fabric.partner, mirrors.shares, mirrors.measured_at, 0, rows, rows)
     controls.lost_at_hosts(fault, rows, 0.0)
     doubt.unexplained(evidence.known, 0, rows, np.zeros(1), False, 0.0)
     controls.is_far_end_clear(evidence.known, fault, rows, np.zeros(1, np.int64), np.zeros(1), rows, False)

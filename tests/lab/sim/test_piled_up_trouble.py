@@ -5,6 +5,7 @@ from false_pages import judge
 
 from hopsight_lab.checks.evidence import false_alerts
 from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.campaigns import draw_scenario
 from hopsight_lab.sim.simulation import Simulation
 
 SEEDS = {
@@ -16,6 +17,7 @@ SEEDS = {
     "one leaf eats the replies of a ToR that ends no IP-in-IP": 63100091,
     "no loopback gets to the leaf that has a lossy mirror": 63100173,
     "the ToRs' mirrors miss some probes that stalled hosts drop": 63100193,
+    "a spine's queue drops most of what meets it": 63100249,
     "an unlisted spine has one listed twin": 63101003,
     "an unlisted leaf has a small black hole": 63101005,
     "an unlisted leaf has outages": 63101006,
@@ -50,3 +52,13 @@ def test_a_leafs_sound_link_is_not_named_for_the_loopbacks_that_die_on_its_dead_
     dead = {"at": 0, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-0", "direction": "up", "stage": "egress"}
     hosts = {"at": 4, "kind": "host_down", "rack": "tor-0-1"}
     assert not false_pages(16, {"borders": 2, "hosts_per_tor": 10}, noise, dead | {"rate": 1}, hosts)
+
+
+@pytest.mark.parametrize(
+    ("campaign", "seed", "seconds"),
+    [("bonds", 63300002, 7), ("real-gear", 63200002, 49)],
+    ids=["its partner's", "those beyond its unmeasured mirror"],
+)
+def test_no_switch_is_named_for_louder_losses_that_lack_a_copy(campaign, seed, seconds, monkeypatch) -> None:
+    monkeypatch.setattr(Simulation, "_length_s", lambda _: seconds)
+    assert not [*map(str, false_alerts(Simulation(draw_scenario(campaign, seed)).run()))]

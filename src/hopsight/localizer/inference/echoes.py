@@ -63,7 +63,7 @@ def _add(keys, excess, key, count):
 
 
 @inner
-def _take_off_echoes(egress, shares, measured_at, row, keys, excess):
+def _take_off_echoes(egress, partner, shares, measured_at, row, keys, excess):
     """Those that losses like the row's are to be expected to have. Each probe that a host drops can have its own."""
     loss, at = row["loss"], signed(row["seen_at"]) - 1 + (row["loss"]["last"] & 1)
     last, has_left = row["path"][row["seen_at"]], 0
@@ -77,14 +77,18 @@ def _take_off_echoes(egress, shares, measured_at, row, keys, excess):
         count = loss["probes"] if last["weights"][HOST] > 0.5 and shape != SEVERAL else count
         echoes = count * _odds_of_missing(shares[node, size], is_measured, shape)
         ahead = signed(row["path"][at + 1]["node"])
-        for turn in range(1 + (ahead != NONE)):  # without that copy, the next hop may not be known
-            _add(keys, excess, _key(row, at, has_left, NONE if turn else ahead, shape), -ECHO_MARGIN * echoes)
+        # Without that copy the next hop may not be known, or be taken for the other ToR of a pair.
+        guessed = signed(partner[ahead]) if 0 <= ahead < len(partner) and loss["nic"] >= 0 else ahead
+        for turn, seeming in enumerate((ahead, signed(NONE), guessed)):
+            if not turn or seeming != ahead:
+                _add(keys, excess, _key(row, at, has_left, seeming, shape), -ECHO_MARGIN * echoes)
 
 
 @kernel
-def may_be_echoes(egress, shares, measured_at, rows, logged):
+def may_be_echoes(egress, partner, shares, measured_at, suspect, rows, logged):
     """For each of the `rows`: whether the losses that have left just such copies, since the first of them, are too few
-    to be told from echoes. A ToR's numbering, or damage, places a loss by itself."""
+    to be told from echoes. A ToR's numbering, or damage, places a loss by itself. The suspect's own hosts are left to
+    `located.py`, which can tell them apart."""
     own = np.array([_own_key(row) for row in rows])
     keys, excess = np.sort(own), np.zeros(len(rows))
     for row in logged:
@@ -92,8 +96,10 @@ def may_be_echoes(egress, shares, measured_at, rows, logged):
         if row["at"] < rows[0]["at"]:
             continue
         _add(keys, excess, _own_key(row), loss["probes"] / loss["together"])
-        if loss["last"] >= 0 and loss["limit"] == 2 * loss["hops"]:
-            _take_off_echoes(egress, shares, measured_at, row, keys, excess)
+        last = row["path"][row["seen_at"]]
+        is_at_its_hosts = last["node"] == suspect and last["weights"][HOST] > 0.5
+        if loss["last"] >= 0 and loss["limit"] == 2 * loss["hops"] and not is_at_its_hosts:
+            _take_off_echoes(egress, partner, shares, measured_at, row, keys, excess)
     is_so = excess[np.searchsorted(keys, own)] < 0
     for number, row in enumerate(rows):
         is_so[number] &= row["loss"]["limit"] == 2 * row["loss"]["hops"]

@@ -58,10 +58,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     known, logged, own_events = evidence.known, evidence.log.since(0), rows["loss"]["events"] * weighing.shares
     if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
         is_located[by_host] = _are_beyond_hosts(weighing, own, by_host, logged)[by_host]
-    mirrors = evidence.mirrors
-    is_located &= by_host | ~may_be_echoes(
-        evidence.site.fabric.egress, mirrors.shares, mirrors.measured_at, rows, logged
-    )
+    fabric, mirrors, node = evidence.site.fabric, evidence.mirrors, int(fault["node"])
+    is_located &= ~may_be_echoes(fabric.egress, fabric.partner, mirrors.shares, mirrors.measured_at, node, rows, logged)
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         # Most may have been dropped inside it, before its egress copy. But if the far end eats them, the few that lack
@@ -235,7 +233,7 @@ def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, 
     are_so = (events > 0) & (rows["loss"]["nic"] >= 0) & (own["way"] == UP) & (ports != NONE)
     are_so &= ~evidence.places.is_bundle[ports]  # loopbacks clear only the one member that they take
     # A late reply may have passed before the loopbacks did, when nothing measured its leaf's mirror.
-    are_so &= rows["sent_by"] > evidence.mirrors.measured_since[evidence.site.graph.peer[ports]]
+    are_so &= rows["sent_by"] > evidence.mirrors.measured_since.take(evidence.site.graph.peer[ports], mode="clip")
     is_like = fault["node"] >= evidence.site.fabric.first_tor and (fault["mode"], fault["pattern"]) == (SHOWN, RANDOM)
     if not is_like or events[are_so].sum() < LEAST_EVENTS:
         return np.zeros(len(rows), bool)

@@ -4,14 +4,14 @@ import math
 
 import numpy as np
 
-from hopsight.cluster.messages import AMID_COPIES, CORRUPTED, NEXT_LOST, NEXT_SPARED, WHOLE_RUN
+from hopsight.cluster.messages import AMID_COPIES, CORRUPTED, NEXT_LOST, NEXT_SPARED, SCATTERED, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import outage_odds
-from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.inference.witnesses import were_loopbacks_copied
@@ -21,6 +21,7 @@ from hopsight.localizer.tuning import (
     ENOUGH,
     FULL_SHARE,
     LEAST_EVENTS,
+    LOUD,
     PRECISE_ODDS,
     RECENT_S,
     RIVAL_ODDS,
@@ -55,8 +56,13 @@ def was_overrun(evidence: Evidence, node: int, since: float) -> bool:
 
 def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> bool:
     """One that drops most of what meets it takes many short runs whole, as an outage does; but it spares some
-    probes."""
+    probes. No queue that is weighed drops so many, so a quiet fault can win the runs that it spoils in part, though
+    that would hardly ever take two probes of one run."""
     fault, losses = weighing.fault, weighing.rows["loss"]
+    if fault["pattern"] in (RANDOM, FLOWS) and fault["mode"] != EATEN and fault["rate"] < LOUD:
+        own = losses["events"] * (weighing.shares > 0.5) * (losses["arrived"] > 1)
+        is_several = (losses["together"] > 1) & (losses["flags"] & SCATTERED > 0)
+        return bool(fault["clustering"] > WIDE_MARGIN**2 and own @ is_several > own.sum() / 2)
     if fault["pattern"] != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
         return False
     # Only many runs tell a yet deeper one from an outage, so that is asked where they come fast.
