@@ -9,4 +9,4 @@
 
 **Cause.** The queues that are weighed drop 10 or 30%, so none fitted runs that had lost most of their probes. Quiet loss fitted no better, but no worse. The control for deep queues ([W2](W2.md)) was asked only of outages.
 
-**Fix.** A quiet fault is not proved by runs of which most lost several probes, sixteen times as often as its rate would make them. Asked only of random loss, the same runs then proved a black hole, so it is asked of both.
+**Fix.** A quiet fault is not proved while it claims two long runs that lost most of their probes, which its rate cannot explain. Asking that of most of its losses was not enough. Asked only of random loss, the same runs then proved a black hole, so it is asked of both.

@@ -30,6 +30,7 @@ from hopsight.localizer.tuning import (
     SURE,
     WIDE_MARGIN,
 )
+from hopsight.plan.rounds import RUN
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import NONE, ports_of
 
@@ -60,9 +61,8 @@ def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> 
     that would hardly ever take two probes of one run."""
     fault, losses = weighing.fault, weighing.rows["loss"]
     if fault["pattern"] in (RANDOM, FLOWS) and fault["mode"] != EATEN and fault["rate"] < LOUD:
-        own = losses["events"] * (weighing.shares > 0.5) * (losses["arrived"] > 1)
-        is_several = (losses["together"] > 1) & (losses["flags"] & SCATTERED > 0)
-        return bool(fault["clustering"] > WIDE_MARGIN**2 and own @ is_several > own.sum() / 2)
+        is_spoiled = (losses["together"] > RUN / 2) & (losses["flags"] & SCATTERED > 0) & (weighing.shares > 0.5)
+        return bool(fault["clustering"] > WIDE_MARGIN**2 and np.count_nonzero(is_spoiled) > 1)
     if fault["pattern"] != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
         return False
     # Only many runs tell a yet deeper one from an outage, so that is asked where they come fast.
