@@ -9,6 +9,15 @@ A control counts only if it was seen to pass, and a death whose link is guessed 
 The campaigns keep events apart, so that each fault is due an alert. Nineteen of their runs with a large fleet's rules named no sound switch.
 The search puts two to four harmless events in one pod, mostly beside a fault, for 10 s. A run costs about 15 s of CPU.
 
+| on the same 370 seeds, from 63100000 | runs with a false page | faults named |
+| --- | --- | --- |
+| `a1d2b46b` | 16 | 159 |
+| with the mends below | 3 | 160 |
+
+The mends had seen 15 of those 16, so this shows their cost and not the rate that is left. Two faults were named 2 and 3 s later, and no run gained a false page.
+Two of the three were mended afterwards ([PILE6](bugs/PILE6.md), [PILE9](bugs/PILE9.md)), and [PILE8](bugs/PILE8.md) is open.
+At `a1d2b46b`, 30 runs of [TRU13](bugs/TRU13.md) with sprayed packets, and 30 of overloaded hosts, named no sound switch.
+
 ## What was chosen
 
 | cause | mend | what lost |
