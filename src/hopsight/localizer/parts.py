@@ -3,6 +3,7 @@
 from hopsight.base.records import AlertEvent, Part
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.other_links import CHANGE, OtherLink
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S
@@ -56,11 +57,20 @@ class Parts:
         """An event about the trial's fault, with the alert's other parts added."""
         own = Part(**event.part_fields())
         parts = [own, *(part for part in (self._others(trial, said) if said else ()) if part.place != own.place)]
+        if proof := self._unlisted_link(trial):
+            parts.append(Part(**self._events.of(proof, trial.aside_aim or trial.aim, proof.at).part_fields()))
         if len(parts) == 1:
             return event.model_copy(update={"parts": []})
         parts.sort(key=lambda p: (p.severity == "critical", p.width, p.servers_affected, p.share_lost), reverse=True)
         whole = {"parts": parts, "servers_affected": self._events.servers_of(trial.node, parts)}
         return event.model_copy(update=parts[0].part_fields() | whole)
+
+    def _unlisted_link(self, trial: Trial) -> Proof | None:
+        """The proof of a bad link that has just been set aside for a quieter fault of the whole switch."""
+        link, proof = trial.aside, trial.link_proof
+        if link is None or not proof or proof.fault["port"] != link["port"] or link["port"] in trial.links:
+            return None
+        return proof if proof.extent.spares_other_links and self._events.cost_of_link(link, trial.weighed_at) else None
 
     def _others(self, trial: Trial, said: AlertEvent) -> list[Part]:
         ports = {port for port, link in trial.links.items() if not (link.is_over or _is_explained(link, trial))}

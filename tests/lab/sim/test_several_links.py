@@ -119,3 +119,10 @@ def test_two_links_that_are_all_of_a_chips_on_one_side_stay_two_links_through_re
 def test_a_link_that_loses_both_ways_is_told_as_that_link() -> None:
     both_ways = (link(TOR, 0, 0.004, switch="leaf-0-0", stage=stage) for stage in ("ingress", "egress"))
     assert {(event.peer, event.page) for event in told(4, *both_ways, tors_per_pod=3)} == {(TOR, 1)}
+
+
+@pytest.mark.parametrize(("link_at", "whole_at"), [(6, 0), (0, 6)], ids=["after it", "before it"])
+def test_a_bad_uplink_is_listed_beside_quieter_loss_on_the_whole_switch(link_at: float, whole_at: float) -> None:
+    whole = {"at": whole_at, "kind": "loss", "switch": TOR, "rate": 0.01, "direction": "down", "stage": "egress"}
+    last = told(14, link("leaf-0-0", link_at, 0.3, direction="down"), whole)[-1]
+    assert (peers(last), last.page) == ({None, "leaf-0-0"}, 2)

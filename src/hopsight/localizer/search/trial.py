@@ -103,6 +103,7 @@ class Trial:
     placed_at: float = -math.inf  # when `fault` was first proved on its present port
     links: dict[int, OtherLink] = field(default_factory=dict)  # its other bad links, by port
     aside: np.void | None = None  # a fault on one port or chip, while `fault` is another and not both are links
+    link_proof: Proof | None = None  # the latest that was of one port
     aside_aim: Aim | None = None
     aside_lost_at: float = -math.inf  # when it was last seen going on, if the alert gives its rate
     second_at: float = -math.inf  # when such another fault last seemed likely

@@ -572,6 +572,7 @@ class Trials(dict[int, Trial]):
         trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
         trial.took_several_links, trial.first_break = proof.extent.takes_several_links, NO_BREAK
+        trial.link_proof = proof if fault["port"] != NONE else trial.link_proof
         trial.was_proved |= bool(fault["pattern"] != QUEUE)
         trial.was_critical = proof.is_critical or (trial.was_critical and not is_new)
         trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
