@@ -309,3 +309,44 @@ def test_in_a_large_fleet_one_stray_and_the_faults_old_losses_do_not_end_its_cle
         bench.drops.clear()
         bench.probe(routes, seconds, rate=400)
     assert (trial.clean_s > 4) == (strays == 1)
+
+
+def test_nor_is_that_alert_resolved_while_its_other_links_still_lose(new_bench):
+    bench = new_bench(searching=True)
+    routes = bench.loopbacks(LEAF)
+    trial = proved(bench, LEAF, routes + bench.loopbacks("leaf-*-0"), 0.005, ahead="spine-*")
+    bench.watch.trials.may_try[bench.number[SPINE]] = False
+    bench.drop(SPINE, 0.005, behind="leaf-*", eats_copy=True)
+    bench.drop(LEAF, 0.001, ahead="spine-*")
+    assert not is_ever_over(bench, trial, (routes, round(500 / RUN)))
+
+
+@pytest.mark.parametrize(("shape", "is_kept"), [("whole", True), ("random", False)])
+def test_replies_that_a_leaf_eats_whole_do_not_end_the_clean_spell_of_random_loss_below(new_bench, shape, is_kept):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR)
+    trial = proved(bench, TOR, routes, 0.02)
+    bench.lose_unmarked(routes, 50)
+    bench.probe(routes, seconds=12, rate=2000)
+    assert not bench.evidence.flows.is_black_hole(trial.fault, False, bench.now)
+    bench.watch.trials.may_try[bench.number[LEAF]] = False
+    bench.drop("leaf-3-*", 0.02, behind=TOR, eats_copy=True, shape=shape)
+    bench.probe(routes, seconds=1, rate=2000, run=2)
+    assert (trial.clean_s > 11) == is_kept
+
+
+@pytest.mark.parametrize("still_lost", [0, 0.001])
+def test_stalled_hosts_put_off_an_all_clear_only_until_its_deadline(new_bench, still_lost):
+    bench = new_bench(searching=True, mirror_egress=False)
+    routes = bench.to_hosts(TOR)
+    trial, is_over = proved(bench, TOR, routes + bench.loopbacks("tor-3-*"), 0.02), False
+    bench.drop(TOR, still_lost)
+    bench.probe(routes, seconds=24, rate=2000)
+    bench.drop("host", 0.3, behind=TOR)
+    bench.waits_s = 1.25
+    bench.probe(routes, seconds=12, rate=2000)
+    bench.waits_s, _ = 0, bench.drops.pop()
+    for _ in bench.rounds(19):
+        bench.send(routes, 20)
+        is_over |= trial.is_over(bench.now)
+    assert is_over == (not still_lost)

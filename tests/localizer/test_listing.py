@@ -35,8 +35,32 @@ def test_no_probe_is_listed_that_was_lost_two_hops_on_with_the_copies_between(ne
     assert proved >= 5
 
 
-def test_a_page_for_outages_lists_no_loopback_that_an_unknown_policer_took(bench) -> None:
-    bench.drop(TOR, 0.02, behind="leaf-*", shape="whole")
-    bench.drop(TOR, 0.01, behind="leaf-*", ahead="leaf-*", shape="whole")
-    bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks(TOR) * 2 + bench.loopbacks("tor-1-*"), run=4)
-    assert (bench.verdict(TOR).rows["loss"]["nic"] >= 0).all()
+def test_a_page_for_outages_lists_no_loopback_that_an_unknown_policer_may_have_taken(new_bench) -> None:
+    for seed in range(4):
+        bench = new_bench(seed=seed)
+        bench.drop(TOR, 0.02, ahead="leaf-*", shape="whole")
+        bench.drop(TOR, 0.01, behind="leaf-*", ahead="leaf-*", shape="whole")
+        bench.drop(TOR, 0.004, behind="leaf-*", ahead="leaf-*", shape="tail")
+        bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks(TOR) * 2 + bench.loopbacks("tor-1-*"), run=4)
+        assert (bench.verdict(TOR).rows["loss"]["nic"] >= 0).all()
+
+
+def test_nor_is_one_listed_whose_own_copies_between_were_lost_amid_a_run(bench, monkeypatch) -> None:
+    """The rest of its run is copied, so it leaves just the trace of one that the leaf dropped."""
+    trace, strays = bench._trace, set()
+
+    def with_a_stray(route: list[str], *more: object) -> tuple[np.ndarray, np.ndarray]:
+        traces, lost = trace(route, *more)
+        traces["seen"][0, 3] &= (1 << 2 * (len(route) - 2)) - 1
+        lost[0, 3] = True
+        return traces, lost
+
+    bench.drop("leaf-1-1", 0.002, ahead="spine-*")
+    for _ in bench.rounds(2):
+        bench.send(bench.loopbacks("leaf-[01]-*"), 125)
+        with monkeypatch.context() as patch:
+            patch.setattr(bench, "_trace", with_a_stray)
+            strays.add(bench._next_id + 3)
+            bench.send(bench.loopbacks("leaf-1-1"), 1)
+    listed = bench.verdict("leaf-1-1").rows["loss"]["probe_id"].tolist()
+    assert strays.isdisjoint(listed), "a stray is listed"

@@ -383,6 +383,17 @@ def test_a_crashed_process_fails_a_drill_that_kept_every_promise():
     assert not verdict_on(record).held
 
 
+@pytest.mark.parametrize(("is_listed", "has_spread"), [(True, False), (True, True), (False, False)])
+def test_a_link_may_become_its_switch_without_a_page_only_if_that_was_listed_and_is_no_new_fault(is_listed, has_spread):
+    record, causes = sound_record(), [Cause(kind="fault", switches=[FAULTY], text="")]
+    change(record.alerts, 0, peer=LEAF, either=Either(causes=causes) if is_listed else None)
+    change(record.alerts, 1, peer=LEAF, either=record.alerts[0].either)
+    if has_spread:
+        happen(record, "loss", 15, switch=FAULTY, rate=0.1)
+    update(record, 18, peer=None, either=None)
+    assert bool(complaints(record, "growth_is_said")) == (has_spread or not is_listed)
+
+
 def test_a_second_fault_may_page_again():
     record = sound_record()
     happen(record, "loss", 15, switch=FAULTY, rate=0.1)

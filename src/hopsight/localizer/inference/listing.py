@@ -2,24 +2,25 @@
 
 import numpy as np
 
-from hopsight.cluster.messages import CORRUPTED
+from hopsight.cluster.messages import CORRUPTED, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import SHOWN
 from hopsight.localizer.evidence.other_ways import may_be_partners
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.look_alikes import may_be_hosts
+from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.inference.policed import fits_a_policer
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import LARGE_FLEET, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
+from hopsight.localizer.tuning import GROSS_LOSS, LARGE_FLEET, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
 
 MOMENT_S = 0.125  # chosen: a proof's losses span at least two of these
 
 
 def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
     """As many rows as can be listed with hardly a chance that two are another's; none if three cannot. Those that a
-    known policer may have taken give way to those that told the fault from it. So do those that may be from
+    policer may have taken give way to those that told the fault from it. So do those that may be from
     before the fault began, and those that a known fault may have taken, whose rate is only an estimate. Then
-    those that a policer which is not yet known may have taken, and those that may have met a gap in the copies."""
+    those that may have met a gap in the copies."""
     rows, mode, every = weighing.rows, weighing.fault["mode"], np.arange(len(weighing.rows))
     weights, own = rows["path"]["weights"], rows["path"]["weights"][every, weighing.hops, mode]
     doubts = 1 - weighing.shares * own + STRAY_SHAPE / WIDE_MARGIN * (weights.sum(axis=(1, 2)) - own)
@@ -30,6 +31,7 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     is_policed = is_like & np.isfinite(
         evidence.policers.limits[LOOPBACKS, rows["path"]["node"][every, rows["seen_at"]]]
     )
+    is_policed |= is_like & _shows_a_policer(weighing)
     if (is_fit & is_policed).any():
         is_fit |= is_clear & ~is_like & ~may_be_hosts(weighing) & (rows["at"] >= rows["at"][is_fit][0])
     doubts += (1 - SURE) * (2 * is_policed + ~is_sure)
@@ -38,11 +40,18 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     )
     by_known = rows["explained"] / (rows["explained"] + weighing.fault["rate"])
     doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known + _way_left(rows))
-    doubts += (1 - SURE) / 2 * ((is_like & (mode == SHOWN)).astype(int) + _lacks_witness(weighing))
+    doubts += (1 - SURE) / 2 * _lacks_witness(weighing)
     best = every[is_fit][np.argsort(doubts[is_fit], kind="stable")]
     if evidence.site.scope.fleet_nodes > LARGE_FLEET:
         best = _spread_in_time(best, rows["sent_by"][best] // MOMENT_S, doubts[best])
     return np.sort(best[:listed])
+
+
+def _shows_a_policer(weighing: Weighing) -> bool:
+    """Beside outages, and before it is known: it cuts runs of loopbacks short, which outages seldom do."""
+    fault, losses = weighing.fault, weighing.rows["loss"]
+    is_like = (fault["pattern"], fault["mode"]) == (OUTAGE, SHOWN) and fault["rate"] < GROSS_LOSS
+    return bool(is_like and ((losses["nic"] < 0) & (losses["flags"] & TAIL > 0)).any())
 
 
 def _lacks_witness(weighing: Weighing) -> np.ndarray:

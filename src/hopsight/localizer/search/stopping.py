@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from hopsight.cluster.messages import LARGE, PINNED, TAIL
+from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN
@@ -157,8 +157,6 @@ def may_go_on_unnamed(evidence: Evidence, trial: Trial, fault: np.void, probed: 
     if leaves_no_copy and not can_loop and way >> 1 == LOWER and fault["slot"] != BY_ALL:
         is_there |= evidence.lost_below(fault, unplaced, now)
         is_below = evidence.lost_below(fault, logged, now)
-    if fault["pattern"] != RANDOM:  # it takes runs whole, and a host's policer takes their ends
-        is_there &= unplaced["loss"]["flags"] & TAIL == 0
     found = (unplaced, is_there), (logged, is_below)
     events = sum(float(rows["loss"]["events"] @ is_so) for rows, is_so in found)
     is_beyond_chance = events > 1.5 and odds_against(events / max(probed, events), BACKGROUND, events) > CLEAR_ODDS
