@@ -40,7 +40,7 @@ def test_a_page_for_outages_lists_no_loopback_that_an_unknown_policer_may_have_t
         bench = new_bench(seed=seed)
         bench.drop(TOR, 0.02, ahead="leaf-*", shape="whole")
         bench.drop(TOR, 0.01, behind="leaf-*", ahead="leaf-*", shape="whole")
-        bench.drop(TOR, 0.004, behind="leaf-*", ahead="leaf-*", shape="tail")
+        bench.drop(TOR, 0.001, behind="leaf-*", ahead="leaf-*", shape="tail")
         bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks(TOR) * 2 + bench.loopbacks("tor-1-*"), run=4)
         assert (bench.verdict(TOR).rows["loss"]["nic"] >= 0).all()
 
