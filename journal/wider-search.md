@@ -19,7 +19,7 @@ The new campaigns have no policers, whose misses would bury the rest. Half the r
 
 - A drill fails on a traceback in any log, which every `inference_errors` writes.
 - An all-clear for a lasting fault fails a drill too, even if that fault was not due, and from either end of a link. Before, only the simulator asked this, and only at the faulty end.
-- `growth_is_said`: an update that becomes critical, or names a further link, must page. `growth_true`: no other may, without a further fault. The second is in sweeps and the audit, and not yet in drills, since 6 runs of 100 broke it: [SRCH3](bugs/SRCH3.md).
+- `growth_is_said`: an update that becomes critical, or names a further link, must page. `growth_true`: no other may, without a further fault. At first 6 runs of 100 broke the second: [SRCH3](bugs/SRCH3.md).
 - An expected failure must fail by the assertion that its file names. One of 39 was failing by a `ValueError`.
 
 ## The first sweep

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** wrong answer
-- **Test:** none yet; `hopsight sweep replay` repeats each seed
+- **Test:** one case is an expected failure; `hopsight sweep replay` repeats each seed
 
 **How it showed.** The sweeps of bundles and bonds still show these after [ALR1](ALR1.md) to [ALR4](ALR4.md).
 
@@ -16,3 +16,5 @@
 **Cause.** Not traced.
 
 **Fix.** None tried.
+
+**Since then.** The sound links among the parts are [DET1](DET1.md). The rate in `bundles:62000016` still swings, in spite of [DET2](DET2.md): loopbacks of one size lose more or less by the member that their path takes. The page that names the ToR and not its link is an expected failure in `tests/lab/sim/test_open_details.py`.

@@ -23,3 +23,5 @@ Of 6,253 rows that could have been listed, 6 were another switch's. So chance do
 - The lab stopped recording up to 0.1 s before it had ended the faults that last until a drill's end, as this one did. Probes that they dropped meanwhile would seem false. It now waits for them.
 
 **What is left.** Neither explanation is proved.
+
+Probes that may have met a gap in the copies are now listed last ([N918](N918.md)). The runs at full size were not repeated.

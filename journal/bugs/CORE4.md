@@ -1,12 +1,16 @@
 # CORE4: A page for outages lists probes that the switch's policer dropped
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none yet
-- **Known issue:** If a switch with outages also polices IP-in-IP, its first page can list probes that its policer dropped, and give too high a rate.
+- **Test:** `tests/localizer/test_listing.py::test_a_page_for_outages_lists_no_loopback_that_an_unknown_policer_may_have_taken`
+- **Known issue:** If a switch with outages also polices IP-in-IP, its first page can give too high a rate.
 
 **How it showed.** In [a simulated audit](../scarce-copies.md#the-audits-misses-had-other-causes) on seed 9600001, `tor-3-40` lost 1% on its way up, in outages of 2 ms. It also ended at most 6,000 packets of IP-in-IP a second.
 Its trial met that policer for the first time, and within a second it was paged for 2.3%. The switch was right, but the wire bore out none of the three listed probes.
 
 **Cause.** Not traced, nor was it shown that the policer took those three. By reading, an overrun policer takes short runs whole, as an outage does, and the fault's own routed losses then satisfy `stopped.is_an_outage`.
 It was seen on the branch `large-fleet-weighing`. That weighing had under 20 causes, so main would have weighed it alike.
+
+**Fix.** A policer cuts some runs short, and outages seldom do. Once one such run is among the losses, routed probes are listed before loopbacks, as they are where the policer is known. The test fails without that.
+
+**What is left.** The first rate still counts the policer's drops. The audit's seed was not run again.

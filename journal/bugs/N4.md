@@ -51,3 +51,5 @@ That test now passes, but only since the draws have moved, so no test shows what
 **The link, traced.** That test failed again at e90436e4. The page named the link, and two seconds later an update widened it to the spine, on seven losses that all lay on that link. The trial sends most of its probes there,
 so a wider fault fits them as well, and pays nothing for being narrow. An alert now gives up its link only for a proof with a sure loss off that link (`Events.keeps_to_link`). With the same draws up to that moment, the test passes.
 A first page that names only the spine, and `loss` for a black hole, are left.
+
+An expected failure in `tests/localizer/test_black_holes.py` shows the black hole: beside a heavy fault higher up, a reply that dies again may have died there, so it is not counted.

@@ -1,6 +1,6 @@
 # N527: A top switch that eats probes is not paged beside a prober that loses more
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_side_by_side.py::test_a_top_switch_that_eats_probes_is_named_beside_a_prober_that_loses_more`
 - **Found by:** a tester of the core
@@ -13,3 +13,5 @@ without the prober's loss, after 2 s.
 
 **Attempts that failed.** Sending controls from the sound prober by way of the other border, as where there is only one prober; and comparing the
 borders on that prober's links alone ([N422](N422.md)). With both, three seeds still had no alert, so they were taken back.
+
+**Since [DET1](DET1.md)** the page for the sound prober's link lists the whole switch as its other cause, and the test passes. It does not yet become exact.

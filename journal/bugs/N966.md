@@ -2,9 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_all_clear.py::test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room` and those after it, `tests/localizer/test_spells.py`. Still failing: `test_nor_does_unproved_loss_on_one_link_hold_open_the_alert_for_a_fault_that_hit_them_all`
+- **Test:** `tests/localizer/test_all_clear.py::test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room` and those after it, `tests/localizer/test_spells.py`
 - **Found by:** a sweep of new seeds
-- **Known issue:** A mended fault's alert can stay open for over 60 s: about one in 50 while nodes fail every 8 s under policers, and any whose neighbour has unproved loss that leaves the same copies.
+- **Known issue:** Behind policers, a mended fault's alert can stay open for over 60 s: about one in 50 while nodes fail every 8 s.
 
 **How it showed.** In `production:7800023` and `:7800037`, as at `5743450`. The draws have changed since, so those seeds are now other runs.
 
@@ -24,5 +24,16 @@ An earlier guess, that losses which only crossed a link ended its spell, was dro
 **What is left.** The audit's `crowded` scenario, seed 9873, still had one all-clear of 48 after 79 s. A leaf's spell of 34 s was ended 3 s after a prober and two analyzers came back, beside a faulty border, though its holder never saw the fault.
 So it was one of the rules that end a spell without weighing: `may_go_on_unnamed`, `may_eat_runs` or `has_lone_losses`. Which one was not traced.
 
-The failing test has another cause. A neighbour has unproved loss that the mended fault could have had too, as when a spine eats what a leaf used to drop on its way up. That it is on one link, where the fault hit them all, would tell the two apart.
-But four losses end a spell, and so few do not show that they keep to one link. Each new holder also has to gather its own odds, which behind a policer takes about 20 s.
+Each new holder also has to gather its own odds, which behind a policer takes about 20 s.
+
+**Second fix.** Four losses end a spell, and so few do not show whose they are. They are now judged again as their count grows, and if they turn out another's, the spell goes on with a gap (`Trial.mend_spell`).
+The odds that an all-clear needs are unchanged. Three more sorts of unproved loss count as another's:
+
+| loss | where it showed |
+| --- | --- |
+| all on the link to one neighbour, while the other links that the fault had hit are clean | the test that used to fail |
+| whole runs, where the fault took single probes and was no black hole | `production:61000039`, which then resolved in time |
+| probes for hosts that are known to be slow | `production:61000035` |
+
+In `production:61000006` a ToR's policer had been forgotten, and its next overrun ended the spell of mended outages. The expected failure shows that. With the fix that seed had other draws, and another ToR's black hole stayed open too long; that was not traced.
+`production:61000035` was not run again.

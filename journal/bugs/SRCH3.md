@@ -1,11 +1,22 @@
 # SRCH3: A fault that has not grown pages a second time
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_searched_seeds.py::test_a_fault_whose_first_rate_was_far_too_low_pages_once`
+- **Test:** `tests/lab/sim/test_searched_seeds.py::test_a_fault_whose_first_rate_was_far_too_low_pages_once`, `tests/localizer/test_growth.py::test_what_only_puts_an_alert_right_does_not_page`; expected to fail: `tests/localizer/test_growth.py::test_a_rate_that_rises_only_since_large_probes_are_now_sent_does_not_page`
 
 **How it showed.** The new check `growth_true` failed in 6 of 100 runs of the wider search. Each such page also voids the acknowledgement.
 
 **Cause.** `growth.py` cannot tell a correction from growth. In `empty-racks:62000005` a first page gave 0.3% for 4.2%, with an interval up to 4.1%. In `:62000007` a dead ToR was first called a loss of 49.98%, just under the half from which `down` is only a new name. In `probing-rules:62000007` a loss of 85% became a `blackhole` after 15 s ([TRU17](TRU17.md)).
 
-**Fix.** None tried. Paging less readily could lose a real growth's page; the first event should claim less.
+**Fix.** Only what an alert had excluded counts as growth.
+
+- A rise is measured from a quarter of the interval's top, if that is above the estimate. The interval of a switch that passes nothing reaches 100%.
+- `down` is a new name in the first 10 s if the interval reached a half.
+- Corruption or a black hole is named only when it makes up most of the loss. So unless that has doubled, it is a new name for the old fault. A black hole still pages if repeats had ruled one out.
+- A link that listed its whole switch as a cause may become that.
+
+The three seeds then paged once, as did `production:61000041`. Drills and pinned simulations now check `growth_true` too.
+
+**Cost.** Corruption that takes the place of as much plain loss, at the same place and within one alert, is an update and no page.
+
+**What is left.** Bit errors that are first measured on small probes read ten times higher once large ones are sent, and page again (`real-gear:63200000`).

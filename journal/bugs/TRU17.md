@@ -1,9 +1,8 @@
 # TRU17: Outages and heavy loss are called a black hole, and a whole switch is put on one link
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none yet
-- **Known issue:** Where mirrors are policed or ToRs end no IP-in-IP, an alert for the right switch can say `blackhole` for short outages or for loss of nearly 90%, or name only one of its links.
+- **Test:** the last three of `tests/localizer/test_black_holes.py`
 
 **How it showed.** Each alert named the right switch.
 
@@ -13,4 +12,11 @@
 | `production:9600039`, all mirrors policed | a ToR's loss of 88% was called `blackhole` |
 | `production:9600046`, likewise | a leaf's flapping 0.8% was called `blackhole`, and a spine's loss was put on one link |
 
-**Cause.** Not traced. The last seed showed neither when it was run again to second 40, at 487dc2d1. `production:9600039` does show it there: the first page, 0.4 s after the fault began, said `blackhole` with a rate of 73%, and was never updated.
+**Cause.** Dead repeats were not set against what chance would kill. In `production:61000025` outages took 1% of the hundreds of repeats that a dead leaf had caused, and those that passed and died further on were not counted.
+In `loud:61000008` 28 of 244 repeats died in outages of 9%, which looked random for a moment. Loss of 85 to 88%, met twice, kills nearly every repeat (`production:9600039`, `probing-rules:62000007`).
+
+**Fix.** No fault becomes a black hole until more repeats have died there than twice its rate would take, of all that got to it (`flows._is_beyond_chance`). Nor is one that splits runs of a single flow. None of those four seeds then had a wrong kind.
+
+**Cost.** A black hole for nearly all flows needs about 200 repeats, and is `loss` until then.
+
+**What is left.** The first row was not run again. Its leaf that was put on one link is [OUT24](OUT24.md).

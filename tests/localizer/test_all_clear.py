@@ -350,3 +350,16 @@ def test_stalled_hosts_put_off_an_all_clear_only_until_its_deadline(new_bench, s
         bench.send(routes, 20)
         is_over |= trial.is_over(bench.now)
     assert is_over == (not still_lost)
+
+
+def test_a_policer_that_is_not_known_does_not_end_the_clean_spell_of_outages(new_bench):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR) + bench.loopbacks(TOR)
+    trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")
+    trial.fault["pattern"] = OUTAGE
+    bench.probe(routes, seconds=12, rate=2000)
+    bench.drop(TOR, 0.05, behind="leaf-*", ahead="leaf-*", shape="whole")
+    bench.probe(routes, seconds=0.375, rate=20_000)
+    bench.drops.clear()
+    bench.probe(routes, seconds=2, rate=2000)
+    assert trial.clean_s > 12, "its spell has ended"

@@ -273,6 +273,16 @@ def test_random_loss_that_shows_in_the_surviving_repeats_is_no_black_hole_howeve
     assert repeats.kind() == "loss"
 
 
+@pytest.mark.parametrize("spine_loses", [0, 0.1])
+def test_a_quiet_one_for_replies_is_shown_whatever_a_spine_loses(repeats, bench, spine_loses: float) -> None:
+    known_fault(bench, "spine-0-0", spine_loses, SHOWN)
+    bench.drop("tor-1-1", 1, behind="host")
+    for _ in bench.rounds(1.5):
+        bench.lose_unmarked(bench.to_hosts("tor-1-1"), 4)
+    fault = known_fault(bench, "tor-1-1", 0.001, SHOWN)
+    assert bench.evidence.flows.is_black_hole(fault, True, bench.now + 1.1), "its kind is vague"
+
+
 def test_outages_are_none_though_they_take_their_share_of_the_many_repeats_that_die_further_on(repeats, bench) -> None:
     fault = known_fault(bench, LEAF, 0.01, SHOWN)
     for _ in bench.rounds(1.5):

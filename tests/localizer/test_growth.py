@@ -4,7 +4,10 @@ import pytest
 
 from hopsight.base.records import AlertEvent, Loss, Part
 from hopsight.ledger.alerts.state import Alert
+from hopsight.localizer.events import Events
 from hopsight.localizer.growth import Pages
+from hopsight.localizer.search.trial import Aim
+from hopsight.topology import graph
 
 ACK = "acknowledged"
 
@@ -123,3 +126,13 @@ def test_another_class_is_growth_only_once_it_has_lost_probes():
 def test_the_worst_is_what_happened_and_not_a_first_guess(timeline, worst):
     found = alert_of(timeline).worst
     assert (found.kind, found.peer, found.loss) == (worst.kind, worst.peer, worst.loss)
+
+
+def test_a_rate_that_rises_only_since_large_probes_are_now_sent_does_not_page(bench):
+    routes, parts = bench.to_hosts("tor-1-1"), []
+    bench.drop("tor-1-1", 0.1, behind="leaf-*", large_only=True)
+    bench.drop("tor-1-1", 0.004, behind="leaf-*")
+    for large in (False, True):
+        bench.probe(routes, 1, large=large)
+        parts.append(Events(bench.evidence).of(bench.verdict("tor-1-1"), Aim(graph.DOWN, 0), bench.now))
+    assert alert_of({0: parts[0], 12: parts[1]}).last.grew is None, "it pages again"

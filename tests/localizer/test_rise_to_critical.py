@@ -462,3 +462,17 @@ def test_a_rate_that_a_second_count_has_borne_out_is_not_cut_by_a_few_slow_losse
             trial.move(Stage.proved if trial.fault is not None else trial.stage, bench.now)
             desk.run(0.5)
         assert desk.written() == [("firing", "critical")], seed
+
+
+def test_a_kind_whose_evidence_is_at_the_bar_does_not_go_to_and_fro(new_bench, monkeypatch) -> None:
+    desk = Desk(new_bench(), most=0)
+    bench, node = desk.bench, desk.bench.number[TOR]
+    bench.drop(TOR, 0.05, behind="leaf-*")
+    bench.probe(bench.to_hosts(TOR), 1)
+    proof = bench.verdict(TOR)
+    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    for kind in (["blackhole"] * 3 + ["loss"] * 3) * 4:
+        monkeypatch.setattr(Events, "kind", lambda *_, kind=kind: kind)
+        trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
+        desk.run(0.25)
+    assert [event.kind for _, event in desk.ledger.alerts] == ["blackhole", "loss", "blackhole"]

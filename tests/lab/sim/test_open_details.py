@@ -22,12 +22,6 @@ def test_a_tors_rate_is_right_though_its_hosts_never_answer_and_its_copies_are_i
     assert any(alert.loss > 0.02 for alert in claims_for_tor(12, firewall, copies, loss)), "its rate is not told"
 
 
-def test_a_quiet_black_hole_for_replies_is_called_one_while_a_spine_is_dead() -> None:
-    dead = {"at": 0, "kind": "switch_down", "switch": "spine-1-1"}
-    hole = {"at": 2, "kind": "blackhole", "switch": TOR, "rate": 0.001, "direction": "up", "stage": "egress"}
-    assert claims_for_tor(14, dead, hole)[-1].kind == "blackhole", "its kind is vague"
-
-
 def test_a_bundle_is_named_whose_member_takes_only_the_largest_packets_on_their_way_up() -> None:
     scenario = draw_scenario("bundles", 62000003)
     scenario.duration, scenario.events = 13, [scenario.events[5]]

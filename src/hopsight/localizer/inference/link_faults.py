@@ -7,14 +7,14 @@ from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, SIDE
+from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, SIDE, side_at
 from hopsight.localizer.inference.beside import Beside, links_beside
 from hopsight.localizer.inference.located import may_be_eaten_as_they_turn
 from hopsight.localizer.inference.neighbours import odds_of_hidden_links
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import LEAST_EVENTS, RIVAL_ODDS, SHUT_S, SURE, WIDE_MARGIN
-from hopsight.topology.graph import NONE, ports_of, side_of
+from hopsight.topology.graph import NONE, Graph, ports_of, side_of
 
 
 def _dead_ports(evidence: Evidence, node: int) -> list[int]:
@@ -79,14 +79,16 @@ def _do_detours_pass(evidence: Evidence, port: int, now: float) -> bool:
     return bool(into and links.table["passed_at"][into].min() > now - SHUT_S)
 
 
-def _met_known_link(known: np.void, weighing: Weighing) -> bool:
-    """Whether nearly all that another link seems to lose also crossed the switch's known bad link. A probe enters by
-    one link and leaves by another, and those that share the first may share a bundle's bad member on the second."""
+def _met_known_link(graph: Graph, known: np.void, weighing: Weighing) -> bool:
+    """Whether nearly all that another link seems to lose may have crossed the switch's known bad link. A probe enters
+    by one link and leaves by another, and those that share the first may share a bundle's bad member on the second."""
     fault, is_sure = weighing.fault, weighing.shares > SURE
     if not known["rate"] or not NONE != known["port"] != fault["port"] != NONE or known["mode"] != fault["mode"]:
         return False
-    ports = weighing.rows["path"]["ports"][np.arange(len(is_sure)), weighing.hops, known["slot"] & 1]
-    return bool(np.count_nonzero(is_sure & (ports != known["port"])) < LEAST_EVENTS / 2)
+    hops, stage = weighing.rows["path"][np.arange(len(is_sure)), weighing.hops], int(known["slot"]) & 1
+    is_on_its_side = side_at.py_func(hops["way"], stage) == side_of(graph, known["port"])
+    may_have_met = np.isin(hops["ports"][:, stage], (known["port"], NONE)) & is_on_its_side
+    return bool(np.count_nonzero(is_sure & ~may_have_met) < LEAST_EVENTS / 2)
 
 
 def doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait | None:
@@ -97,7 +99,7 @@ def doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait
     before = evidence.known.faults[node]
     if before["rate"] and before["port"] == NONE and links_beside(evidence, fault, now) is Beside.losing:
         return Wait.link  # the wider fault goes on
-    if _met_known_link(before, weighing):
+    if _met_known_link(graph, before, weighing):
         return Wait.link
     if not is_on_link.py_func(graph, fault) or (weighing.rows["loss"]["flags"] & CORRUPTED).all():
         return None

@@ -8,7 +8,7 @@ from hopsight.localizer.evidence.losses import SHOWN
 from hopsight.localizer.evidence.other_ways import may_be_partners
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.look_alikes import may_be_hosts
-from hopsight.localizer.inference.patterns import OUTAGE
+from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import GROSS_LOSS, LARGE_FLEET, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
@@ -40,7 +40,7 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     )
     by_known = rows["explained"] / (rows["explained"] + weighing.fault["rate"])
     doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known + _way_left(rows))
-    doubts += (1 - SURE) / 2 * _lacks_witness(weighing)
+    doubts += (1 - SURE) / 2 * _lacks_witness(weighing) * (weighing.fault["pattern"] == RANDOM)  # whole runs have none
     best = every[is_fit][np.argsort(doubts[is_fit], kind="stable")]
     if evidence.site.scope.fleet_nodes > LARGE_FLEET:
         best = _spread_in_time(best, rows["sent_by"][best] // MOMENT_S, doubts[best])

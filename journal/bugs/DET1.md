@@ -1,0 +1,23 @@
+# DET1: A chip's or a switch's loss is put on single links
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** `tests/localizer/test_links_beside.py`
+- **Found by:** a sweep of simulated campaigns
+
+**How it showed.** A bad chip was told as two links in `loud:61000001`, `:61000015` and `production:61000035`. In `bundles:62000016` a sound link was listed beside a bad bundle.
+With `--reseed 1`, a leaf's whole loss was put on its last live link. The other way round, a link's alert was widened to its ToR in `loud:63200001`.
+
+**Cause.** A link was named when it fitted best. Nothing tested the links that this excludes.
+Two bad links were compared with their side and never with their chip; one short count could have all of two equal links' losses on one; and a link that was weighed without the others' losses seemed alone.
+
+**Fix.** `inference/beside.py` reads the last 5 s of the log, and says whether the other links of the chip or side were spared, are losing, or are untested.
+
+- While they all lose, a proved wider fault is not narrowed. Links that are all of one chip's are not told apart.
+- Until one is spared, the alert lists the whole switch as a cause. An update drops that cause.
+- A further link needs losses that did not also cross the known bad link.
+- A link gives way to its switch only for a loss on another link that the copies show, and whose far end is not known to lose as much.
+
+The three chips' runs then said nothing false of them. [The decision](../tested-details.md) has the rest.
+
+**Cost.** Narrowing waits up to 5 s after the other links stop losing. A fault on a switch's last working link now lists two causes.
