@@ -138,7 +138,7 @@ def test_an_open_page_goes_stale_and_comes_back_whole_when_every_node_restarts(p
     page.get_by_label("Your name").fill("ada")
     page.get_by_label("Note on tor-0-2").fill("typed before")
     cluster.nodes.kill(*cluster.nodes.roles)
-    expect(page.get_by_text("This page is stale")).to_be_visible(**long)
+    expect(page.get_by_role("alert")).to_contain_text("This page is stale", **long)
 
     cluster.nodes.start(*cluster.nodes.roles)
     expect(page.locator("#pulse")).to_have_text("Live", **long)
