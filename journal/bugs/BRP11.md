@@ -1,15 +1,27 @@
-# BRP11: With two clustered Alertmanagers, a page can come again after its all-clear
+# BRP11: With clustered Alertmanagers, a page comes again after its all-clear
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/api/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`
 - **Found by:** an independent attempt to break the fix of [PAGE1](PAGE1.md)
 
-**How it showed.** Both peers were away while an alert came and went. The pager then got firing, resolved, firing and resolved. Once it happened to an ordinary page too.
+**How it showed.** The pager got firing, resolved, firing and resolved. A later test of the clients saw that for 27 of 34 pages.
 
-**Likely cause.** The second peer takes its copy of a group, waits 15 s, and only then reads the shared log. If the first has sent the all-clear meanwhile, the old copy looks like news.
-With the shipped `group_interval` of 1 s, that may be so at the end of any alert.
+**Cause.** The second peer takes its copy of a group, waits 15 s, and only then reads the shared log. If the first has sent the all-clear meanwhile, the old copy looks like news.
+With the shipped `group_interval` of 1 s, it is always in such a wait.
 
-**An attempt that failed.** Keeping a late page for 30 s, not 15, changed nothing, and was undone.
+**Fix.** An api node reads each peer's turn from its status. It tells the last of an end at once, and each earlier one a wait later (`api/notify/all_clears.py`). They then all come to the end together.
 
-**Left to try.** A `--cluster.peer-timeout` below `group_interval`.
+| option | result |
+| --- | --- |
+| as it was | 26 of 26 pages came again, with two peers and alerts of 3 to 45 s |
+| keep a late page for 30 s, not 15 | no change; undone |
+| a `group_interval` above the wait | not built: it delays all-clears without a cluster too, and a late page could end before its group's turn |
+| a `--cluster.peer-timeout` under a second | not built: it is the operator's flag, and a slow pager would get each page from every peer |
+| **tell the peers in turn** | 0 of the same 26 |
+
+**Cost.** The all-clear reaches the pager 15 s later for each peer beyond the first. No page is later. A changed `--cluster.peer-timeout` must be given as `peer_timeout_s`, since a peer does not tell it.
+
+**What it does not cover.** Alertmanager promises each notification at least once. A repeat can still come if a peer or every api node restarts during that wait, or if a peer takes over half a second to answer. Three peers were not tried.
+
+**The test was replaced.** It posted to the peers itself, so no change to hopsight could pass it. The new one has real api nodes, and allows exactly one page and one all-clear.

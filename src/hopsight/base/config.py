@@ -255,6 +255,7 @@ class Receiver(Strict):
 
 
 class Alertmanager(Receiver):
+    peer_timeout_s: float = Field(15.0, ge=0, le=60, description="its `--cluster.peer-timeout`, if it is in a cluster")
     token_file: Path | None = Field(None, description="sent as a bearer token; for basic auth, use the URL")
 
 

@@ -1,24 +1,42 @@
-"""Two real, clustered Alertmanagers with the shipped routes."""
+"""Real, clustered Alertmanagers with the shipped routes and their default flags."""
 
 import time
 
 import httpx
 import pytest
 
-from hopsight.api.notify.posted import timestamp
+from hopsight.api.notify.all_clears import AllClears, peers_after
+from hopsight.api.notify.posted import key_of
 
-pytestmark = pytest.mark.cluster
+PEER_TIMEOUT_S = 15
 
 
-def test_a_page_does_not_come_again_after_its_all_clear(tools, until):
+def test_each_peer_is_told_of_an_end_one_wait_after_the_next():
+    peers = [{"name": name} for name in "cab"]
+    assert [peers_after({"cluster": {"name": name, "peers": peers}}) for name in "abc"] == [2, 1, 0]
+    assert peers_after({"cluster": {"peers": [], "status": "disabled"}}) == peers_after([]) == 0
+    turns, (first, second) = AllClears(), (key_of({"switch": name}) for name in "xy")
+    turns.wait_s = 15
+    assert (turns.put_off([first], 100), turns.put_off([first, second], 110)) == ({first}, {first, second})
+    assert (turns.next_at, turns.put_off([first, second], 115), turns.next_at) == (115, {second}, 125)
+
+
+@pytest.mark.cluster
+def test_a_page_does_not_come_again_after_its_all_clear(desk, tools, notify):
+    def has_settled(peer) -> bool:
+        cluster = httpx.get(f"{peer.url}/api/v2/status", timeout=30).json()["cluster"]
+        return (cluster["status"], len(cluster["peers"])) == ("ready", 2)
+
     pager, (one, other) = tools.receiver(), (f"127.0.0.1:{tools._port()}" for _ in range(2))
     routes = (tools.shipped / "alertmanager.yml").read_text().replace("http://pager.example", pager.url)
     flags = ((f"--cluster.listen-address={a}", f"--cluster.peer={b}") for a, b in ((one, other), (other, one)))
     peers = [tools._serve("prometheus-alertmanager", routes, "--storage.path", *own) for own in flags]
-    page = {"labels": {"alertname": "SwitchFault", "source": "hopsight", "switch": "a"}, "startsAt": timestamp(1)}
-    for life_s, status in ((3600, "firing"), (-1, "resolved")):
-        for peer in peers:
-            httpx.post(f"{peer.url}/api/v2/alerts", json=[page | {"endsAt": timestamp(time.time() + life_s)}])
-        until(lambda status=status: status in pager.pages("a"), 40)
-        time.sleep(18 if status == "resolved" else 3)
-    assert pager.pages("a").count("firing") == 1, "it came again"
+    notify(alertmanagers={name: {"url": peer.url} for name, peer in zip("ab", peers, strict=True)})
+    desk.until(lambda: all(map(has_settled, peers)), 60)
+    desk.append("tor-0-0", page=1)
+    desk.until(lambda: pager.pages("tor-0-0"), 40)
+    time.sleep(PEER_TIMEOUT_S / 2)  # the second peer is in the middle of its wait
+    desk.append("tor-0-0", "resolved", page=1)
+    desk.until(lambda: "resolved" in pager.pages("tor-0-0"), 40)
+    time.sleep(PEER_TIMEOUT_S + 3)
+    assert pager.pages("tor-0-0") == ["firing", "resolved"]

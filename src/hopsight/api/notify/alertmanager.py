@@ -27,6 +27,7 @@ from urllib.parse import quote, urlencode
 
 import httpx
 
+from hopsight.api.notify.all_clears import AllClears, peers_after
 from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Notifier, Undelivered, bearer
 from hopsight.api.notify.owed import LOOK_S, Owed
 from hopsight.api.notify.pages import ALERT_SEQ, OWN_LABELS, Pages, annotations_of, as_late
@@ -93,6 +94,7 @@ class AlertmanagerNotifier(Notifier):
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
         self._repairs, self._owed, self._mitigated = repairs, owed, dict[str, str]()
+        self._all_clears, self._peer_timeout_s = AllClears(), peer.peer_timeout_s
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
         self._pages_at = math.inf  # unless a node sees before then
@@ -148,10 +150,11 @@ class AlertmanagerNotifier(Notifier):
         faults += self._resolved_again(pages, uncleared, peer_now)
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         faults += _renewed([alert for alert in named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
-        faults = self._routing.dress(faults, alerts)
         health = [*self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
         over = self._health_resolved_again(alerts, [*held, *health], peer_now)
-        self._send([*faults, *health, *over])
+        waiting = self._put_off([*faults, *health], held, peer_now)
+        faults, health = ([each for each in own if key_of(each["labels"]) not in waiting] for own in (faults, health))
+        self._send([*self._routing.dress(faults, alerts), *health, *over])
         self._may_have_paged -= {alert["labels"]["alertname"] for alert in over}
         self._cleared |= {switch: alerts.last[switch].last.seq for switch in uncleared}
         self._were_open = are_open
@@ -161,7 +164,20 @@ class AlertmanagerNotifier(Notifier):
             self._owed.forget_unowed()
         if self._recall_more() or late:
             next_at = time.monotonic() + LOOK_S
-        self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
+        next_at = min(next_at, self._pages_at, self._all_clears.next_at)
+        self._history.alerts(alerts.cursor, max(0.0, next_at - time.monotonic()), limit=1)
+
+    def _put_off(self, posts: list[Posted], held: list[Posted], peer_now: float) -> set[Key]:
+        """The pages whose ends must wait: see `all_clears`. No new page waits while the peer is asked for its turn."""
+        now, are_held = time.monotonic(), {key_of(alert["labels"]) for alert in held}
+        ends = {key_of(page["labels"]): unix_s(page["endsAt"]) for page in (*named(FAULT, posts), *named(BLIND, posts))}
+        firing = {key for key, end in ends.items() if end > peer_now}
+        ended = are_held & ends.keys() - firing
+        if self._all_clears.has_news(ended) and firing <= are_held and self._request_s <= SLOW_S:
+            with suppress(Undelivered, ValueError):  # a proxy may pass only the alerts
+                status = json.loads(self._get(f"{self._url.removesuffix('alerts')}status", self._headers)[1])
+                self._all_clears.wait_s = peers_after(status) * self._peer_timeout_s
+        return self._all_clears.put_off(ended, now)
 
     def _confirmed(self, held: list[Posted]) -> AlertState:
         alerts = self._tracker.confirmed_alerts()

@@ -1,0 +1,39 @@
+"""When each of a cluster's Alertmanagers may be told that a page is over. No I/O.
+
+A clustered peer notes a page's state, waits once for each peer that is before it, and then passes on what the others
+have not. If they have resolved the page meanwhile, it pages again. So the last peer is told first, and each earlier one
+a wait later. They then all come to the end at the same moment.
+"""
+
+import math
+from collections.abc import Collection
+from contextlib import suppress
+from typing import Any
+
+from hopsight.api.notify.posted import Key
+
+
+def peers_after(status: Any) -> int:
+    """From a peer's `/api/v2/status`. They take turns in the order of their names."""
+    with suppress(LookupError, TypeError):  # it is in no cluster
+        return sum(peer["name"] > status["cluster"]["name"] for peer in status["cluster"]["peers"])
+    return 0
+
+
+class AllClears:
+    """For one peer."""
+
+    def __init__(self) -> None:
+        self.wait_s = 0.0
+        self.next_at = math.inf  # when the first that is put off falls due
+        self._ended_at: dict[Key, float] = {}
+
+    def has_news(self, ended: Collection[Key]) -> bool:
+        return any(key not in self._ended_at for key in ended)
+
+    def put_off(self, ended: Collection[Key], now: float) -> set[Key]:
+        """Of the pages that are over and that the peer still holds, those that it must go on holding."""
+        self._ended_at = {key: self._ended_at.get(key, now) for key in ended}
+        waiting = {key: at + self.wait_s for key, at in self._ended_at.items() if now < at + self.wait_s}
+        self.next_at = min(waiting.values(), default=math.inf)
+        return set(waiting)
