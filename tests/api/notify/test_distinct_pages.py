@@ -157,6 +157,24 @@ def test_a_node_that_has_yet_to_read_a_links_maintenance_does_not_page_it(desk, 
     assert not pager.pages(racks[0]), "it ended during the maintenance"
 
 
+def test_a_link_that_was_mended_in_its_maintenance_is_paged_afterwards_only_if_it_loses_again(desk, tools, notify):
+    peer, url = tools.alertmanager(pager := tools.receiver()), f"http://{desk.addresses[0]}/maintenance"
+    httpx.post(url, json={"parts": ["leaf-1-1:*"], "by": "ada", "force": True}, timeout=30).raise_for_status()
+    desk.view = replace(desk.view, clean_s={"tor-1-2": 23.0, "tor-1-3": 23.0})
+    for tor in desk.view.clean_s:
+        desk.append(tor, peer="leaf-1-1", page=1)
+    notify(alertmanagers={"a": {"url": peer.url}})
+    time.sleep(REPEAT_S)  # each node has now held them back
+    httpx.delete(url, params={"parts": "leaf-1-1:*"}, timeout=30).raise_for_status()
+    desk.append("tor-1-7", page=1)
+    desk.until(lambda: pager.pages("tor-1-7"), PATIENCE_S)
+    assert peer.alerts().keys() == {"tor-1-7"}
+    desk.append("tor-1-2", "resolved", peer="leaf-1-1", page=1)
+    desk.view = replace(desk.view, clean_s={"tor-1-3": 0.0})
+    desk.until(lambda: pager.pages("tor-1-3"), PATIENCE_S)
+    assert not pager.pages("tor-1-2")
+
+
 def test_a_pause_leaves_no_cell_unwatched_for_the_rule_that_pages_as_blind(desk, client):
     def scraped() -> list[str]:
         return httpx.get(f"http://{desk.addresses[0]}/metrics", timeout=30).text.splitlines()

@@ -1,11 +1,17 @@
 """Which alerts a link's maintenance keeps from the pager. No I/O."""
 
+import math
+import threading
 from collections.abc import Iterable
 
 from hopsight.api.repair.happenings import faulty_places
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import Alert
+
+CLEAN_S = 10.0  # given: the time in which loss that is due an alert must show
+RESOLVED_IN_S = 60.0  # given: an alert that outlasts its loss by more is not known to be over
+UNSEEN_S = 20.0  # derived: loss that came back since the last look would keep its alert open for longer than this
 
 
 def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
@@ -14,6 +20,28 @@ def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
     near = (work for work in works if work.peer and switch in (work.switch, work.peer))
     worked_on = {Place(work.switch, work.peer) for work in near if _began_before(work, alert)}
     return bool(worked_on) and worked_on.issuperset(faulty_places(alert.claim, wiring))
+
+
+class Holds:
+    """An alert stays open for half a minute after its loss. So one that was held back stays so after its maintenance,
+    while its link is seen to lose nothing. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._held: dict[tuple[str, int], tuple[float, float]] = {}  # when it was last in maintenance, and last held
+
+    def lasts(self, alert: Alert, is_in_maintenance: bool, clean_s: float, now: float) -> bool:
+        """`is_in_maintenance` is the answer of `is_held_back`."""
+        with self._lock:
+            worked_at, held_at = self._held.pop(name := (alert.fired.switch, alert.raised.seq), (-math.inf, -math.inf))
+            is_clean = alert.state == "resolved" or (clean_s >= CLEAN_S and len(alert.claim.all_parts) == 1)
+            if is_in_maintenance:
+                self._held[name] = now, now
+            elif is_clean and now - worked_at < RESOLVED_IN_S and now - held_at < UNSEEN_S:
+                self._held[name] = worked_at, now
+            while self._held and now - self._held[oldest := next(iter(self._held))][1] >= UNSEEN_S:
+                del self._held[oldest]
+            return name in self._held
 
 
 def _began_before(work: Work, alert: Alert) -> bool:

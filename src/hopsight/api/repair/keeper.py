@@ -14,7 +14,7 @@ from hopsight.api.coverage import Picture
 from hopsight.api.repair import absences, happenings
 from hopsight.api.repair.clocks import of_clock
 from hopsight.api.repair.delays import Delays, of_queues
-from hopsight.api.repair.held_back import is_held_back
+from hopsight.api.repair.held_back import Holds, is_held_back
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
@@ -54,7 +54,7 @@ class RepairKeeper:
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
         self.stored_labels = partial(stored_labels, ledger.etcd)
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
-        self._wiring = Wiring(tracker.fabric)
+        self._wiring, self._holds = Wiring(tracker.fabric), Holds()
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: tuple[float, list[Work]] = -math.inf, []  # with when they were asked for
         self._works_lock = threading.Lock()
@@ -110,8 +110,10 @@ class RepairKeeper:
         return last[2]
 
     def is_held_back(self, alert: Alert, alerts: AlertState) -> bool:
-        """Whether the alert is only for links in maintenance, as last read."""
-        return is_held_back(alert, self._wiring, self.works)
+        """Whether the alert is only for links in maintenance, as last read; or that were mended in it."""
+        picture, is_in_maintenance = self._tracker.picture(), is_held_back(alert, self._wiring, self.works)
+        clean_s = 0 if picture.blind else picture.clean_s.get(alert.fired.switch, 0)
+        return self._holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic())
 
     def note(self) -> float:
         """Brings the timeline up to now, and returns that time."""
