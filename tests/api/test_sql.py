@@ -1,7 +1,9 @@
 import json
 import subprocess
 import sys
+import time
 
+import httpx
 import numpy as np
 import pytest
 
@@ -87,3 +89,9 @@ def test_a_bad_query_gets_one_line(desk):
     for sql in ("SELEC 1", "FROM outcome", "SELECT 'x'::INT"):
         result = query(desk, sql)
         assert (result.returncode, result.stderr.count("\n")) == (2, 1)
+
+
+def test_a_query_through_the_api_is_answered_or_refused_within_5_s(desk):
+    began, slow = time.monotonic(), {"sql": "SELECT sleep_ms(8000)"}
+    httpx.get(f"http://{desk.addresses[0]}/query", params=slow, timeout=90)
+    assert (took_s := time.monotonic() - began) < 5, f"it took {took_s:.0f} s"

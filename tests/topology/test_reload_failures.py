@@ -72,6 +72,15 @@ def test_an_api_nodes_check_that_hangs_is_ended_and_the_next_file_is_checked(tmp
         assert worker.build(text, ".json").fingerprint == fingerprint
 
 
+def test_so_is_one_that_takes_too_much_memory(tmp_path, monkeypatch):
+    """A million empty switches are 3 MB, and to list their mistakes takes 7 GB."""
+    monkeypatch.setattr(topology_worker, "MOST_MEMORY", 500 << 20)
+    with closing(topology_worker.TopologyWorker(Cluster(SCENARIO, tmp_path).config_path)) as worker:
+        with pytest.raises(BadInput, match="its check takes over"):
+            worker.build(BytesIO(b'{"switches":[' + b"{}," * 1_000_000 + b"{}]}"), ".json")
+        assert worker.build(BytesIO(CHANGED.model_dump_json().encode()), ".json").names
+
+
 @pytest.mark.parametrize("error", [OSError(errno.EAGAIN, "too many processes"), subprocess.TimeoutExpired("check", 1)])
 def test_a_check_that_could_not_be_started_or_hung_is_tried_again(tmp_path, monkeypatch, error: Exception):
     answers = [error, Outline.of(build_fabric(CHANGED)).model_dump_json()]

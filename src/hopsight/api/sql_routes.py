@@ -4,16 +4,14 @@ import re
 import signal
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
 from typing import Annotated
 
-import psutil
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from hopsight.api.readers.turns import QUERIES
 from hopsight.api.routes import Node, problems
 from hopsight.api.sql_answers import QUERY_S, QueryAnswer
+from hopsight.api.workers import TooMuchMemory, within_memory
 from hopsight.base.config import HOME_VARIABLE
 
 # Only so that no process is started for what is plainly no query. What confines one is in sql.py.
@@ -22,7 +20,6 @@ _MAY_READ = re.compile(r"\b(select|from|values|describe|summarize|show|pivot|tab
 # A character takes up to 12 bytes of a URL, and the server drops a request whose head passes 64 kB.
 _MOST_CHARACTERS = 4000
 MOST_MEMORY = 2 << 30  # chosen: twice DuckDB's own limit, which leaves out long strings and lists
-LOOK_S = 0.05
 
 router = APIRouter()
 
@@ -48,16 +45,9 @@ def query(
 
 def run_within(most_bytes: int, command: list[str], sql: str) -> tuple[int, bytes]:
     """Its exit code and output."""
-    with (
-        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker,
-        ThreadPoolExecutor(1) as pool,
-    ):
-        meter = psutil.Process(worker.pid)
-        talk = pool.submit(worker.communicate, sql.encode(errors="replace"))
-        with suppress(psutil.NoSuchProcess):
-            while not wait([talk], LOOK_S).done:
-                if meter.memory_info().rss > most_bytes:
-                    worker.kill()
-                    raise HTTPException(400, "query: it took too much memory; run it beside the archive")
-        output = talk.result()[0]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
+        try:
+            output = within_memory(most_bytes, worker, lambda: worker.communicate(sql.encode(errors="replace"))[0])
+        except TooMuchMemory as error:
+            raise HTTPException(400, "query: it took too much memory; run it beside the archive") from error
     return worker.returncode, output

@@ -12,10 +12,12 @@ import subprocess
 import sys
 import threading
 import time
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import IO
 
+from hopsight.api.workers import TooMuchMemory, within_memory
 from hopsight.base.inputs import BadInput
 from hopsight.ledger import differences
 from hopsight.topology.builder import Builder
@@ -23,6 +25,9 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.reload import HUNG_S
 
 IDLE_S = 3600.0  # chosen: it then gives its memory back, and the next file is checked whole
+MOST_MEMORY = 2 << 30  # measured: 12,000 switches take 1.4 GB as YAML
+MEMORY_FOR_A_BYTE = 30  # measured: more for each of the file's; as JSON, those 15 MB take 0.4 GB
+TOO_LARGE_CURE = "It has very many mistakes, which `hopsight check` lists, or is too large for YAML: write JSON"
 NICENESS = 5  # chosen: the api node's pages come first
 
 
@@ -43,18 +48,16 @@ class TopologyWorker:
         process = self._process = self._process or subprocess.Popen(
             self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
-        assert process.stdin and process.stdout
+        most_bytes = MOST_MEMORY + MEMORY_FOR_A_BYTE * text.seek(0, os.SEEK_END)
         (limit := threading.Timer(HUNG_S, process.kill)).start()
         try:
-            pickle.dump((text.seek(0, os.SEEK_END), suffix), process.stdin)
-            text.seek(0)
-            shutil.copyfileobj(text, process.stdin)
-            process.stdin.flush()
-            answer = pickle.load(process.stdout)
-        except (OSError, EOFError, pickle.UnpicklingError) as error:
+            answer = within_memory(most_bytes, process, partial(_ask, process, text, suffix))
+        except (OSError, EOFError, pickle.UnpicklingError, TooMuchMemory) as error:
             self.close()
-            if was_running and time.monotonic() < began + HUNG_S:  # it may only have been idle for too long
+            if was_running and time.monotonic() < began + HUNG_S:  # it may have idled, or kept a large file
                 return self.build(text, suffix)
+            if isinstance(error, TooMuchMemory):
+                raise BadInput(f"topology: its check takes over {most_bytes >> 20:,} MB. {TOO_LARGE_CURE}") from error
             raise WorkerFailed from error
         finally:
             limit.cancel()
@@ -67,6 +70,15 @@ class TopologyWorker:
             self._process = None
             process.kill()
             process.communicate()
+
+
+def _ask(process: "subprocess.Popen[bytes]", text: IO[bytes], suffix: str) -> differences.Columns | BadInput:
+    assert process.stdin and process.stdout
+    pickle.dump((text.seek(0, os.SEEK_END), suffix), process.stdin)
+    text.seek(0)
+    shutil.copyfileobj(text, process.stdin)
+    process.stdin.flush()
+    return pickle.load(process.stdout)
 
 
 def serve(config_file: Path) -> None:
