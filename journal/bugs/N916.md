@@ -11,4 +11,6 @@
 **Cause.** A prober sends only what the ledger has taken, and commits 0.3 s ahead. So it stops during an election, and after 1.5 s without probes the view says so, truly.
 In the simulator an election of 1 s does not show it, and one of 1.4 s does.
 
+**An attempt that failed.** A prober that reports but has sent nothing was counted as at work, so that its racks get the 1.5 s of grace of a hand-over. The test still failed, and that was undone.
+
 **What is left.** To commit two seconds ahead. A prober that died would then leave that many more probes with no known outcome. That was not tried.

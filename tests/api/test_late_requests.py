@@ -8,8 +8,10 @@ import pytest
 from typer.testing import CliRunner
 
 from hopsight.api.client import Refused
+from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import split_address
 from hopsight.cli import lab
+from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.drill.planned_work import work_on
 
 pytestmark = pytest.mark.cluster
@@ -131,3 +133,14 @@ def test_a_drill_and_the_lab_s_command_start_maintenance_through_the_api(desk, c
     command = ["inject", "maintenance", "switch=tor-0-2", "--for", "1", "--folder", str(tmp_path)]
     assert CliRunner().invoke(lab.app, command).exit_code == 0 and under_way() == ["tor-0-2"]
     desk.until(lambda: under_way() == [])
+
+
+def test_maintenance_that_begins_at_once_warns_of_a_link_that_was_just_shut(desk):
+    desk.view = with_traffic(desk.view, Wiring(desk.fabric), {"leaf-1-0:tor-1-0": 1})
+    url = f"http://{desk.addresses[0]}/maintenance/leaf-1-1"
+    time.sleep(2)  # for that view to reach the api node
+    try:
+        warning = httpx.put(url, json={"by": "ada"}, timeout=30).raise_for_status().json()["warning"]
+        assert "tor-1-0" in (warning or ""), "no warning"
+    finally:
+        httpx.delete(url, timeout=30).raise_for_status()
