@@ -416,8 +416,9 @@ def test_loopbacks_that_a_tor_refuses_raise_no_page_while_its_replies_get_home(b
     assert desk.written() == ([] if has_replies else [("firing", "critical")])
 
 
-def test_a_large_fleets_fault_that_was_proved_just_as_its_mirror_went_dark_is_paged_once_that_is_back(new_bench):
-    desk = Desk(bench := new_bench(searching=True, pods=26, tors_per_pod=40), 24_000)
+@pytest.mark.parametrize("shape", [{"pods": 26, "tors_per_pod": 40}, {}], ids=["large", "small"])
+def test_a_fault_that_was_proved_just_as_its_mirror_went_dark_is_paged_once_that_is_back(new_bench, shape: dict):
+    desk = Desk(bench := new_bench(searching=True, **shape), 24_000)
     routes, trials, tor = bench.to_hosts(TOR), bench.watch.trials, bench.number[TOR]
     for _ in bench.rounds(0.25):
         bench.lose_unmarked(routes, 8)

@@ -16,6 +16,7 @@ TWO_PODS = NO_EGRESS | {"pods": 2, "tors_per_pod": 2}
 POLICERS = {"at": 0, "kind": "decap_limit", "switch": "tor-*", "per_second": 3000, "burst": 300}
 NO_IP_IN_IP = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
 SPRAYING = {"at": 0, "kind": "rebalance", "switch": "*"}
+LATE_COPIES = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
 OF_PAGES = (
     evidence.no_false_alerts,
     evidence.alert_evidence,
@@ -103,3 +104,8 @@ def test_a_dead_spine_is_not_held_up_by_a_fault_on_each_of_its_two_uplinks_as_a_
     dead = {"at": 6, "for": 11, "kind": "switch_down", "switch": "spine-1-2"}
     others = {"noise": noise | {"busy_hosts": 0.01}, "cluster": {"analyzers": 1}, "duration": 17}
     assert pages(fabric, *gear, dead, **others) == ["spine-1-2"]
+
+
+def test_loss_of_east_west_traffic_at_one_port_is_not_taken_for_a_full_queue() -> None:
+    fault = loss("leaf-1-0", 0.1, stage="egress", direction="across", peer="tor-1-1")
+    assert pages({"pods": 2, "tors_per_pod": 3, "spines_per_plane": 2}, fault, noise=LATE_COPIES) == ["leaf-1-0"]

@@ -189,6 +189,20 @@ def test_a_case_that_counts_as_uncovered(case: str) -> None:
     assert heard(3, *in_spells(first), **fabric) == heard(3, *in_spells(second), **fabric)
 
 
+def test_outages_at_an_empty_racks_tor_and_its_links_being_shut_for_those_moments() -> None:
+    file = Path(__file__).parents[3] / "drills" / "topologies" / "empty-rack.yaml"
+    causes = drops(["leaf5"], "any", "ingress", **EATS), [{"kind": "switch_off", "switch": "leaf5"}]
+    faulty, innocent = (heard(3, *in_spells(cause), probers=1, file=file) for cause in causes)
+    assert faulty == innocent
+
+
+def test_a_leaf_whose_black_hole_takes_its_own_copies_and_spines_that_drop_what_comes_from_it() -> None:
+    in_band = {"at": 0, "kind": "in_band_copies", "switch": LEAF}
+    causes = drops([LEAF], "up", "egress"), drops(SPINES, "up", "ingress", peer=LEAF, **EATS)
+    own, theirs = (heard(3, *in_spells([in_band, *cause]), **NO_EGRESS) for cause in causes)
+    assert own == theirs
+
+
 def test_loss_at_a_switch_that_the_topology_lacks_and_on_its_neighbours_links_to_it(monkeypatch) -> None:
     def as_told(scenario: Scenario) -> TopologyFile:
         told = topology_of(scenario)

@@ -12,6 +12,8 @@ from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
 from hopsight.localizer.evidence.places import (
     BY_CHIP,
     BY_PORT,
+    BY_SIDE,
+    BY_WAY,
     ENTERING,
     LEAVING,
     PROBES,
@@ -39,9 +41,11 @@ from hopsight.localizer.tuning import (
     RECENT_S,
     RIVAL_ODDS,
     SMALL_SHARE,
+    SURE,
+    TINY_SHARE,
     WIDE_MARGIN,
 )
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, ports_of, side_of, width
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, port_towards, ports_of, side_of, width
 
 
 class Weighing(NamedTuple):
@@ -87,7 +91,7 @@ def weigh(
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
     numbers = np.flatnonzero(fault["sort"] & np.where(rows["loss"]["nic"] == NONE, UNPINNED, PINNED) == 0)
     rows, in_view = set_aside(known, fault, take(rows, numbers) if len(numbers) < len(rows) else rows)
-    hops, chances = _read_runs(known.places, fault, rows)
+    hops, chances, thinned = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
         return None
     if fault["pattern"] == RANDOM:  # or a rival would gain from each run in which chance took two, at no cost
@@ -112,7 +116,7 @@ def weigh(
         margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_rates = with_it[0] * mixture.chances[: len(own)]
     shares = own_rates / rates[own]
-    fault["probed"] *= in_view
+    fault["probed"] *= in_view / thinned
     _count_own(fault, rows, own, shares)
     others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
     rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
@@ -211,12 +215,30 @@ def _rate_of_member(places, fault, rows, hops, number):
 
 
 @kernel
+def _thinned_by_other_way(fault, rows, hops):
+    """A port's probes are not counted by way. If it loses only those that turn across its switch, then it takes this
+    many times more of them than of all; its runs would otherwise seem to lose in clusters, as at a full queue."""
+    lost = across = on_side = on_way = 0.0
+    for number in np.flatnonzero(hops != NONE) if fault["port"] != NONE else hops[:0]:
+        row = rows[number]
+        lost += 1
+        if row["path"][hops[number]]["way"] == ACROSS:
+            probed = row["probed"][hops[number] - row["seen_at"], :, :, PROBES]
+            across, on_way = across + 1, on_way + probed[BY_WAY].sum()
+            on_side += probed[BY_SIDE + (fault["slot"] & 1)].sum()
+    is_so = across > ENOUGH / 2 and across > (1 - TINY_SHARE) * lost and fault["rate"] > LOUD
+    return max(min(on_side / (on_way + 1), WIDE_MARGIN, SURE / fault["rate"]), 1.0) if is_so else 1.0
+
+
+@kernel
 def _read_runs(places, fault, rows):
-    """Where it could have lost each row, and the row's chance by each pattern. Sets its pattern to the likeliest."""
+    """Where it could have lost each row, the row's chance by each pattern, and `_thinned_by_other_way`. Sets its
+    pattern to the likeliest."""
     hops, chances, fits = np.full(len(rows), NONE), np.zeros((len(rows), PATTERNS)), np.zeros(FLOWS + 1)
     fits[FLOWS], in_run, beside = -NARROW_COST, 0.0, 1.0
     for number, row in enumerate(rows):
         hops[number] = hop_hit(places, fault, row)
+    thinned = _thinned_by_other_way(fault, rows, hops)
     for number, row in enumerate(rows):
         if hops[number] == NONE:  # it is another place's, and may be loud
             rate = max((row["loss"]["together"] - 1) / row["loss"]["arrived"] / WIDE_MARGIN, fault["rate"])
@@ -225,7 +247,7 @@ def _read_runs(places, fault, rows):
                 _local_rate(fault, rows, hops, number, BY_PORT), _local_rate(fault, rows, hops, number, BY_PORT + 1)
             )
         else:
-            rate = _local_rate(fault, rows, hops, number, fault["slot"])
+            rate = thinned * _local_rate(fault, rows, hops, number, fault["slot"])
         at = hops[number]
         if at != NONE and row["loss"]["flags"] & SCATTERED:
             rate = max(rate, _rate_of_member(places, fault, rows, hops, number))
@@ -241,7 +263,7 @@ def _read_runs(places, fault, rows):
         loss = rows[own]["loss"]
         usual = fault["rate"] * loss["arrived"] / (1 - (1 - min(fault["rate"], 1.0)) ** loss["arrived"] + 1e-12)
         chances[own] **= min(max(usual / loss["together"], 0.5), 2.0)
-    return hops, chances
+    return hops, chances, thinned
 
 
 @inner
