@@ -145,6 +145,7 @@ class Part(BaseModel):
     ruled_out: list[str] = []
     either: Either | None = None
     signature: list[int] = []  # where in the switch the loss is, for whichever localizer has to follow it
+    signature_peer: str | None = None  # at the far end of the signature's port, which another topology numbers anew
 
     @property
     def place(self) -> tuple[str | None, str | None, int | None]:

@@ -1,6 +1,7 @@
 """What an alert says of a proved fault: no more than was shown."""
 
 import time
+from typing import Any
 
 import numpy as np
 
@@ -106,7 +107,7 @@ class Events:
             evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
             either=either.of_proof(self._evidence, fault, listed, hops, now) or self._link_or_switch(proof, now),
-            signature=self._signature(fault, aim),
+            **self._signature(fault, aim),
             **self.naming.of_link(node, int(fault["port"])),
         )
         if event.either and any(cause.kind == "full_queue" for cause in event.either.causes):
@@ -132,16 +133,13 @@ class Events:
         nowhere["port"] = NONE
         return [self._lost_probe(nowhere, row, int(row["seen_at"])) for row in rows]
 
-    def _signature(self, fault: np.void, aim: Aim) -> list[int]:
-        dscp = self._dscps[aim.cell // SORTS if fault["traffic"] == ANY else fault["traffic"]]
-        return [
-            *(int(fault[name]) for name in SIGNED),
-            aim.way,
-            aim.cell,
-            aim.to_prober if fault["slot"] < BY_CHIP and aim.to_prober != NONE else aim.port,
-            dscp,
-            self._site.fabric.fingerprint,
-        ]
+    def _signature(self, fault: np.void, aim: Aim) -> dict[str, Any]:
+        """The fields of a `Part` from which another localizer learns what to follow."""
+        site, dscp = self._site, self._dscps[aim.cell // SORTS if fault["traffic"] == ANY else fault["traffic"]]
+        aimed_at = aim.to_prober if fault["slot"] < BY_CHIP and aim.to_prober != NONE else aim.port
+        numbers = [*(int(fault[name]) for name in SIGNED), aim.way, aim.cell, aimed_at, dscp, site.fabric.fingerprint]
+        port = aimed_at if fault["port"] == NONE else int(fault["port"])
+        return {"signature": numbers, "signature_peer": None if port == NONE else site.name_of(site.graph.peer[port])}
 
     def read_signature(self, node: int, event: Part) -> tuple[np.void, Aim]:
         """The fault that an alert stands for. If its part cannot be found, the whole switch is followed."""
@@ -198,10 +196,12 @@ class Events:
         """Its place, and a port of it. Another topology numbers both anew, so they are found by the alert's names."""
         site, places, stage, kind = self._site, self._evidence.places, slot & 1, slot & ~1
         side = way & 1 if stage else way >> 1
+        named = self.naming.ports_named(node, event)
         if slot < BY_CHIP:
-            return int(places.first[node]) + (slot * (WAY + way) if slot < BY_SIDE else SIDE + 2 * stage + side), NONE
-        if kind == BY_PORT:
-            ports = [at for at in self.naming.ports_named(node, event) if at in ports_of(site.graph, node, side)]
+            offset = slot * (WAY + way) if slot < BY_SIDE else SIDE + 2 * stage + side
+            return int(places.first[node]) + offset, next(iter(named), NONE)
+        if kind == BY_PORT or event.chip is None:
+            ports = [at for at in named if at in ports_of(site.graph, node, side)]
         else:
             ports = [at for at in ports_of(site.graph, node, side) if site.graph.chip[at] == event.chip]
         place = int(places.of_port[ports[0], (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]) if ports else NONE

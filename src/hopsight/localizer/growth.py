@@ -15,6 +15,7 @@ journal/growing-alerts.md has the reasons.
 """
 
 import math
+from collections.abc import Callable
 from typing import get_args
 
 from hopsight.base.records import AlertEvent, Growth, Part
@@ -30,7 +31,9 @@ GRAVEST_FIRST: tuple[Growth | None, ...] = (*get_args(Growth), None)
 class Pages:
     """Remembers what each alert has lately stopped saying, so that a fault which comes and goes pages once."""
 
-    def __init__(self) -> None:
+    def __init__(self, renamed: Callable[[str, Part], Part] = lambda _, part: part) -> None:
+        """`renamed` gives a switch's part the names that it has now: the topology may have changed since it paged."""
+        self._renamed = renamed
         self._said: dict[str, AlertEvent] = {}
         self._paged_at: dict[str, float] = {}
         self._former: dict[str, list[tuple[Part, float]]] = {}  # each with the time at which it was last said
@@ -67,19 +70,18 @@ class Pages:
         The fault `was_random` if repeats had ruled out a black hole.
         """
         known = [part for part, at in self._former.get(event.switch, ()) if now - at < QUIET_S] if said else []
-        known += said.all_parts if said else []
+        known = [self._renamed(event.switch, part) for part in known + (said.all_parts if said else [])]
         is_new = now - self._paged_at.get(event.switch, -math.inf) < SETTLING_S
         is_second = said is not None and len(event.all_parts) > len(said.all_parts)
         parts, found = [], list[Growth | None]()
         for part in event.all_parts:
             wider = [old for old in known if old.width > part.width and (old.kind == "down" or not is_second)]
-            rivals = wider + [
-                old for old in known if old.place == part.place or (part.width and old.may_be_whole_switch)
-            ]
+            place = self._renamed(event.switch, part).place
+            rivals = wider + [old for old in known if old.place == place or (part.width and old.may_be_whole_switch)]
             growths = [_growth(old, part, is_new, is_belied, was_random) for old in rivals]
             found.append(max(growths, key=GRAVEST_FIRST.index, default="scope"))
             covering = [old for old, growth in zip(rivals, growths, strict=True) if not growth]
-            lowest = max((_paged_loss(old) for old in covering if old.place == part.place), default=1.0)
+            lowest = max((_paged_loss(old) for old in covering if old.place == place), default=1.0)
             parts.append(part.model_copy(update={"paged_loss": min(lowest, _told_loss(part))}))
         if said and (said.severity, event.severity) == ("warning", "critical"):
             found.append("severity")

@@ -47,9 +47,10 @@ class Naming:
         return [fabric.port_name[own.start + at] or f"port {at}" for at in np.flatnonzero(is_member).tolist()]
 
     def ports_named(self, node: int, event: Part) -> list[int]:
-        """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface."""
+        """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface. A part
+        that names no link may still be followed at one."""
         site, ports = self._site, ports_of(self._site.graph, node)
-        to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == event.peer]
+        to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == (event.peer or event.signature_peer)]
         to_peer.sort(key=lambda at: event.interface not in self._interfaces(at))  # a host may have two NICs there
         named = {event.interface, *event.bundle}
         return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] in named]
@@ -59,6 +60,17 @@ class Naming:
         if (key := (node, part.place)) not in self._ports:
             self._ports[key] = next(iter(self.ports_named(node, part)), NONE) if part.peer else NONE
         return self._ports[key]
+
+    def renamed(self, switch: str, part: Part) -> Part:
+        """That part of the switch, with the names that its link has in this topology. If its peer's name is gone, and
+        ports have none, it is the port at the same position."""
+        if not part.peer:
+            return part
+        site, node = self._site, self._site.fabric.number[switch]
+        if (port := self.port_of(node, part)) == NONE and part.peer not in self._fleet.number:
+            named = {part.interface, *part.bundle}
+            port = next((at for at in ports_of(site.graph, node) if named.intersection(self._interfaces(at))), NONE)
+        return part if port == NONE else part.model_copy(update=self.of_link(node, port))
 
     def servers_of(self, node: int, parts: list[Part]) -> int | None:
         """Those whose traffic can cross any of them, each counted once."""
@@ -76,8 +88,9 @@ class Naming:
 
     def why_unproved(self, node: int, part: Part, dscps: list[int]) -> str | None:
         """For an alert that ends though its link, or the class of traffic with one of those DSCPs, was not probed."""
-        if part.peer and not self.ports_named(node, part):
-            return f"the topology no longer has its link to {part.peer}, and its other links are clean"
+        peer = part.peer or (part.signature_peer if part.chip is None else None)
+        if peer and not self.ports_named(node, part):
+            return f"the topology no longer has its link to {peer}, and its other links are clean"
         if gone := sorted({*dscps} - {traffic.dscp for traffic in self._site.probing.classes.values()}):
             return f"probing.classes no longer has DSCP {gone[0]}, which it was losing, and the other classes are clean"
         return None
