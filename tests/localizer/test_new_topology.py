@@ -81,6 +81,18 @@ def test_so_is_one_from_before_the_upgrade(bench, switch, said, ways, stage, slo
     assert fault["sort"] == aim.cell & LARGE == event.large_packets
 
 
+def test_a_link_is_followed_though_its_alert_names_the_whole_switch_for_two_faults(new_bench):
+    old, new = new_bench(), new_bench(**GROWN)
+    old.drop("leaf-1-0", 0.05, ahead="tor-1-2")
+    old.probe(old.to_hosts("leaf-1-*"), rate=48_000)
+    events, proof = Events(old.evidence), old.verdict("leaf-1-0")
+    event = events.of_whole_switch(
+        events.of(proof, Aim(DOWN, 0), old.now), old.number["leaf-1-0"], proof.fault, old.now
+    )
+    fault, _ = Events(new.evidence).read_signature(new.number["leaf-1-0"], event)
+    assert event.peer is None and new.site.graph.peer[fault["port"]] == new.number["tor-1-2"]
+
+
 def test_the_whole_switch_is_followed_once_the_link_has_left_the_topology(new_bench):
     old, new = new_bench(), new_bench(tors_per_pod=3)
     old.drop("leaf-1-0", 0.05, ahead="tor-1-3")

@@ -14,6 +14,7 @@ from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import UPPER, ports_of
 
 NAMED = 3  # chosen: switches that a sentence names
+MIRROR_AND_HOSTS = "its mirror and its hosts stopped together"
 
 
 class Group(NamedTuple):
@@ -41,7 +42,7 @@ def swallowing_tor(site: Site, tor: int) -> Either:
 def unreachable(site: Site, node: int, may_be_off: bool, may_be_hosts: bool) -> Either | None:
     """None if it can only be dead."""
     is_tor = node >= site.fabric.first_tor
-    text = "its mirror and its hosts stopped together" if is_tor else "the mirrors and hosts there stopped together"
+    text = MIRROR_AND_HOSTS if is_tor else "the mirrors and hosts there stopped together"
     others = [_cause(site, "switched_off", [node], "it was switched off")] * may_be_off
     others += [_cause(site, "hosts_and_mirror", [node], text)] * may_be_hosts
     seen = f"{site.name_of(node)} and its {'rack' if is_tor else 'racks'} are unreachable"
@@ -98,10 +99,11 @@ def cut_off(
     return Group(stopped, above, either, rows)
 
 
-def cut_off_alone(site: Site, tor: int, above: list[int], rows: np.ndarray) -> Group:
-    """Those above still reach others, and are still sent probes for it."""
+def cut_off_alone(site: Site, tor: int, above: list[int], rows: np.ndarray, may_be_hosts: bool = False) -> Group:
+    """Those above are still sent probes for it."""
     drop = "{} drop" + "s" * (len(above) == 1) + " everything for it"
     causes = [_cause(site, "fault", [tor], "it is dead"), _cause(site, "fault", above, drop)]
+    causes += [_cause(site, "hosts_and_mirror", [tor], MIRROR_AND_HOSTS)] * may_be_hosts
     return Group([tor], [], Either(seen=f"{site.name_of(tor)} and its rack are unreachable", causes=causes), rows)
 
 

@@ -83,7 +83,7 @@ class GroupPages:
         """A switch with an alert of its own keeps that, if another can carry the page."""
         writer, nodes = self._writer, {self._site.name_of(node): node for node in group.suspects}
         told = next((said for said in pages if said.switch in nodes), None)
-        if any(map(writer.is_writing, nodes)) or (told and nodes.keys() <= {*told.suspects}):
+        if any(map(writer.is_writing, nodes)) or any(nodes.keys() <= {*said.suspects} for said in pages):
             return
         if all((said := writer.open(name)) and said.kind == "down" and not told for name in nodes):
             return

@@ -259,3 +259,28 @@ def test_a_prober_that_starts_on_a_newer_topology_leaves_its_racks_to_the_others
     nodes = run.ledger.read_coverage()[0].view.nodes
     assert nodes["prober-0"]["probes_sent"] and not any(told.get("batches_not_traced") for told in nodes.values())
     assert np.diff(np.sort(wire.sent_at[(wire.nic >= 0) & (wire.nic < 12) & (wire.sent_at > 3)])).max() < 0.6
+
+
+@pytest.mark.usefixtures("no_tail")
+def test_the_alert_for_a_link_to_a_dead_prober_outlasts_a_change():
+    fault = {"at": 1, "kind": "loss", "switch": "border-0", "peer": "prober-0", "rate": 0.05}
+    fields = {"duration": 62, "fabric": FABRIC | {"pods": 1}, "cluster": {"analyzers": 1}, "probing": ONE_CELL}
+    events = fault, {"at": 5, "kind": "kill", "process": "prober-0"}
+    run = Simulation(Scenario.model_validate(fields | {"topology_churn": {}, "events": events}))
+    run.change_topology(7, Edit(gone="tor-0-2"))
+    told = [(alert.switch, alert.state) for alert in run.run().alerts if alert.state in ("firing", "resolved")]
+    assert run.localizers["analyzer-0"].counters["deciders_replaced"] == 1 and told == [("border-0", "firing")]
+
+
+@pytest.mark.parametrize("peer", ["host-1-0-3", "leaf-1-0"])
+@pytest.mark.usefixtures("no_tail")
+def test_a_link_whose_far_end_is_renamed_pages_no_more(peer: str):
+    fault = {"at": 0, "kind": "loss", "switch": "tor-1-0", "peer": peer, "rate": 0.2}
+    fault |= {"stage": "egress"} if peer.startswith("host") else {}
+    fields = {"duration": 28, "fabric": FABRIC, "cluster": {"analyzers": 1}, "probing": ONE_CELL, "events": [fault]}
+    run = Simulation(Scenario.model_validate(fields | {"topology_churn": {}}))
+    told = edited(topology_of(run.scenario), (Edit(gone="tor-0-2"),))  # so that a successor begins at once
+    renamed = type(told).model_validate_json(told.model_dump_json().replace(f'"{peer}"', '"renamed"'))
+    alerts = run.run(lambda at, _: run._topologies.apply(build_fabric(renamed)) if at == 6 else None).alerts
+    assert (alerts[0].peer, alerts[-1].peer) == (peer, "renamed")
+    assert {(alert.switch, alert.page) for alert in alerts} == {("tor-1-0", 1)}

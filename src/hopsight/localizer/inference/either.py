@@ -98,8 +98,8 @@ class Stopped:
 
     def groups(self, now: float) -> Iterator[Group]:
         yield from _twins(self._evidence, now)
-        yield from _cut_off(self._evidence, now)
-        yield from _cut_off_alone(self._evidence, now)
+        yield from (pods := [*_cut_off(self._evidence, now)])
+        yield from _cut_off_alone(self._evidence, {node for group in pods for node in group.stopped}, now)
         site, mirrors = self._evidence.site, self._evidence.mirrors
         has_stopped = mirrors.were_working() & (mirrors.copied_at < now - COUNTED_S)
         yield from stopped_with_probers(site, self._evidence.baselines.fresh(now), has_stopped)
@@ -141,8 +141,10 @@ def _cut_off(evidence: Evidence, now: float) -> Iterator[Group]:
         is_looped = evidence.can_loop[above].any() or all(_was_looped(evidence, node) for node in below)
         is_top = site.graph.level[above[0]] == 0
         is_gone = evidence.lifeless_at > now - ACTIVE_S if is_looped else evidence.is_missed
+        if is_looped:
+            is_gone[[*below]] |= [_stops_loopbacks(evidence, node) for node in below]
         is_gone = is_gone & evidence.would_show_death() & ((rates < LOUD) | ~evidence.is_dead(now))
-        if len(stopped := [node for node in below if is_gone[node]]) < 2:
+        if len(stopped := [node for node in below if is_gone[node] and not _is_off(evidence, node, now)]) < 2:
             continue
         rows = np.concatenate([cuts.ends[upper].rows for upper in above])
         may_be_off = bool(is_top and not (rows["loss"]["last"] & 1).any())
@@ -156,29 +158,73 @@ def _cut_off(evidence: Evidence, now: float) -> Iterator[Group]:
             yield causes.cut_off(site, stopped, above, without_guesses(site, rows), may_be_off, not is_looped)
 
 
-def _cut_off_alone(evidence: Evidence, now: float) -> Iterator[Group]:
-    """A ToR whose copies, loopbacks and replies stopped at once, while probes for it keep getting to its leaves.
-    A proof mostly comes long before. But none can while its whole pod loses much of some traffic, nor if no
-    other ToR of its pod is probed."""
+def _cut_off_alone(evidence: Evidence, in_groups: set[int], now: float) -> Iterator[Group]:
+    """Each other ToR that has stopped for good, while probes for it keep getting to its leaves. A proof mostly comes
+    long before. But none can unless another ToR of its pod clears the leaves."""
     site, graph, faults = evidence.site, evidence.site.graph, evidence.known.faults
-    rates = faults["rate"]
-    for tor in np.flatnonzero(evidence.is_gone(now)).tolist():
+    rates, (rows, tors) = faults["rate"], _ended_above_tors(evidence, now)
+    if not len(rows):
+        return
+    is_due = np.bincount(tors.clip(0), rows["loss"]["probes"], site.nodes) >= LEAST_PROBES
+    is_due &= graph.level >= 2  # just below the top, one that is off looks the same
+    is_gone = evidence.is_gone(now)
+    for tor in np.flatnonzero(is_due & (is_gone | _are_long_silent(evidence, now))).tolist():
         above = graph.peer[ports_of(graph, tor, UPPER)].tolist()
-        is_proved = rates[above].max() > ROUGHLY_ALL or (rates[tor] > LOUD and faults["mode"][tor] == EATEN)
-        if is_proved or graph.level[tor] < 2:  # just below the top, one that is off looks the same
-            continue
-        pod = evidence.cuts.below(above[0])
-        has_stopped = (evidence.lifeless_at[pod] > now - ACTIVE_S) | evidence.is_missed[pod]
-        is_alone = evidence.mirrors.passed_at[pod].max() > now - COUNTED_S or not has_stopped[pod != tor].any()
-        rows = evidence.short_of_tor.since(0)
-        tors = rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]
-        rows = take(rows, (tors == tor) & (rows["at"] > now - SILENT_S))
-        if is_alone and rows["loss"]["probes"].sum() >= LEAST_PROBES and _looped_to_the_end(evidence, tor):
-            yield causes.cut_off_alone(site, tor, above, rows[-LISTED:])
+        in_use = graph.owner[_ways_in(evidence, tor)]
+        is_proved = rates[in_use].max(initial=0) > ROUGHLY_ALL or (rates[tor] > LOUD and faults["mode"][tor] == EATEN)
+        if not (is_proved or tor in in_groups) and _has_stopped(evidence, tor, is_gone[tor]):
+            own = take(rows, tors == tor)[-LISTED:]
+            yield causes.cut_off_alone(site, tor, above, own, may_be_hosts=not _looped_to_the_end(evidence, tor))
+
+
+def _ended_above_tors(evidence: Evidence, now: float) -> tuple[np.ndarray, np.ndarray]:
+    """The probes for silent hosts that have lately got as far as a leaf, and the ToR that each was for."""
+    rows = evidence.short_of_tor.since(0)
+    rows = rows[np.searchsorted(rows["at"], now - SILENT_S) :]
+    return rows, rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]
+
+
+def _is_off(evidence: Evidence, node: int, now: float) -> bool:
+    """Whether it is a ToR that routing goes round, so that its leaves get probes only for its fellows."""
+    fabric = evidence.site.fabric
+    if node < fabric.first_tor or fabric.level[node] < 2 or (fabric.has_bonds and fabric.partner[node] != node):
+        return False
+    is_shut = (evidence.links.table["state"][_ways_in(evidence, node)] == State.shut).all()
+    return bool(is_shut and node not in _ended_above_tors(evidence, now)[1])
+
+
+def _are_long_silent(evidence: Evidence, now: float) -> np.ndarray:
+    """For each node: whether its mirror used to work, and for long nothing has shown that it forwards."""
+    mirrors = evidence.mirrors
+    is_silent = np.maximum(mirrors.passed_at, mirrors.working_at) < now - 2 * SILENT_S
+    return np.asarray(is_silent & (evidence.baselines.late_reply_at < now - SILENT_S) & evidence.would_show_death())
+
+
+def _has_stopped(evidence: Evidence, tor: int, is_gone: bool) -> bool:
+    """Of a silent ToR. Unless it `is_gone`, routing went round it at first, so it may be back from a restart before
+    its mirror and its hosts. Then only the death of loopbacks, which it used to return, shows that it is not."""
+    if not _stops_loopbacks(evidence, tor):
+        return bool(is_gone and evidence.is_missed[tor] and tor in evidence.cuts.beyond)
+    would_loop = _looped_to_the_end(evidence, tor) or np.isinf(evidence.mirrors.passed_at[tor])
+    has_dead_link = (evidence.links.table["state"][_ways_in(evidence, tor)] == State.dead).any()
+    return bool((would_loop and (is_gone or has_dead_link)) or (is_gone and tor in evidence.cuts.beyond))
+
+
+def _ways_in(evidence: Evidence, node: int) -> np.ndarray:
+    """The ports that lead down to it, but for those of switches that are themselves off or dead."""
+    graph = evidence.site.graph
+    ports = graph.far_port[ports_of(graph, node, UPPER)]
+    return np.asarray(ports[~np.isin(graph.owner[ports], evidence.lifeless)])
+
+
+def _stops_loopbacks(evidence: Evidence, node: int) -> bool:
+    """Whether they have died on each way in, and nothing has passed it since."""
+    links = evidence.links.table[_ways_in(evidence, node)]
+    has_passed = evidence.mirrors.passed_at[node] >= links["died_at"].max(initial=-np.inf)
+    return bool(node in evidence.lifeless or (links["deaths"].all() and not has_passed))
 
 
 def _looped_to_the_end(evidence: Evidence, tor: int) -> bool:
-    """And they have died on every link to it since. A mirror and hosts that stop together would not stop those."""
-    ports, table = ports_of(evidence.site.graph, tor, UPPER), evidence.links.table
-    has_looped = table["passed_at"][ports].max() > max(evidence.mirrors.passed_at[tor] - ACTIVE_S, 0)
-    return bool(has_looped and tor in evidence.lifeless)
+    """Whether loopbacks came back through it until it stopped, and die now. A mirror and hosts do not stop those."""
+    looped_at = evidence.links.table["passed_at"][ports_of(evidence.site.graph, tor, UPPER)].max()
+    return bool(looped_at > max(evidence.mirrors.passed_at[tor] - ACTIVE_S, 0) and _stops_loopbacks(evidence, tor))
