@@ -283,4 +283,4 @@ def test_a_link_whose_far_end_is_renamed_pages_no_more(peer: str):
     renamed = type(told).model_validate_json(told.model_dump_json().replace(f'"{peer}"', '"renamed"'))
     alerts = run.run(lambda at, _: run._topologies.apply(build_fabric(renamed)) if at == 6 else None).alerts
     assert (alerts[0].peer, alerts[-1].peer) == (peer, "renamed")
-    assert {(alert.switch, alert.page) for alert in alerts} == {("tor-1-0", 1)}
+    assert {(alert.switch, alert.grew) for alert in alerts} == {("tor-1-0", None)}

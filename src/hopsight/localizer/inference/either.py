@@ -187,10 +187,15 @@ def _ended_above_tors(evidence: Evidence, now: float) -> tuple[np.ndarray, np.nd
 def _is_off(evidence: Evidence, node: int, now: float) -> bool:
     """Whether it is a ToR that routing goes round, so that its leaves get probes only for its fellows."""
     fabric = evidence.site.fabric
-    if node < fabric.first_tor or fabric.level[node] < 2 or (fabric.has_bonds and fabric.partner[node] != node):
+    if node < fabric.first_tor or fabric.level[node] < 2 or _is_bonded(evidence, node):
         return False
     is_shut = (evidence.links.table["state"][_ways_in(evidence, node)] == State.shut).all()
     return bool(is_shut and node not in _ended_above_tors(evidence, now)[1])
+
+
+def _is_bonded(evidence: Evidence, tor: int) -> bool:
+    """Then a probe that ends at a leaf may have been on its way to the other ToR of the pair."""
+    return bool(evidence.site.fabric.has_bonds and evidence.site.fabric.partner[tor] != tor)
 
 
 def _are_long_silent(evidence: Evidence, now: float) -> np.ndarray:
@@ -204,10 +209,10 @@ def _has_stopped(evidence: Evidence, tor: int, is_gone: bool) -> bool:
     """Of a silent ToR. Unless it `is_gone`, routing went round it at first, so it may be back from a restart before
     its mirror and its hosts. Then only the death of loopbacks, which it used to return, shows that it is not."""
     if not _stops_loopbacks(evidence, tor):
-        return bool(is_gone and evidence.is_missed[tor] and tor in evidence.cuts.beyond)
+        return bool(is_gone and evidence.is_missed[tor] and not _is_bonded(evidence, tor))
     would_loop = _looped_to_the_end(evidence, tor) or np.isinf(evidence.mirrors.passed_at[tor])
     has_dead_link = (evidence.links.table["state"][_ways_in(evidence, tor)] == State.dead).any()
-    return bool((would_loop and (is_gone or has_dead_link)) or (is_gone and tor in evidence.cuts.beyond))
+    return bool((is_gone or has_dead_link) if would_loop else (is_gone and not _is_bonded(evidence, tor)))
 
 
 def _ways_in(evidence: Evidence, node: int) -> np.ndarray:
