@@ -10,4 +10,4 @@
 
 **Fix.** If nine in ten of a fault's losses are on one prober's link, its aim keeps that port, and so does the alert's signature. Nothing counts as clean while that prober does not report.
 
-**Cost.** Such an alert stays open after a repair until its prober is back. A localizer that reads the alert under another version of the topology cannot find the port again, until it has proved the fault itself.
+**Cost.** Such an alert stays open after a repair until its prober is back. For a change of topology, see [NET1](NET1.md).

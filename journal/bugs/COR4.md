@@ -8,6 +8,6 @@
 
 **Cause.** No other ToR cleared its leaves, so nothing could be proved. The page for a whole pod asked for two stopped ToRs, and that for one ToR asked for another that forwards.
 
-**Fix.** The page for one ToR is also written when no other of its pod has stopped. It lists the leaves as the other cause.
+**Fix.** The page for one ToR is also written when no other of its pod has stopped. It lists the leaves as the other cause. That was a rule for one case: [NET2](NET2.md) replaced it.
 
 **Cost.** That page takes about 7 s.

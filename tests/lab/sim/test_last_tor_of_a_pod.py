@@ -33,7 +33,7 @@ def paged(duration: int, *events: dict) -> list[str]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(simulation, "_length_s", lambda: duration)
         record = simulation.run()
-    assert [*map(str, findings_of(record, OF_PAGES).problems)] == []
+    assert not (problems := findings_of(record, OF_PAGES).problems), "; ".join(map(str, problems))
     return [alert.switch for alert in record.firing]
 
 
@@ -74,3 +74,11 @@ def test_a_sound_one_is_not(events: list[dict]) -> None:
 
 def test_nor_is_one_that_is_switched_off_beside_a_dead_one() -> None:
     assert paged(22, event(1, "switch_down", OTHER_TOR), event(8, "switch_off", TOR)) == [OTHER_TOR]
+
+
+def test_nor_is_one_without_ip_in_ip_that_a_new_localizer_sees_come_back_before_its_mirror_and_hosts() -> None:
+    assert paged(28, NO_IP_IN_IP, event(5, "switch_off", TOR, until=14), RESTART | {"at": 9}, *dark(5)) == []
+
+
+def test_a_dead_one_is_paged_without_any_ip_in_ip_though_no_proof_comes() -> None:
+    assert paged(20, NO_IP_IN_IP | {"switch": "*"}, event(8, "switch_down", TOR)) == [TOR]
