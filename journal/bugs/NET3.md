@@ -9,6 +9,6 @@
 
 **Cause.** The page asked that the decider had seen the ToR stop: loopbacks until the end, and probes dying just above it from that moment on. After a pause the decider begins afresh, and has seen no loopback. In a reboot, routing goes round the ToR at first.
 
-**Fix.** It is enough that a link to it is now dead, which means that routed probes die there with the loopbacks, and that it has been silent for 6 s. A ToR that was seen to forward without returning loopbacks is left out: it may only be back before its mirror and its hosts. See also [NET2](NET2.md).
+**Fix.** It is enough that a link to it is now dead, which means that routed probes die there with the loopbacks, and that it has been silent for 6 s. See also [NET2](NET2.md).
 
-**Cost.** A new decider does not know whether the ToR used to return loopbacks. Its page lists the mirror and the hosts as a third cause, and can be for a sound ToR without IP-in-IP: see [NET6](NET6.md).
+**Cost.** A sound ToR without IP-in-IP that is back before its mirror and its hosts gives the same packets. It now gets that page too, as it does in a larger pod, and the page lists that cause: see [NET6](NET6.md).

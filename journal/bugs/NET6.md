@@ -1,13 +1,15 @@
-# NET6: A ToR without IP-in-IP that comes back before its mirror and hosts is paged by a new localizer
+# NET6: A ToR without IP-in-IP that is back before its mirror and hosts is paged as surely dead
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_nor_is_one_without_ip_in_ip_that_a_new_localizer_sees_come_back_before_its_mirror_and_hosts`
-- **Known issue:** A sound ToR that ends no IP-in-IP, below leaves that do, is paged as `down` if it comes back 5 s before both its mirror and its hosts, and its cell's localizers started while it was off.
+- **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_a_page_for_one_without_ip_in_ip_lists_its_mirror_and_hosts`
+- **Known issue:** A sound ToR that ends no IP-in-IP, below leaves that do, is paged as `down` if it comes back about 5 s before both its mirror and its hosts. The page does not list that cause if the localizer started while the ToR was off.
 - **Found by:** a search for sound look-alikes of [NET3](NET3.md), in the simulator
 
-**How it shows.** Such a ToR was off for 9 s, and the only localizer restarted meanwhile. It was paged 4.4 s after it came back, also at a1d2b46b. Without the restart there is no page.
+**How it showed.** Such a ToR was switched off, and came back with its mirror and its hosts still off. It was paged 4 to 7 s later, with no other cause.
 
-**Cause.** Loopbacks and routed probes now both end just above it, as they do at a ToR that has come back dead. Only what it did before tells the two apart, and the ledger does not keep whether a ToR that is off used to return loopbacks.
+**Cause.** Loopbacks always died in it. Without its copies they seem to die on the links to it, with the routed probes, just as if it had come back dead. Those dead links made it count as a ToR that returns loopbacks.
 
-**Not tried.** Keeping that as one more fact in `ledger/remembered.py`.
+**Fix.** The page lists the mirror and the hosts if the ToR was seen to forward without returning loopbacks.
+
+**Left.** A new localizer has not seen that, and the ledger does not keep it for a ToR that is off. One more fact in `ledger/remembered.py` would do, and was not tried.

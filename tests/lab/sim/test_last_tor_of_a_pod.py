@@ -65,7 +65,6 @@ def test_a_pod_whose_tors_all_die_while_a_leaf_is_off_gets_one_page() -> None:
         pytest.param([PAUSE, *dark(8)], id="its mirror and hosts stop in a pause"),
         pytest.param([LEAF_OFF, *dark(10)], id="they stop while a leaf is off"),
         pytest.param([event(4, "switch_off", TOR, until=10), *dark(4)], id="it is back before them"),
-        pytest.param([NO_IP_IN_IP, event(7, "switch_off", TOR, until=12), *dark(7)], id="and ends no IP-in-IP"),
     ],
 )
 def test_a_sound_one_is_not(events: list[dict]) -> None:
@@ -76,8 +75,13 @@ def test_nor_is_one_that_is_switched_off_beside_a_dead_one() -> None:
     assert paged(22, event(1, "switch_down", OTHER_TOR), event(8, "switch_off", TOR)) == [OTHER_TOR]
 
 
-def test_nor_is_one_without_ip_in_ip_that_a_new_localizer_sees_come_back_before_its_mirror_and_hosts() -> None:
-    assert paged(28, NO_IP_IN_IP, event(5, "switch_off", TOR, until=14), RESTART | {"at": 9}, *dark(5)) == []
+@pytest.mark.parametrize(
+    "events", [[EXCLUDED], [], [RESTART | {"at": 9}]], ids=["alone", "beside another", "under a new localizer"]
+)
+def test_a_page_for_one_without_ip_in_ip_lists_its_mirror_and_hosts(events: list[dict]) -> None:
+    """If it is back before those, the packets are the same as if it had come back dead. The checks in `paged` take a
+    page for a sound switch only if it lists the true cause."""
+    assert paged(28, NO_IP_IN_IP, *events, event(7, "switch_off", TOR, until=14), *dark(7)) == [TOR]
 
 
 def test_a_dead_one_is_paged_without_any_ip_in_ip_though_no_proof_comes() -> None:

@@ -77,7 +77,10 @@ def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:
         is_lifeless_tor |= evidence.mirrors.passed_at[node] < now - SHUT_S  # its cell does not try the switches above
     is_missed = evidence.is_missed[node] and node not in evidence.gaps.dead and not evidence.mirrors.is_heard(now, node)
     may_be_off = bool(is_lifeless_tor and causes.looks_dead_if_off(site, node))
-    return causes.unreachable(site, node, may_be_off, bool(is_missed and not _was_looped(evidence, node)))
+    may_be_hosts = is_missed and not _was_looped(evidence, node)
+    if node >= site.fabric.first_tor and node in evidence.lifeless and np.isfinite(evidence.mirrors.passed_at[node]):
+        may_be_hosts |= not _looped_to_the_end(evidence, node)  # they died in it before, and only lack its copy now
+    return causes.unreachable(site, node, may_be_off, bool(may_be_hosts))
 
 
 def _was_looped(evidence: Evidence, node: int) -> bool:
@@ -207,12 +210,11 @@ def _are_long_silent(evidence: Evidence, now: float) -> np.ndarray:
 
 def _has_stopped(evidence: Evidence, tor: int, is_gone: bool) -> bool:
     """Of a silent ToR. Unless it `is_gone`, routing went round it at first, so it may be back from a restart before
-    its mirror and its hosts. Then only the death of loopbacks, which it used to return, shows that it is not."""
-    if not _stops_loopbacks(evidence, tor):
-        return bool(is_gone and evidence.is_missed[tor] and not _is_bonded(evidence, tor))
-    would_loop = _looped_to_the_end(evidence, tor) or np.isinf(evidence.mirrors.passed_at[tor])
+    its mirror and its hosts. Then loopbacks must die on a link to it, as its routed probes do."""
     has_dead_link = (evidence.links.table["state"][_ways_in(evidence, tor)] == State.dead).any()
-    return bool((is_gone or has_dead_link) if would_loop else (is_gone and not _is_bonded(evidence, tor)))
+    if _is_bonded(evidence, tor) and not _looped_to_the_end(evidence, tor):
+        is_gone = False
+    return bool((is_gone or has_dead_link) if _stops_loopbacks(evidence, tor) else is_gone and evidence.is_missed[tor])
 
 
 def _ways_in(evidence: Evidence, node: int) -> np.ndarray:
