@@ -411,3 +411,17 @@ def test_a_prober_is_not_called_cut_off_by_what_it_knew_before_a_pause(bench, se
     told = messages.Baseline(seconds, 0, racks, np.zeros(0, messages.COUNT), hosts, np.zeros(0, np.int32), True, {})
     bench.watch.read("prober-0", told._replace(idle_s=idle_s), bench.now)
     assert bool([*Probers(bench.evidence, bench.watch.trials).find(bench.now)]) == is_noticed
+
+
+@pytest.mark.parametrize("carries", [False, True])
+def test_a_link_that_takes_all_loopbacks_is_not_called_shut_while_routed_probes_cross_it(bench, carries) -> None:
+    leaf, graph, found = "leaf-1-1", bench.site.graph, set()
+    ports = np.flatnonzero((graph.owner == bench.number[leaf]) & (graph.peer == bench.number[TOR]))
+    bench.drop(leaf, 1, ahead=TOR)
+    for _ in bench.rounds(7):
+        bench.send(bench.loopbacks("tor-1-*"), 200, run=2)
+        bench.send(bench.to_hosts("tor-1-[023]"), 200, run=2)
+        bench.evidence.mirrors.tallies[bench.number[TOR], messages.ROUTED] += 50  # and none dies on its links
+        bench.watch.surveyor.traffic.add(ports[:carries], ports[:0], bench.now)
+        found |= noticed(bench)
+    assert (("link_shut", leaf) in found) != carries

@@ -78,3 +78,7 @@ def test_one_tors_heavy_loss_is_no_outage_of_its_pod() -> None:
 
 def test_replies_that_a_bonded_tor_drops_are_no_loss_at_its_partners_hosts() -> None:
     assert_true(start_of("bonds", 62000013, 8))
+
+
+def test_switches_that_send_copies_are_not_called_dead_where_no_loopback_gets() -> None:
+    assert_true(start_of("real-gear", 63300002, 7))

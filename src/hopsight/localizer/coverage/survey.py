@@ -69,10 +69,10 @@ class Surveyor:
         self._all_probed = set[str](), -np.inf  # by which probers every rack last was, and when
         self.spells = InheritedSpells(self._site.fabric, trials, now)
         self.far_ends: list[int] = []  # of lossy links that no alert names
-        self.notices, self.lossy_links = Notices(evidence, trials, now), LossyLinks(evidence, now)
-        self.uneven_links = UnevenLinks(evidence)
-        self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
         self.traffic, self._alerted = Traffic(evidence), list[int]()  # the second as in the last view
+        self.notices = Notices(evidence, trials, self.traffic.routed_at, now)
+        self.lossy_links, self.uneven_links = LossyLinks(evidence, now), UnevenLinks(evidence)
+        self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
 
     def streams(self) -> np.ndarray:
         """The marked probes, as SEGMENT, that its notices and views need."""

@@ -19,7 +19,7 @@ DETOUR_RATE = 5  # chosen: a second, from each switch below. One gets through we
 class Traffic:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, graph, fabric = evidence, evidence.site.graph, evidence.site.fabric
-        self._routed_at = np.full(len(graph.peer), -np.inf)  # by the port that the probe left by
+        self.routed_at = np.full(len(graph.peer), -np.inf)  # by the port that the probe left by
         self._uplinks = np.flatnonzero((graph.peer < graph.owner) & (graph.owner < len(fabric)))
         self._runs = np.zeros((2, len(graph.peer)), np.float32)  # fading: as listed in `carried`, and in `uncopied`
         switches = np.arange(len(fabric) + 1)
@@ -29,8 +29,8 @@ class Traffic:
         self._port_rows = Rows(fabric.nic_address, fabric.nic_switch.searchsorted(switches))
 
     def add(self, carried: np.ndarray, uncopied: np.ndarray, sent_at: float) -> None:
-        carried, uncopied = (ports[(ports >= 0) & (ports < len(self._routed_at))] for ports in (carried, uncopied))
-        self._routed_at[carried] = np.maximum(self._routed_at[carried], sent_at)
+        carried, uncopied = (ports[(ports >= 0) & (ports < len(self.routed_at))] for ports in (carried, uncopied))
+        self.routed_at[carried] = np.maximum(self.routed_at[carried], sent_at)
         np.add.at(self._runs[0], carried, np.float32(1))
         np.add.at(self._runs[1], uncopied, np.float32(1))
 
@@ -54,7 +54,7 @@ class Traffic:
         """A view's `link_sightings`. With no host below a link, loopbacks are all the traffic that it can have."""
         graph, links, up = self._evidence.site.graph, self._evidence.links, self._uplinks
         ways = np.array([graph.far_port[up], up])
-        routed_at, looped_at = self._routed_at[ways], links.table["passed_at"][ways]
+        routed_at, looped_at = self.routed_at[ways], links.table["passed_at"][ways]
         passed_at = np.maximum(routed_at, np.where(looped_at > 0, looped_at, -np.inf))
         carried_at = np.where(links.is_hostless[graph.owner[up]], passed_at, routed_at).max(axis=0)
         went_down, went_up = passed_at > now - PORT_MEMORY_S
@@ -65,7 +65,7 @@ class Traffic:
 
     def of_ports(self, now: float) -> np.ndarray:
         """A view's `port_sightings`."""
-        return self._port_rows.packed(age_codes(now - self._routed_at[self._evidence.site.graph.nic_port]))
+        return self._port_rows.packed(age_codes(now - self.routed_at[self._evidence.site.graph.nic_port]))
 
     def detours(self, alerted: list[int]) -> np.ndarray:
         """Loopbacks, as SEGMENT, from below through each alerted switch that nothing reaches from above. Without them

@@ -24,7 +24,9 @@ SHUT_OR_DEAD = "no probe gets over its link to {}. No host is behind that link, 
 
 
 class Gear:
-    def __init__(self, evidence: Evidence, rival_at: np.ndarray, reasons: np.ndarray) -> None:
+    def __init__(self, evidence: Evidence, rival_at: np.ndarray, reasons: np.ndarray, routed_at: np.ndarray) -> None:
+        """`routed_at` is as in `Traffic`."""
+        self._routed_at = routed_at
         self._site, self._evidence, self._rival_at, self._reasons = evidence.site, evidence, rival_at, reasons
 
     def find(self, now: float) -> Iterator[Finding]:
@@ -106,6 +108,7 @@ class Gear:
         since = np.max([link["died_at"], back["passed_at"], *hindered_at], axis=0)
         is_policed = now - evidence.policers.policed_at[LOOPBACKS, nodes] < 2 * ACTIVE_S
         is_shut = link["shown_at"] > np.maximum(since + SILENT_S * (1 + is_policed), now - ACTIVE_S)
+        is_shut &= self._routed_at[[ports, graph.far_port[ports]]].max(axis=0) < now - SILENT_S
         is_shut &= evidence.links.tries[ports] >= LEAST_TRIES
         is_shut &= np.maximum(link["dead_at"], back["dead_at"]) <= now - 2 * ACTIVE_S
         ends, since = ends[:, is_shut], since[is_shut]

@@ -35,7 +35,7 @@ class Blindness:
 
 
 class Notices:
-    def __init__(self, evidence: Evidence, trials: Trials, now: float) -> None:
+    def __init__(self, evidence: Evidence, trials: Trials, routed_at: np.ndarray, now: float) -> None:
         self._site, self._evidence, self._check = evidence.site, evidence, Check(evidence.site, now)
         self._reasons = np.zeros(len(self._site.fabric), np.uint8)  # each switch's, in the view that is being made
         self._is_below_loss, self._viewed_at = np.zeros(self._site.nodes, bool), now
@@ -44,7 +44,7 @@ class Notices:
         self._probers, self._blindness = Probers(evidence, trials), Blindness()
         self._last_hop = LastHop(evidence, self._reasons, hosts.strays, now)
         unlocated = Unlocated(evidence, trials, self._reasons, self._probers.alone_at)
-        gear = Gear(evidence, self._check.rival_at, self._reasons)
+        gear = Gear(evidence, self._check.rival_at, self._reasons, routed_at)
         self._sources: list[Source] = [gear, unlocated, self._last_hop, self._probers, hosts]
         self.moved, self.take_over = hosts.moved, self._check.take_over
         self.streams = self._last_hop.ports.streams

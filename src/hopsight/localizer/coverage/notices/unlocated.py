@@ -160,6 +160,8 @@ class Unlocated:
             if np.isin(below, evidence.lifeless).all() and evidence.known.faults["rate"][upper] < LOUD:
                 is_unnamed = (evidence.known.faults["rate"][below] < LOUD) & np.isin(below, graph.peer[dead])
                 is_lasting = evidence.mirrors.passed_at[below] < now - SILENT_S
+                # Where no loopback gets and packets are sprayed, only its copies may show that a switch is alive.
+                is_lasting &= evidence.can_loop[upper] | ~evidence.mirrors.is_heard(now)[below]
                 found |= dict.fromkeys(below[is_unnamed & is_lasting].tolist(), upper)
         return found
 
