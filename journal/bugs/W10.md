@@ -10,4 +10,6 @@
 
 **Fix.** Those losses count once the loss goes on at half the rate or more, which a policer's does not.
 
-**Cost.** None measured.
+**Too few probes.** When the draws moved, two of the test's four links were `unknown`, one with 21 losses where 29 were expected. By Poisson's tail that befalls one link in seven. Links now get half as many again, in the same time.
+
+**Cost.** 9,600 probes a second on a link, where it was 6,400.

@@ -180,3 +180,8 @@ def test_the_port_of_a_server_that_is_probed_less_is_not_relied_on(scene_of):
     picture = Picture(scene.fabric, Reading(scene.picture._view, 0), (), 0, restricted=restricted)
     parts, ports = Parts(picture, scene.wiring, scene.alerts), scene.wiring.named(["leaf1:srv1-[1-2]"])
     assert [check_drain(scene.labels, parts, {}, [port], 0.5).verdict for port in ports] == ["unknown", "safe"]
+
+
+def test_no_drain_is_safe_that_dead_members_in_several_bundles_would_make_unsafe(scene_of):
+    """With one dead in each of its three other bundles, the ToR would keep 3 of its 8 cables."""
+    assert check(scene_of(parallel_links=2, leaves_per_pod=4), LAST).verdict != "safe"

@@ -18,6 +18,7 @@ from hopsight.topology.names import dotted
 EXPECTED_LOSSES = (
     16  # derived: on a leg that loses just `under`. One that loses a quarter of that passes 19 times in 20
 )
+LOOPBACKS_MORE = 1.5  # derived: twice `under` then fails 19 times in 20, not 17. Hosts would take as much longer
 SWITCH_SHARE = 0.25  # chosen: of the promised loss, for `under`; above the background of a loopback's seven hops
 LEG_RATE, MOST_RATE = 10_000, 200_000  # chosen: probes a second, on one link and in all; the last is 2.4 Gbit/s
 NIC_SHARE = 0.2  # derived: of `nic_cap`; the baseline may take half, and the probers lend half of the rest
@@ -67,7 +68,7 @@ def plan(
         seconds=seconds,
         under=under,
         legs=tuple(
-            leg.model_copy(update={"rate": min(needed / seconds, cap / classes)})
+            leg.model_copy(update={"rate": min((1 if nics else LOOPBACKS_MORE) * needed / seconds, cap / classes)})
             for leg, cap in zip(legs, most, strict=True)
         ),
         avoided_switches=tuple(place.switch for place in elsewhere if not place.peer),
