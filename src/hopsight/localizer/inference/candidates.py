@@ -22,7 +22,7 @@ from hopsight.localizer.inference.last_uplink import (
     spares_routed_probes,
     spares_way_down,
 )
-from hopsight.localizer.inference.own_links import weigh_as_chip, weigh_as_link_to_rival, weigh_as_one_link
+from hopsight.localizer.inference.own_links import weigh_as_chip, weigh_as_one_link
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.uncopied import copied_rows, short_of_probers
 from hopsight.localizer.inference.weigh import Weighing, floors_of, weigh
@@ -123,7 +123,7 @@ def best_weighing(
     found = weigh(known, link[0], rows, work) if link else None
     if found and (found.margin > RIVAL_ODDS or found.fault["events"] > weighing.fault["events"]):
         return found
-    return weigh_as_link_to_rival(known, first, rows, work) or weighing
+    return weighing
 
 
 def _is_misread(weighing: Weighing) -> bool:

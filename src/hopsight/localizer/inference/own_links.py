@@ -3,13 +3,12 @@
 import numpy as np
 
 from hopsight.localizer.evidence.known import Known
-from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import SHOWN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, ENTERING, LEAVING, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.weigh import Weighing, weigh
-from hopsight.localizer.tuning import ENOUGH, KNOWN_MARGIN, LARGE_SHARE, LOUD, RIVAL_ODDS, SURE, TINY_SHARE, WIDE_MARGIN
+from hopsight.localizer.tuning import ENOUGH, KNOWN_MARGIN, LOUD, RIVAL_ODDS, SURE, TINY_SHARE
 from hopsight.topology.graph import ACROSS, NONE, ports_of
 
 
@@ -25,25 +24,6 @@ def weigh_as_one_link(known: Known, weighing: Weighing, rows: np.ndarray, work: 
     if port == NONE or graph.far_port[port] == NONE or events.max() < max((1 - TINY_SHARE) * events.sum(), ENOUGH):
         return None
     found = weigh(known, _on_link(known, weighing, port), rows, work)
-    return found if found and found.margin > 0 else None
-
-
-def weigh_as_link_to_rival(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """For a wide fault whose losses were mostly given to one neighbour. Where no copy shows which link a lost reply was
-    to take, heavy loss on one uplink fits the whole side best. The far end then wins, and leaves it only scraps."""
-    fault, graph = weighing.fault, known.places.graph
-    ports, theirs = _ports_of(weighing), weighing.rows["loss"]["events"] * (1 - weighing.shares)
-    events = np.bincount(ports + 1, theirs, 2)[1:]
-    port = int(events.argmax())
-    if fault["slot"] >= BY_CHIP or events[port] < max(LARGE_SHARE * events.sum(), ENOUGH / WIDE_MARGIN):
-        return None
-    if graph.far_port[port] == NONE or graph.peer[port] != weighing.rival or graph.level[weighing.rival] < 0:
-        return None
-    link = _on_link(known, weighing, port)
-    is_lossy = (
-        link["rate"] > LOUD / 2 and known.links[port]["state"] <= State.doubted and graph.level[link["node"]] >= 0
-    )
-    found = weigh(known, link, rows, work) if is_lossy and link["mode"] == SHOWN else None
     return found if found and found.margin > 0 else None
 
 
