@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** none yet
+- **Test:** `tests/lab/sim/test_changing_topology.py::test_a_tor_that_eats_probes_with_their_copies_is_paged_in_time_below_a_new_leaf`
 
 **How it shows.** One of a pod's two leaves became new to the decider, and 2 s later a ToR there lost 0.1%. In eight simulated runs its alert gave 0.037 to 0.057%, five began as warnings,
 and the page took 3.4 to 10.2 s, where it takes 1 s otherwise. None named a wrong switch or link, and the ToR never read healthy.
@@ -10,3 +10,5 @@ and the page took 3.4 to 10.2 s, where it takes 1 s otherwise. None named a wron
 **Cause.** That of [OUT19](OUT19.md): losses on paths through the new switch are left out, and their probes are not.
 
 **Not tried.** Hurrying the successor here too would make the whole cell `partial` for some seconds at each new leaf. The root fix is to leave those probes out of the counts as well, but the analyzers sum them by place before a decider's version is known.
+
+**Since [K3](K3.md)** a loss that only passed the new leaf counts. On seeds 63500000-7, the four faults that left their copies were paged in 1.3 to 6.4 s, where 37749f4b took over 11 s for two. They read 0.047 to 0.084%. The four that ate their copies are as late as before, 10.6 s or more: half of their losses are last seen at the new leaf, and are still left out.

@@ -284,3 +284,14 @@ def test_a_link_whose_far_end_is_renamed_pages_no_more(peer: str):
     alerts = run.run(lambda at, _: run._topologies.apply(build_fabric(renamed)) if at == 6 else None).alerts
     assert (alerts[0].peer, alerts[-1].peer) == (peer, "renamed")
     assert {(alert.switch, alert.grew) for alert in alerts} == {("tor-1-0", None)}
+
+
+@pytest.mark.usefixtures("no_tail")
+def test_a_tor_that_eats_probes_with_their_copies_is_paged_in_time_below_a_new_leaf():
+    for direction in ("up", "down"):
+        fault = loss(5, 10, "tor-1-1", 0.001) | {"direction": direction, "eats_mirror": True}
+        fields = {"duration": 15, "fabric": FABRIC, "cluster": {"analyzers": 1}, "topology_churn": {}}
+        told = topology_of((run := Simulation(Scenario.model_validate(fields | {"events": [fault]}))).scenario)
+        told.switches.sort(key=lambda switch: switch.name == "leaf-1-0")
+        record = run.run(lambda at, _, run=run, told=told: at == 3 and run._topologies.apply(build_fabric(told)))
+        assert [alert for alert in record.alerts if alert.severity == "critical"], "no page in 10 s"

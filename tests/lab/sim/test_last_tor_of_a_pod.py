@@ -86,3 +86,9 @@ def test_a_page_for_one_without_ip_in_ip_lists_its_mirror_and_hosts(events: list
 
 def test_a_dead_one_is_paged_without_any_ip_in_ip_though_no_proof_comes() -> None:
     assert paged(20, NO_IP_IN_IP | {"switch": "*"}, event(8, "switch_down", TOR)) == [TOR]
+
+
+@pytest.mark.parametrize("pods", [4, 2])
+def test_so_is_its_pods_only_one(pods: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(FABRIC, "pods", pods)
+    assert paged(20, EXCLUDED, NO_IP_IN_IP | {"switch": "*"}, event(8, "switch_down", TOR)) == [TOR]

@@ -66,3 +66,11 @@ def test_a_dead_links_alert_does_not_read_milder_for_a_second_fault() -> None:
     assert any(event.peer is None for at, event in told if at < 16)
     assert all(event.loss.estimate > 1 / 4 for at, event in told if at < 16)
     assert told[-1][1].loss.estimate < 4 * 0.02
+
+
+def test_a_loud_uplinks_alert_does_not_hide_loss_on_its_whole_tor() -> None:
+    link = {"at": 1, "kind": "loss", "switch": "tor-1-0", "peer": "leaf-1-0", "rate": 0.3}
+    for rate in (0.002, 0.01, 0.03):
+        whole = {"at": 8, "kind": "loss", "switch": "tor-1-0", "direction": "up", "rate": rate}
+        named_in_time = [part for at, part in parts_named(18, link, whole) if at < 18]
+        assert None in named_in_time
