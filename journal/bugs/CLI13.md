@@ -1,0 +1,13 @@
+# CLI13: A loud fault on a ToR's uplink hides loss on the whole ToR
+
+- **State:** open
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_two_faults.py::test_a_loud_uplinks_alert_does_not_hide_loss_on_its_whole_tor`
+- **Known issue:** While one of a ToR's uplinks loses much, loss of up to 3% on the whole ToR may not join its alert. If that link is in maintenance, nobody is paged.
+- **Found by:** an independent test of maintenance, on real processes
+
+**How it shows.** A ToR's uplink was in maintenance and lost 30%, so its alert was held back. The whole ToR then lost 0.2, 1 or 3% of its replies, and after 25 s the alert still named only the link. In the simulator, one of six such faults joined the alert in 10 s (seeds 63500010 and 63500011).
+
+**Cause, as read.** Any routed probe may have crossed that link, so the screen takes all the rack's unmarked losses as explained. The trial's own probes all go over the link. And a reply that is lost before its uplink is known counts as the link's, though that loses only on the way down (`inference/elsewhere.py:may_be_there`).
+
+**Tried.** Sending 4,000 marked loopbacks a second over the other uplinks, as `Streams._off_chip` does beside a bad line chip. Again one of the six was in time. Loopbacks that turn at the ToR do not meet a fault on its ports towards the hosts. A mend needs marked routed probes, and must not put replies on a link that is shown to lose one way only.
