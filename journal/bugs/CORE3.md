@@ -1,8 +1,8 @@
 # CORE3: A ToR without egress copies that drops nearly everything is not paged
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_nearly_dead.py`
+- **Test:** `tests/lab/sim/test_nearly_dead.py`; what is left: `tests/lab/sim/test_heavy_loss_still_missed.py::test_a_tor_that_lets_one_packet_in_ten_thousand_through_is_paged`
 
 **How it showed.** In `production:9100009` a ToR with ERSPAN I and no egress copies drops 99% as packets leave. It is paged neither before nor after [the changes for scarce probes](../scarce-probes.md).
 

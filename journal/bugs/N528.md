@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_side_by_side.py::test_black_holes_for_replies_at_all_tors_of_a_pod_are_both_named`
+- **Test:** `tests/lab/sim/test_side_by_side.py::test_black_holes_for_replies_at_all_tors_of_a_pod_are_both_named`; what is left: `tests/lab/sim/test_heavy_loss_still_missed.py::test_large_black_holes_for_replies_at_all_tors_of_a_pod_are_paged`
 - **Found by:** a tester of the core
 - **Known issue:** If every ToR of a pod has a black hole for replies that takes over half of one leaf's share, none may be alerted: a dead leaf that the topology lacks looks much the same.
 

@@ -1,0 +1,12 @@
+# LOUD11: Loss on the way to hosts that never answer is not paged where copies are interleaved
+
+- **State:** open
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_heavy_loss_still_missed.py::test_loss_on_the_way_to_silent_hosts_is_paged_where_copies_are_interleaved`
+- **Found by:** a sweep of simulated campaigns
+
+**How it showed.** In `real-gear:61000014`, where every host is behind a firewall, 19% got no alert, and 4% only a warning of 0.017%.
+
+**Cause.** By reading: with no replies, only the numbers of a ToR's copies show a drop, and the analyzer does not trust those where copies of several probes are interleaved. Nearly no loss reached the localizer.
+
+**Left.** Not tried: to compare how many egress copies are missing for probes to hosts with how many are for loopbacks.
