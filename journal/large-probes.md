@@ -67,3 +67,5 @@ Short of CPU, a prober sheds headroom, and then a quarter of its large probes, f
   probes stand in for large. The threads now send all of the unmarked baseline. The first still reads every reply, and is full at about 4.2 million a second.
 - **That waiting for a core shows a full machine early.** With 6 of 8 cores in use a prober already waited a fifth of the time. Counted eight
   times over, that shed all headroom; it counts twice.
+
+A later list of known issues still said that Larkfield's loss of large packets is found only from 0.8%. That dated from a `max_gbit` of 7. `tests/lab/sim/test_probe_budget.py` shows that such loss does not read healthy under a low cap.

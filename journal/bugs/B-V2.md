@@ -27,3 +27,6 @@ The ToRs' zigzags are 12% more, for their lost bytes. `larkfield-production` goe
 - The false `healthy` no longer showed on that seed just before this change either, since other changes had moved its draws. The fault is still never alerted there, like a third of that run's, whose mirrors are all policed.
 
 Five such faults at once, on 22 switches, one run each: with free mirrors all were in time, before and after. With mirrors policed at 10,000 copies a second one was, before and after, and none read healthy.
+
+**Tried for the ToRs.** Short zigzags at their level too, on 38 switches with free mirrors. That doubled the large loopbacks, from 19,390 a second to 38,780, and gained nothing there: with or without them, all 24 such faults of 0.1% were paged in time.
+It was not kept. Under policers, and with busy probers, it was not measured.

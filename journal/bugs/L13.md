@@ -30,4 +30,4 @@ The prober stands down by the same message as one that stutters, so it takes its
 and returns about 11 s after its loss ends. In the test the three ToRs are paged in 1.0 to 2.0 s, and in one drill of it on real processes within 2.9 s.
 As first written, every prober sent those loopbacks for a moment at its start. That moved every simulation's draws and failed twenty pinned tests, until cfa9218c. We had not compared the draws.
 
-**What is left.** It keeps its racks if fewer sound probers than lossy ones would remain, or if some switch is within only some probers' reach. No test has those.
+**What is left.** It keeps its racks if fewer sound probers than lossy ones would remain, or if some switch is within only some probers' reach. `tests/known_failures/L13.txt` lists a test of the first.

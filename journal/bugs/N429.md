@@ -1,6 +1,6 @@
 # N429: A ToR without a mirror that drops all replies on one uplink gets no notice
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_side_by_side.py::test_that_tor_gets_a_notice`
 - **Found by:** tracing [N427](N427.md)
@@ -13,3 +13,5 @@
 **An attempt that failed.** We gave the notice where a large share vanishes so, the hosts are not slow, and loopbacks die on one of the ToR's links. Neither of the last two holds here. Without them stalled hosts would get it.
 
 **Left to try.** Hosts that drop would leave the replies spread evenly over the leaves. Here all that come home do so by one.
+
+**Since then.** The test has passed since the other changes of 765e74f6, none of which aimed at it. Which one did it was not traced, so the notice may still be missed.

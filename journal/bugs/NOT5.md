@@ -8,4 +8,4 @@
 
 **Cause.** An outage needs losses at two of three ToRs, and the faulty one counted as one of them.
 
-**Fix.** For a notice, two ToRs with no known fault must have lost probes. Which losses an outage voids is unchanged.
+**Fix.** For a notice, two ToRs with no known fault must have lost probes; beside a faulty one, eight in all. Without that count the notice came again when the draws moved, on three stray losses. Which losses an outage voids is unchanged.

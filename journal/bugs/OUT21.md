@@ -12,3 +12,5 @@
 | the same | `last_hop_loss` from 21 to 29 s after that rack's hosts had stopped dropping 0.3% |
 | the same | a right alert listed three probes, and the wire bears out two |
 | `crowded --seed 9971` | 49 notices with no cause. The six that were printed were `ambiguous_loss` at sound ToRs of one pod, for about a second, 3 s after another ToR there began to lose 0.1% with its copies |
+
+**Tried.** The whole of `crowded --seed 9971` was simulated at a1d2b46b, with its failing nodes. The drills' checks, which allow more than the audit's, found no false notice. [NOT2](NOT2.md) may have been one cause.

@@ -10,6 +10,6 @@
 
 **Fix.** `hosts_silent` needs more than the longest stall since the last gap, unless most of the rack is silent or the host answers on another port. `hosts_off` rests on egress copies, and is as before.
 
-**Cost.** If a prober fails in the first 5 s of a single host's silence, its notice can take 13 s.
+**Cost.** If a prober fails in the first 5 s of a single host's silence, its notice can take 13 s. `tests/known_failures/TRU2.txt` lists a test of that.
 
 **The other two were true.** They came at second 3.5, at tor-5-3 and tor-5-36. The seed's draws show that host-5-3-19 and host-5-36-10 were switched off at second 0. The audit lets no event that befalls every rack count as a cause.

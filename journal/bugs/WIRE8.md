@@ -9,3 +9,5 @@
 **Cause.** A prober tests only the switches at and below its own, and another prober's leaves count as above.
 
 **Fix.** None tried.
+
+A copy's hop is taken from its switch's level, which is counted from all the probers. So another prober's probes into that pod would need levels of their own, in the analyzers and in each decider.

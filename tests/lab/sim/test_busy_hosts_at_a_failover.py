@@ -40,3 +40,11 @@ def test_nor_when_the_budget_lets_it_be_probed_only_every_few_seconds_but_one_th
     silent = {switch for reading in record.coverage for kind, switch in reading.notices if kind == "hosts_silent"}
     assert silent == {"tor-1-1"}
     assert any(("hosts_off", "tor-0-0") in reading.notices for reading in record.coverage if reading.seen_at <= 11)
+
+
+def test_a_silent_host_is_told_in_time_though_its_prober_dies_meanwhile() -> None:
+    events = [{"at": 1, "kind": "host_down", "host": "host-0-0-1"}, {"at": 5.5, "kind": "kill", "process": "prober-0"}]
+    fields = {"seed": 1, "duration": 16, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events}
+    readings = Simulation(Scenario.model_validate(fields)).run().coverage
+    told_after = min(it.seen_at for it in readings if ("hosts_silent", "tor-0-0") in it.notices) - 1
+    assert told_after <= 10, f"told after {told_after} s"

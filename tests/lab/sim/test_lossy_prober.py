@@ -34,3 +34,10 @@ def test_it_takes_all_the_racks_when_the_only_sound_prober_dies() -> None:
     findings = findings_of(record)
     assert 4 in seconds_stood_down(record)
     assert not findings.false_alerts and not any(timing.late for timing in findings.timings)
+
+
+def test_quiet_loss_is_paged_in_time_though_every_prober_loses_probes() -> None:
+    loss = {"at": 2, "kind": "loss", "rate": 0.001, "direction": "up"}
+    faults = [loss | {"switch": tor} for tor in ("tor-0-5", "tor-0-17", "tor-1-9")]
+    timings = findings_of(run(13, LOSSY, LOSSY | {"prober": "prober-1"}, *faults)).timings
+    assert not any(timing.late for timing in timings), "a page was late"

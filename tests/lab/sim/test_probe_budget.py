@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight_lab.checks.coverage import overdue_never_healthy
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of
 from hopsight_lab.sim.simulation import Simulation
@@ -34,3 +35,13 @@ def test_no_second_is_over_the_budget_as_faults_begin() -> None:
     record = Simulation(Scenario.model_validate(fields | {"duration": 8, "events": events})).run()
     sent_at = np.sort(record.wire.sent_at)
     assert 320 < (sent_at.searchsorted(sent_at + 1) - np.arange(len(sent_at))).max() / record.run.nics <= 400
+
+
+def test_loss_of_large_packets_never_reads_healthy_though_max_gbit_allows_few() -> None:
+    loss = {"at": 2, "kind": "loss", "rate": 0.001, "min_bytes": 1000}
+    events = [loss | {"switch": "tor-0-1", "direction": "down", "stage": "egress"}, loss | {"switch": "leaf-1-0"}]
+    events += [loss | {"switch": switch, "direction": "up", "stage": "egress"} for switch in ("tor-2-2", "spine-1-1")]
+    fields = {"seed": 1, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "probing": {"max_gbit": 0.02}}
+    simulation = Simulation(Scenario.model_validate(fields | {"duration": 18, "events": events}))
+    assert simulation.site.rates.large < simulation.site.rates.needed / 4
+    assert not [*overdue_never_healthy(simulation.run())]

@@ -82,7 +82,7 @@ class Outage:
     until: float
     tors: list[int]  # but for those that had stopped before it
     voids_losses: bool = True  # or else it is only worth a notice
-    is_news: bool = True  # or else all but one of the ToRs that lost probes have known faults
+    is_news: bool = True  # or else nearly all its losses were at ToRs with known faults
 
 
 @dataclass
@@ -180,7 +180,8 @@ class Pods:
             is_wide = len({stop.tor for stop in stops}) >= min(LEAST_EVENTS, len(tors) // 2 + 1)
             if not (is_long and is_wide and {*self._leaves_in_use(pod, now).tolist()} <= {it.leaf for it in stops}):
                 continue
-            is_news = sum(self._known.faults["rate"][[*{stop.tor for stop in stops}]] < LOUD) > 1
+            others = [stop.tor for stop in stops if self._known.faults["rate"][stop.tor] < LOUD]
+            is_news = len({*others}) > 1 and len(others) >= min(len(stops), 2 * LEAST_EVENTS)
             if traffic.outages and since < traffic.outages[-1].until + RECENT_S:  # one round may straddle its start
                 traffic.outages[-1].until = max(traffic.outages[-1].until, until)
                 traffic.outages[-1].is_news |= is_news
