@@ -111,3 +111,8 @@ def test_a_switch_does_not_pass_while_probes_go_round_loss_that_maintenance_keep
     assert verify(scene, part="leaf-0-0").verdict == "passed"
     scene.suspects = [Suspect(switch="leaf-0-0", waiting_for="maintenance", text="")]
     assert verify(scene, part="leaf-0-0").verdict == "unknown"
+
+
+def test_no_switch_passes_while_east_west_probes_go_round_an_alerted_one_below_it(scene):
+    scene.alert("tor-0-2")
+    assert [verify(scene, part=leaf).verdict for leaf in ("leaf-0-0", "leaf-1-0")] == ["unknown", "passed"]

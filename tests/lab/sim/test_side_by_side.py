@@ -112,3 +112,10 @@ def test_a_link_whose_far_end_is_in_maintenance_does_not_keep_a_mended_switchs_a
     ]
     resolved = [alert for alert in run(42, *events).alerts if alert.state == "resolved" and alert.seen_at < 42]
     assert [alert.switch for alert in resolved] == ["tor-0-1"]
+
+
+def test_a_leaf_does_not_read_healthy_while_it_drops_what_an_alerted_tor_sends_east_west() -> None:
+    tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.05, "direction": "down", "stage": "egress"}
+    leaf = {"at": 3, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.05, "direction": "across"}
+    readings = [reading for reading in run(16, tor, leaf).coverage if 13 < reading.seen_at <= 16]
+    assert all("leaf-0-0" in reading.not_healthy for reading in readings), "the leaf read healthy"

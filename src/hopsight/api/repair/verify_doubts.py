@@ -75,6 +75,8 @@ def doubts_about(
         unproved.append(
             f"{listed(losing)} is losing probes in its maintenance, and east-west probes go round that loss"
         )
+    elif avoided := sorted({leg.switch for leg in legs if leg.switch != asked.part} & set().union(*named.values())):
+        unproved.append(f"{listed(avoided)} has an alert, and east-west probes go round it")
     if unsound := [name for name in uppers if picture.own_reasons[numbers[name]] not in HEALTHY_ON_LINKS]:
         unproved.append(f"it cannot probe the servers' ports of {listed(unsound)}, which is not healthy either")
     is_alerted, is_carrying = any(places & (names | ends) for places in named.values()), parts.carrying()[parts.links]
