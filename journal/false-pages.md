@@ -16,6 +16,7 @@ The search puts two to four harmless events in one pod, mostly beside a fault, f
 
 The mends had seen 15 of those 16, so this shows their cost and not the rate that is left. Two faults were named 2 and 3 s later, and no run gained a false page.
 Two of the three were mended afterwards ([PILE6](bugs/PILE6.md), [PILE9](bugs/PILE9.md)), and [PILE8](bugs/PILE8.md) is open.
+On 120 unused seeds of the first setting, from 63100500, all the mends together gave no false page. The old code had 9 in 256 runs of that setting, on other seeds.
 At `a1d2b46b`, 30 runs of [TRU13](bugs/TRU13.md) with sprayed packets, and 30 of overloaded hosts, named no sound switch.
 
 ## What was chosen

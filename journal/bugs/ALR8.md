@@ -10,4 +10,6 @@
 
 **Fix.** Only losses that need no missing copy are set against background (`inference/odds.py`).
 
+The seed was clean with this mend and the count of echoes together; they were not tried apart. Other changes have since moved its draws, so its test now passes without either.
+
 **Cost.** The quietest faults need more losses, by about the share of copies that go missing. At 0.1% other bars are higher.
