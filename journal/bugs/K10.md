@@ -1,0 +1,11 @@
+# K10: In both large audits, one reading was blind just as an api node failed
+
+- **State:** open
+- **Kind:** other
+- **Test:** none yet
+- **Found by:** the outside check of the promises
+
+**How it showed.** 1 of 257 readings, a second after an api node's pause; and 1 of 377, as one was cut off. See [the check](../promise-check.md#the-last-check).
+
+**Cause.** Not traced. A node that wakes or is cut off rightly reads blind. The check then wants an answer from the other within 0.6 s, and would have counted a blind one as a second failure.
+So the other's answer may only have been slow, on a full machine. That is a reading of the check; the runs were not repeated.
