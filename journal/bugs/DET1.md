@@ -1,6 +1,6 @@
 # DET1: A chip's or a switch's loss is put on single links
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/localizer/test_links_beside.py`
 - **Found by:** a sweep of simulated campaigns
@@ -21,3 +21,5 @@ Two bad links were compared with their side and never with their chip; one short
 The three chips' runs then said nothing false of them. [The decision](../tested-details.md) has the rest.
 
 **Cost.** Narrowing waits up to 5 s after the other links stop losing. A fault on a switch's last working link now lists two causes.
+
+**What is left.** A first page can still name only a part of a switch, and page again as it widens: see [SRCH3](SRCH3.md).

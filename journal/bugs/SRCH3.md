@@ -20,3 +20,4 @@ The three seeds then paged once, as did `production:61000041`. Drills and pinned
 **Cost.** Corruption that takes the place of as much plain loss, at the same place and within one alert, is an update and no page.
 
 **What is left.** Bit errors that are first measured on small probes read ten times higher once large ones are sent, and page again (`real-gear:63200000`).
+And in `test_a_random_scenario_keeps_the_promises[every-kind]`, a spine that loses 5% on its way up pages again for its scope 2 s after the fault began. So its first page named only a part of it ([DET1](DET1.md)). That was not traced; the test, which also shows [N124](N124.md), is listed for both.
