@@ -8,8 +8,8 @@
 
 **Cause.** The proof had 12 losses in 47,311 probes. About four were last copied by a neighbour, and were the spine's only if its copy had gone missing too. They were the neighbours' background, but counted against the spine's.
 
-**Fix.** Only losses that need no missing copy are set against background (`inference/odds.py`).
+**Fix.** For a fault of under 0.03%, only losses that need no missing copy are set against background (`inference/odds.py`).
 
 The seed was clean with this mend and the count of echoes together; they were not tried apart. Other changes have since moved its draws, so its test now passes without either.
 
-**Cost.** The quietest faults need more losses, by about the share of copies that go missing. At 0.1% other bars are higher.
+**Cost.** The quietest faults need more losses, by about the share of copies that go missing. Asked of every fault, it cost one of the two lossy borders of `neighbours-1` its alert: that one never beat its rivals. Why so small a change can do that was not traced.

@@ -28,6 +28,7 @@ def odds_of_own(weighing: Weighing) -> float:
     and a neighbour's background, which is this switch's loss only if a copy went missing as well."""
     fault, events = weighing.fault, weighing.rows["loss"]["events"] * weighing.shares
     is_unplaced = weighing.rows["path"]["weights"][np.arange(len(events)), weighing.hops, fault["mode"]] < 0.5
+    is_unplaced &= fault["rate"] < WIDE_MARGIN**2 * BACKGROUND  # those of a louder fault are likelier its own
     own = 1 - events[is_unplaced | ((weighing.rows["explained"] > 0) & (weighing.shares < 0.5))].sum() / events.sum()
     most = WIDE_MARGIN / 2 * weighing.shares.sum()
     return odds_against(own * float(fault["rate"]), BACKGROUND, own * min(float(fault["events"]), most))
