@@ -12,4 +12,4 @@
 
 The seed was clean with this mend and the count of echoes together; they were not tried apart. Other changes have since moved its draws, so its test now passes without either.
 
-**Cost.** The quietest faults need more losses, by about the share of copies that go missing. Asked of every fault, it cost one of the two lossy borders of `neighbours-1` its alert: that one never beat its rivals. Why so small a change can do that was not traced.
+**Cost.** The quietest faults need more losses, by about the share of copies that go missing. Asked of every fault, it left all but one fault of `neighbours-1` without an alert. Why so small a change can do that was not traced.
