@@ -1,6 +1,6 @@
 # LOUD3: A ToR that eats all on one uplink is taken for switched off
 
-- **State:** fixed
+- **State:** open
 - **Kind:** late or missed
 - **Test:** `tests/localizer/test_avoided_switches.py`
 - **Found by:** a sweep of simulated campaigns
@@ -9,4 +9,5 @@
 
 **Cause.** The eaten loopbacks seem to die on their way down, on every link to the ToR. Routed probes do not die there, so routing seemed to go round those links, though they passed other loopbacks several times a second. What dies at a switch that is off proves nothing.
 
-**Fix.** A link that has passed loopbacks since it began to lose them does not count as routed round until it is blocked. That run's page comes after 3.6 s.
+**A fix that was undone.** A link that has passed loopbacks since it began to lose them did not count as routed round until it was blocked. That run's page then came after 3.6 s.
+But the links of a switch that keeps going off for half a second pass loopbacks in between too. On real processes such a sound spine was paged in four runs of four. In the simulator it was not, but this change had removed the doubt that held it before.

@@ -69,8 +69,6 @@ class Links:
         self._lost_by_port = np.zeros(len(self.table))  # the same, for links that pass others too
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
-        # For each port: when loopbacks began to die on it, though others may have passed since; and when one last did.
-        self._losing_since, self._losing_at = np.full((2, len(self.table)), -np.inf)
         self._crossed = CrossedUplinks(places)
         self._dead_since: dict[int, float] = {}
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
@@ -185,8 +183,7 @@ class Links:
             State.blocked,
         )
         is_unbroken = (links["deaths"] > 0) & (links["passed_at"] < self._reviewed_at - RECENT_S)
-        self.tries[fresh := np.array([*self._fresh], np.int64)] += 1
-        self._losing_since[fresh[self._losing_at[fresh] < now - 2 * RECENT_S]], self._losing_at[fresh] = now, now
+        self.tries[[*self._fresh]] += 1
         self.tries[ports] *= is_unbroken
         links["blocked_at"][is_blocked], links["dead_at"][links["state"] == State.dead] = now, now
         links["dying"] = links["beyond"] = links["unseen"] = links["by_bundle"] = 0
@@ -433,11 +430,9 @@ class Links:
         return bool((graph.owner[ports] == node).any() or (graph.peer[ports] == node).any())
 
     def avoided(self) -> np.ndarray:
-        """The switches for which routing goes round nearly all the links from above. Links that go on passing some
-        loopbacks while others die are up: those die further on, as when the switch eats them on one way out."""
+        """The switches for which routing goes round nearly all the links from above."""
         graph, links = self._site.graph, self.table[self.troubled]
         is_avoided = (links["odds"] < -DEAD_ODDS / 2) & (links["state"] != State.dead) | (links["state"] == State.shut)
-        is_avoided &= (links["state"] != State.doubted) | (links["passed_at"] < self._losing_since[self.troubled])
         is_down = self.troubled >= graph.sides[2 * graph.owner[self.troubled] + 1]
         nodes, counts = np.unique(graph.peer[self.troubled[is_avoided & is_down]], return_counts=True)
         return nodes[counts > LARGE_SHARE * (graph.sides[2 * nodes + 1] - graph.sides[2 * nodes])]
