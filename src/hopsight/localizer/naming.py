@@ -84,7 +84,7 @@ class Naming:
         site, peer, cabling = self._site, int(self._site.graph.peer[port]), self._cabling
         if (link := cabling.link(site.name_of(node), site.name_of(peer))) is None:
             return peer if side_of(site.graph, port) else node
-        return node if self._fleet.names[tiers_of(cabling)[0].lower[link]] == site.name_of(node) else peer
+        return node if self._fleet.names[tiers_of(cabling)[-1].lower[link]] == site.name_of(node) else peer
 
     def why_unproved(self, node: int, part: Part, dscps: list[int]) -> str | None:
         """For an alert that ends though its link, or the class of traffic with one of those DSCPs, was not probed."""
@@ -104,7 +104,7 @@ class Naming:
         """Each end is a switch, or a NIC as in `Graph.peer`. None if no probed host is below them."""
         site, fleet, folding = self._site, self._fleet, self._site.scope.folding
         is_end = np.isin(folding.node_of[: len(fleet)] if folding else np.arange(len(fleet)), ends)
-        is_below = tiers_of(self._cabling)[0].below(np.flatnonzero(is_end))[fleet.target_switch]
+        is_below = tiers_of(self._cabling)[-1].below(np.flatnonzero(is_end))[fleet.target_switch]
         hosts = fleet.target_host
         own = {site.name_of(end) for end in ends if end >= site.nodes}
         return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or None

@@ -1,11 +1,13 @@
 """Paths and hosts follow from the wiring, wherever the probers sit."""
 
 import itertools
+from dataclasses import replace
 
 import numpy as np
 import pytest
 import yaml
 
+from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import Probing, Promise
 from hopsight.localizer.naming import Naming
 from hopsight.plan.site import Site
@@ -128,3 +130,10 @@ def test_a_way_round_by_the_top_switches_is_not_relied_on_between_two_pods(scene
     assert check(scene, "leaf-1-0", beside="leaf-0-0").verdict == "safe"
     found = check(scene, "leaf-1-1", beside="leaf-0-0")
     assert (found.verdict, "only by a longer way" in found.answer) == ("unknown", True)
+
+
+def test_a_server_on_one_border_leaves_every_rack_behind_the_borders(scene):
+    fabric = replace(scene.fabric, with_unprobed_hosts=["border-0"])
+    wiring, servers = Wiring(fabric), len(scene.wiring.hosts)
+    assert len(wiring.hosts_behind([wiring.place("border-1", None)])[0]) == servers
+    assert Naming(Site.of(fabric, Promise(), Probing(), b"secret")).servers_below(fabric.number["border-1"]) == servers

@@ -121,7 +121,7 @@ class Wiring(Cabling):
 
     def hosts_behind(self, places: Iterable[Place]) -> tuple[np.ndarray, list[str]]:
         """Under any of those parts: the numbers of the hosts in racks, and the names of those that are only above."""
-        fabric, tiers, nics, ends, named = self.fabric, tiers_of(self)[0], list[int](), [], set(places)
+        fabric, tiers, nics, ends, named = self.fabric, tiers_of(self)[-1], list[int](), [], set(places)
         for place in named:
             if (link := self.link(place.switch, place.peer) if place.peer else None) is not None:
                 ends.append(int(tiers.lower[link]))
