@@ -127,3 +127,19 @@ Read by someone who wrote none of these changes. It was reading only. The change
 Another reader found the notifiers' changed tests as strict as before. A third read the last changes, and found `test_confirmed_topology` weakened by BRD2's fix:
 its model took the topologies that had been replaced from the product, let one machine's old edit win, and a case of the upgrade no longer started every machine.
 The model now keeps its own list and asks for agreement, and the case asserts what follows once all have started. The product passes that unchanged.
+
+## Since a1d2b46b
+
+Two readers who wrote none of these changes judged them, by reading only.
+
+| what | verdict |
+| --- | --- |
+| `test_growth`, loss that becomes corruption | **weaker.** Its input doubled, and the old input must now not page: the cost of SRCH3's mend |
+| `checks/paging.growth_is_said` | narrowly looser: a link may become its switch without a page, if that was a listed cause and no fault began. `growth_true` now runs in every drill |
+| `test_production_seeds`, a quiet chip | replaced: that fault harmed no packet while its border was dead. Its filter also hides readings after the border is back, and should not |
+| `test_clustered_peers` | replaced, as the old one never ran the product. As strict, but an all-clear while the peers settle is no longer tried |
+| `test_slow_peer` | its stand-in ignores the new repeated all-clears; the same assertions |
+| `test_drains`, trouble in a ToR; `test_confirmed_topology`; `test_stored_samples`; `test_rise_to_critical`; `test_xdp` | as strict, or stricter |
+
+Not read by a second person: the expected failure of `test_simulation[every-kind]` now also accepts a needless second page, which the newly added `growth_true` finds;
+`test_parts`' rack that is out of sight has no traffic in its `unknown` half; and N429's expected failure is gone, since its test passes for a reason that was not traced.

@@ -28,6 +28,20 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### fec32a2b, against 37749f4b, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails,** since over 5% of the switches read `partial`. Each paged all 300 faults, and none had a false alert.
+Four faults of 900 were late, against three. The new code's median p99 is above the old range, and its first run called an overdue fault healthy once: [FULL1](bugs/FULL1.md). A few later changes to deciding were not in it.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | CPU-seconds withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 37749f4b | 63901 | 299 | 3.2, 7.2, 11.3 | 17% | 27.6 | 18.7 | 166 |
+| 37749f4b | 63902 | 300 | 2.8, 6.6, 8.2 | 12% | 28.7 | 19.0 | 36 |
+| 37749f4b | 63903 | 298 | 3.1, 7.4, 12.6 | 22% | 27.1 | 18.4 | 263 |
+| fec32a2b | 63901 | 299 | 3.3, 7.9, 14.2 | 43% | 24.6 | 18.4 | 268 |
+| fec32a2b | 63902 | 297 | 3.0, 9.5, 11.3 | 17% | 28.0 | 19.1 | 35 |
+| fec32a2b | 63903 | 300 | 3.1, 6.7, 7.2 | 19% | 27.6 | 19.3 | 33 |
+
 ### 0cda59c5, against 37749f4b, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails,** since over 5% of the switches read `partial`. None had a false alert.

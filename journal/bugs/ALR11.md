@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** wrong answer
-- **Test:** one case is an expected failure; `hopsight sweep replay` repeats each seed
+- **Test:** `tests/lab/sim/test_open_details.py::test_a_bundle_is_named_whose_member_takes_only_the_largest_packets_on_their_way_up`
 
 **How it showed.** The sweeps of bundles and bonds still show these after [ALR1](ALR1.md) to [ALR4](ALR4.md).
 

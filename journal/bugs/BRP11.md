@@ -1,6 +1,6 @@
 # BRP11: With clustered Alertmanagers, a page comes again after its all-clear
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/api/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`
 - **Found by:** an independent attempt to break the fix of [PAGE1](PAGE1.md)

@@ -10,4 +10,4 @@
 
 **Fix.** An event whose time is over 5 s outside that in which the api node learnt of it gets the node's time.
 
-**Left.** A node that has just started, or was blind, cannot bound how old an event is. If the writer's clock is behind, the alert then begins too early by as much.
+**Left.** A node that has just started, or was blind, cannot bound how old an event is. If the writer's clock is behind, the alert then begins too early by as much. If it is ahead, an ended alert is filed a second time, later: an independent attempt to break this fix showed that twice, on real processes.

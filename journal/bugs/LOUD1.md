@@ -15,3 +15,5 @@ But the census shares its rate among the classes. With two it comes by a rack on
 **Cost.** With two classes, a rack that falls silent up to 2.2 s before its ToR stops ending IP-in-IP can now get the page that lists both causes, if the census did not come by in between. It was 1.2 s.
 
 **Left.** `loud:61000011` has one class, and is still missed. The census is dated by the start of its round, and a follow-up probe can be told of before the round that it was sent in. So a gap can seem half a second longer than the census leaves.
+
+**A mend to try.** In `Links`, give `note_racks` a gap of `self._gap_s + RECENT_S`, since a follow-up may be told of before the round that it was sent in. The open test then passes; nothing else was run on it.

@@ -1,6 +1,6 @@
 # NET1: After a change of topology, the alert for a dead prober's link is resolved
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_changing_topology.py::test_the_alert_for_a_link_to_a_dead_prober_outlasts_a_change`, `tests/localizer/test_new_topology.py::test_a_link_is_followed_though_its_alert_names_the_whole_switch_for_two_faults`
 - **Found by:** an independent test of the fix for [COR1](COR1.md), on real processes

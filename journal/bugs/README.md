@@ -3,56 +3,68 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (73)
+## Open, or partly fixed (93)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
-| [ALR4](ALR4.md) | A drained link is paged in place of a dead member of another bundle (partly fixed) | wrong answer | `lab/sim/test_bundles.py` |
-| [ALR5](ALR5.md) | Sound ToRs are paged for a faulty leaf that has left the topology (partly fixed) | wrong answer | `lab/sim/test_unlisted_switch.py` |
 | [ALR7](ALR7.md) | With a dead member in each of a ToR's bundles, the second is missed or put on the ToR | wrong answer | `lab/sim/test_bundles.py` |
-| [ALR8](ALR8.md) | A sound spine gets a warning where every switch loses the most that counts as background | wrong answer | `lab/sim/test_production_seeds.py` |
-| [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue | wrong answer | `lab/sim/test_production_seeds.py` |
-| [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | none yet |
+| [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue (partly fixed) | wrong answer | `lab/sim/test_production_seeds.py` |
+| [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | `lab/sim/test_open_details.py` |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
 | [BRP6](BRP6.md) | A new api node that returns pages again what a node of 0.2.0 had paged and cleared | wrong answer | `api/notify/test_distinct_pages.py` |
 | [BRP10](BRP10.md) | Beside an api node of 0.2.0, each new alert pages twice | other | `api/notify/test_distinct_pages.py` |
-| [BRP11](BRP11.md) | With two clustered Alertmanagers, a page can come again after its all-clear | wrong answer | `api/notify/test_clustered_peers.py` |
-| [BRS3](BRS3.md) | A ToR without IP-in-IP is paged for what its last leaf drops in maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
-| [BRS4](BRS4.md) | A leaf that boots with no mirror and no IP-in-IP still counts as off (partly fixed) | wrong answer | `api/repair/test_parts.py` |
+| [BRP11](BRP11.md) | With clustered Alertmanagers, a page comes again after its all-clear (partly fixed) | wrong answer | `api/notify/test_clustered_peers.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
-| [COR2](COR2.md) | A sound ToR is paged for what its leaves drop in their maintenance (partly fixed) | wrong answer | `lab/sim/test_held_for_maintenance.py` |
+| [CLI3](CLI3.md) | With a prober in a rack, an alert names the wrong servers and pages their teams (partly fixed) | wrong answer | `api/repair/test_wirings.py` |
+| [CLI7](CLI7.md) | A localizer's wrong clock moves its alerts on the timeline (partly fixed) | wrong answer | `api/repair/test_clocks.py` |
+| [CLI11](CLI11.md) | A bad uplink is not named beside quieter loss on its whole switch (partly fixed) | wrong answer | `lab/sim/test_several_links.py` |
+| [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR | late or missed | `lab/sim/test_two_faults.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
-| [CORE4](CORE4.md) | A page for outages lists probes that the switch's policer dropped | wrong answer | none yet |
+| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_heavy_loss_still_missed.py` |
+| [CORE4](CORE4.md) | A page for outages lists probes that the switch's policer dropped (partly fixed) | wrong answer | `localizer/test_listing.py` |
+| [DET1](DET1.md) | A chip's or a switch's loss is put on single links (partly fixed) | wrong answer | `localizer/test_links_beside.py` |
+| [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none | wrong answer | `lab/sim/test_open_details.py` |
+| [DRN1](DRN1.md) | The warning of a forced maintenance can miss a link that was just shut (partly fixed) | wrong answer | `api/notify/test_repair_desk.py` |
+| [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up (partly fixed) | wrong answer | `api/repair/test_parts.py` |
+| [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial | wrong answer | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
-| [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
+| [K10](K10.md) | In both large audits, one reading was blind just as an api node failed | other | none yet |
+| [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py`, `lab/sim/test_lossy_prober.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of | other | none yet |
+| [LOUD1](LOUD1.md) | With two classes of traffic, a ToR from which nothing leaves is often not paged (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py`, `lab/sim/test_heavy_loss_still_missed.py` |
+| [LOUD3](LOUD3.md) | A ToR that eats all on one uplink is taken for switched off | late or missed | `localizer/test_avoided_switches.py` |
+| [LOUD8](LOUD8.md) | A dead spine is not paged where packets are sprayed, or large probes leave no copies (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py` |
+| [LOUD10](LOUD10.md) | Outages on a ToR's way to its hosts are not paged while those drop half | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
+| [LOUD11](LOUD11.md) | Loss on the way to hosts that never answer is not paged where copies are interleaved | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
+| [LOUD12](LOUD12.md) | Long outages are not paged at a ToR without IP-in-IP that copies before it drops | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
+| [LOUD13](LOUD13.md) | A ToR that eats all but the smallest packets on their way up is taken for links that flap | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [MIL1](MIL1.md) | At a million NICs, a fifth of sound switches read partial | other | none yet |
 | [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind | late or missed | none yet |
 | [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | other | `lab/sim/test_claims.py` |
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_policed_fabrics.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [N110](N110.md) | Below leaves that end no IP-in-IP, large packets are not tested on their way up | late or missed | `lab/sim/test_look_alikes.py` |
+| [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N116](N116.md) | Outages are not alerted at a switch whose deep queues are full too | late or missed | `lab/sim/test_look_alikes.py` |
 | [N121](N121.md) | With ERSPAN I, quiet loss on the way to stalled hosts is never alerted | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | other | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py` |
 | [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
 | [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
-| [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `prober/test_followup.py` |
 | [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py` |
-| [N429](N429.md) | A ToR without a mirror that drops all replies on one uplink gets no notice | late or missed | `lab/sim/test_side_by_side.py` |
+| [N429](N429.md) | A ToR without a mirror that drops all replies on one uplink gets no notice (partly fixed) | late or missed | `lab/sim/test_side_by_side.py` |
 | [N464](N464.md) | A policer of IP-in-IP is taken to allow a third of what it does | late or missed | `localizer/test_policed_mirrors.py` |
 | [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py` |
 | [N516](N516.md) | Without root, an analyzer's UDP capture overflows in a burst or a pause (partly fixed) | late or missed | `wire/test_spool.py` |
 | [N517](N517.md) | While just two analyzers are cut off from each other, sound switches read `partial` | other | `lab/sim/test_stutters.py` |
-| [N527](N527.md) | A top switch that eats probes is not paged beside a prober that loses more | late or missed | `lab/sim/test_side_by_side.py` |
-| [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted (partly fixed) | late or missed | `lab/sim/test_side_by_side.py` |
+| [N527](N527.md) | A top switch that eats probes is not paged beside a prober that loses more (partly fixed) | late or missed | `lab/sim/test_side_by_side.py` |
+| [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted (partly fixed) | late or missed | `lab/sim/test_side_by_side.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
 | [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `api/notify/test_slow_peer.py` |
@@ -60,20 +72,28 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `api/notify/test_awkward_receivers.py` |
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
-| [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py` |
+| [N918](N918.md) | One of an alert's listed probes was lost by another switch (partly fixed) | wrong answer | `localizer/test_listing.py` |
+| [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py`, `localizer/test_spells.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
+| [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | none yet |
+| [NET1](NET1.md) | After a change of topology, the alert for a dead prober's link is resolved (partly fixed) | wrong answer | `lab/sim/test_changing_topology.py`, `localizer/test_new_topology.py` |
+| [NET6](NET6.md) | A ToR without IP-in-IP that is back before its mirror and hosts is paged as surely dead (partly fixed) | wrong answer | `lab/sim/test_last_tor_of_a_pod.py` |
+| [NET7](NET7.md) | With no IP-in-IP and very few racks, a pod's only ToR dies without a page | late or missed | `lab/sim/test_last_tor_of_a_pod.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
-| [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | none yet |
-| [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low | late or missed | none yet |
+| [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | `ledger/store/test_early_second_failure.py` |
+| [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low | late or missed | `lab/sim/test_changing_topology.py` |
 | [OUT21](OUT21.md) | While nodes fail in a large fabric, a few notices are still false | wrong answer | none yet |
-| [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | none yet |
+| [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [OUT23](OUT23.md) | The audit's checks need over 37 GB at 12,000 switches | other | none yet |
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py` |
-| [SRCH2](SRCH2.md) | With a large fleet's rules, a ToR that ends no IP-in-IP is paged as a black hole | wrong answer | `lab/sim/test_searched_seeds.py` |
-| [SRCH3](SRCH3.md) | A fault that has not grown pages a second time | wrong answer | `lab/sim/test_searched_seeds.py` |
-| [SRCH4](SRCH4.md) | A top switch that is switched off can be paged as down | wrong answer | `lab/sim/test_searched_seeds.py` |
-| [TRU17](TRU17.md) | Outages and heavy loss are called a black hole, and a whole switch is put on one link | wrong answer | none yet |
+| [PILE8](PILE8.md) | A switch that is off is paged as down for what its unlisted twin eats | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR is unseen (partly fixed) | wrong answer | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
+| [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
+| [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
+| [TRU17](TRU17.md) | Outages and heavy loss are called a black hole, and a whole switch is put on one link (partly fixed) | wrong answer | `localizer/test_black_holes.py` |
+| [U5](U5.md) | The warning of a maintenance that begins at once can miss a link that was just shut | wrong answer | `api/test_late_requests.py` |
 | [U9](U9.md) | A request without `as_of` that a proxy holds back can undo later maintenance | wrong answer | `api/test_late_requests.py` |
+| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
@@ -81,7 +101,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (730)
+## Fixed (790)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -102,10 +122,19 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [A15](A15.md) | Settings that passed validation ended a node | crash or hang | `cli/test_careless_commands.py` |
 | [A16](A16.md) | A `promise.loss` of 1e-9 overflowed in the localizer | crash or hang | `cli/test_careless_commands.py` |
 | [A17](A17.md) | One rerouted run marks a hop as sprayed until a restart | other | `analyzer/test_evidence.py` |
+| [ADM1](ADM1.md) | A changed file undoes a later apply that repeats the last one | lost data | `ledger/test_confirmed_topology.py` |
+| [ADM2](ADM2.md) | One unreadable topology file keeps all later ones out of the archive | lost data | `api/test_old_topologies.py` |
+| [ADM3](ADM3.md) | A node crashes on every line that it logs to a full disk | late or missed | `base/test_failing_threads.py` |
+| [ADM4](ADM4.md) | `mirror-config --out` leaves some files, and an empty undo, on a disk that fills | other | `cli/test_switches.py` |
+| [ADM5](ADM5.md) | An open console drops its alerts when its api node is back before the stores | wrong answer | `api/web/test_agreement.py` |
+| [ADM6](ADM6.md) | The console's withdrawn `Passed` comes back when the later alert resolves | wrong answer | `api/web/test_agreement.py` |
 | [ALR1](ALR1.md) | A bundle's member that drops large packets on their way up reads healthy | wrong answer | `lab/sim/test_bundles.py` |
 | [ALR2](ALR2.md) | A paused prober gets a member's alert resolved while its fault lasts | wrong answer | `lab/sim/test_bundles.py` |
 | [ALR3](ALR3.md) | A ToR of a bonded pair that is off is paged when its partner dies | wrong answer | `lab/sim/test_bonded_pairs.py` |
+| [ALR4](ALR4.md) | A drained link is paged in place of a dead member of another bundle | wrong answer | `lab/sim/test_bundles.py` |
+| [ALR5](ALR5.md) | Sound ToRs are paged for a faulty leaf that has left the topology | wrong answer | `lab/sim/test_unlisted_switch.py` |
 | [ALR6](ALR6.md) | A dead spine reads as switched off where no host answers | wrong answer | `lab/sim/test_untested_parts.py` |
+| [ALR8](ALR8.md) | A sound spine gets a warning where every switch loses the most that counts as background | wrong answer | `lab/sim/test_production_seeds.py` |
 | [ALR10](ALR10.md) | An alert for two links pages for the second after both have stopped losing | wrong answer | `lab/sim/test_production_seeds.py` |
 | [AUD1](AUD1.md) | With one damaged disk the stores restart slowly, and meanwhile advise giving up writes that they are saving | wrong answer | `ledger/store/test_log_read_again.py`, `ledger/store/test_store_rules.py` |
 | [B-F1](B-F1.md) | An api node replays every past alert as it starts | late or missed | `api/test_old_alerts.py` |
@@ -147,6 +176,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [BRP9](BRP9.md) | One slow answer lets another api node send a webhook that switch's next event first | other | `api/notify/test_refused_switch.py` |
 | [BRS1](BRS1.md) | `verify` passes a prober's ToR that drops 30% to each of its servers | wrong answer | `api/repair/test_verdicts.py` |
 | [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain | wrong answer | `api/repair/test_wirings.py` |
+| [BRS3](BRS3.md) | A ToR without IP-in-IP is paged for what its last leaf drops in maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
+| [BRS4](BRS4.md) | A leaf that boots with no mirror and no IP-in-IP still counts as off | wrong answer | `api/repair/test_simulated.py`, `api/repair/test_parts.py` |
 | [BRS5](BRS5.md) | `verify` passes a link that drops east-west packets | wrong answer | `api/repair/test_verdicts.py` |
 | [C1](C1.md) | Anyone, with no token, can fill an api node's memory | security | `api/test_strangers.py` |
 | [C2](C2.md) | After a restore or lost writes, a switch's next fault pages nobody | lost data | `api/notify/test_lost_pages.py` |
@@ -186,18 +217,33 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late | late or missed | `prober/test_caps.py` |
 | [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | `cluster/test_versions.py` |
 | [CHG7](CHG7.md) | An update gave a quiet fault nine times its rate, just after its prober had died | wrong answer | `localizer/test_undercount.py` |
+| [CLI1](CLI1.md) | A drain is `safe` over a lossy uplink, if the ToR's alert is for the whole switch | wrong answer | `api/repair/test_parts.py` |
+| [CLI2](CLI2.md) | `verify` passes a switch in maintenance that drops east-west packets on one link | wrong answer | `api/repair/test_verdicts.py` |
+| [CLI4](CLI4.md) | Two drains pass that leave two pods joined only by the probers' own switch | wrong answer | `api/repair/test_wirings.py` |
+| [CLI5](CLI5.md) | An api node whose clock is ahead makes a past fault read `clear` | wrong answer | `api/repair/test_clocks.py` |
+| [CLI6](CLI6.md) | An api node that comes back with its clock ahead deletes a maintenance while the other is paused | wrong answer | `ledger/test_countdown.py` |
+| [CLI8](CLI8.md) | A page is routed by a label that was removed before its fault began | wrong answer | `api/notify/test_distinct_pages.py` |
+| [CLI9](CLI9.md) | A drain is `safe` over the unmeasured port of a server with a probing limit | wrong answer | `api/repair/test_parts.py` |
+| [CLI10](CLI10.md) | A drain is `safe` over the lossy uplink of a ToR that reads `loss_not_located` | wrong answer | `api/repair/test_parts.py` |
+| [CLI12](CLI12.md) | A `last_hop_loss` warning never resolves at a prober's own ToR, or at one with no mirror | other | `api/repair/test_warnings.py` |
+| [CLI14](CLI14.md) | Ending a link's maintenance pages for loss that is long over | wrong answer | `api/notify/test_distinct_pages.py` |
 | [COR1](COR1.md) | A dead prober gets the alert for a top switch's link to it resolved | wrong answer | `lab/sim/test_untested_parts.py` |
+| [COR2](COR2.md) | A sound ToR is paged for what its leaves drop in their maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
 | [COR3](COR3.md) | An unchanged fault of a line chip pages again, without its chip | wrong answer | `lab/sim/test_other_wirings.py` |
 | [COR4](COR4.md) | A dead ToR gets no page if it is its pod's only probed one | late or missed | `lab/sim/test_untested_parts.py` |
 | [CORE2](CORE2.md) | A black hole for replies at a ToR without IP-in-IP is not paged | late or missed | `lab/sim/test_hard_to_place.py` |
-| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged | late or missed | `lab/sim/test_nearly_dead.py` |
 | [DAT1](DAT1.md) | A failed machine takes the cluster back to another's old topology file | lost data | `ledger/test_confirmed_topology.py`, `topology/test_applying.py` |
 | [DAT2](DAT2.md) | The 1,001st apply undoes them all | lost data | `ledger/test_confirmed_topology.py` |
 | [DAT3](DAT3.md) | After an upgrade from 5743450, old outcomes lose their host, ToR and hops | lost data | `upgrade/test_stored_plans.py`, `ledger/test_unstored_topology.py` |
 | [DAT4](DAT4.md) | One api node whose clock is ahead deletes the timeline, results of `verify` and loss curves | lost data | `ledger/test_ages.py` |
 | [DAT5](DAT5.md) | The defaults lose old alerts, known outcomes and a pause | lost data | `ledger/test_whole_backups.py`, `ledger/test_quota.py`, `ledger/test_controls.py`, `base/test_archive_settings.py`, `ledger/test_long_histories.py` |
+| [DAT6](DAT6.md) | A restore brings back a pause or rule that was ended over 50 changes ago | wrong answer | `ledger/test_controls.py` |
+| [DAT7](DAT7.md) | An api node of 0.2.0 drops the part of a webhook's backlog beyond 2,000 events | late or missed | `api/notify/test_mixed_releases.py` |
+| [DET2](DET2.md) | A right rate is cut to a quarter | wrong answer | `localizer/test_rise_to_critical.py` |
+| [DET4](DET4.md) | A black hole changes its kind 33 times in ten seconds | other | `localizer/test_rise_to_critical.py` |
 | [DOC1](DOC1.md) | A step of the deployment guide exits 2, and the changelog lacks the client's move | other | `cli/test_guide.py` |
 | [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details.py` |
+| [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
 | [HALF1](HALF1.md) | A node goes on without a thread or task that has failed | hang | `base/test_failing_threads.py` |
@@ -258,6 +304,13 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L24](L24.md) | A 0.1% black hole goes to and fro between `loss` and `blackhole` | wrong answer | `localizer/test_black_holes.py` |
 | [LEAK1](LEAK1.md) | `mirror-config` binds the operator's SONiC mirror table to more ports | leak | `cli/test_switches.py` |
 | [LEAK2](LEAK2.md) | On EOS, `mirror-config` opens ways past the operator's ACLs | leak | `cli/test_switches.py` |
+| [LEAK3](LEAK3.md) | A revoked token stays valid if the configuration's file is a link that is switched | wrong answer | `security/test_switched_folder.py` |
+| [LOUD2](LOUD2.md) | Outages at a ToR are taken for its policer of IP-in-IP and its hosts | late or missed | `lab/sim/test_heavy_loss.py` |
+| [LOUD4](LOUD4.md) | Outages that eat loopbacks across a spine are taken for a policer, or for links that flap | late or missed | `lab/sim/test_heavy_loss.py` |
+| [LOUD5](LOUD5.md) | A quiet fault further on keeps outages from being told from a deep queue | late or missed | `lab/sim/test_heavy_loss.py` |
+| [LOUD6](LOUD6.md) | Loss across a spine from only one link is never proved | late or missed | `lab/sim/test_heavy_loss.py` |
+| [LOUD7](LOUD7.md) | A ToR that drops all large packets on their way up is not paged if it also polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss.py` |
+| [LOUD9](LOUD9.md) | A chip with two ports is not paged, since a fault on each link fits as well | late or missed | `localizer/test_own_links.py` |
 | [M1](M1.md) | A line chip that drops on both of its sides is never alerted | late or missed | `localizer/test_loud_faults.py`, `lab/sim/test_simulation.py` |
 | [M2](M2.md) | Sound ToRs read `partial` for ten seconds beside a dead border | late or missed | `lab/sim/test_total_loss.py`, `lab/sim/test_simulation.py` |
 | [M3](M3.md) | A switch that drops all that leaves by one side is never alerted | late or missed | `lab/sim/test_total_loss.py` |
@@ -303,7 +356,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N112](N112.md) | A ToR whose mirror and IP-in-IP stop together is paged above stalled hosts | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N113](N113.md) | Two links that flap, or one above hosts that drop much, still page | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N114](N114.md) | A faulty leaf gets an all-clear once all its links downwards are shut | wrong answer | `lab/sim/test_look_alikes.py` |
-| [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N120](N120.md) | A black hole or outages at a ToR's host ports are never alerted while its hosts are stalled | late or missed | `lab/sim/test_stalled_hosts.py`, `analyzer/test_evidence.py` |
 | [N122](N122.md) | A ToR that eats everything for its hosts is taken for a rack that is off | late or missed | `lab/sim/test_simulation.py`, `lab/sim/test_two_causes_or_one.py` |
 | [N130](N130.md) | The advice can be to give up the sound store and go on from the damaged one | wrong answer | `ledger/store/test_store_rules.py` |
@@ -368,6 +420,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N315](N315.md) | A revoked token works on if the configuration is in a linked folder that was switched | security | `security/test_switched_folder.py` |
 | [N316](N316.md) | While probing is stopped, the `blind` notice blames the mirrors | wrong answer | `localizer/test_notices.py` |
 | [N317](N317.md) | `HopsightBlind` pages after 8 s of blindness, and not 12 | wrong answer | `api/notify/test_restarted_peer.py` |
+| [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `lab/sim/test_probe_budget.py`, `prober/test_followup.py` |
 | [N319](N319.md) | Two groups of nodes that reach the ledger but not each other both work | wrong answer | `cluster/test_split.py` |
 | [N320](N320.md) | A sound prober stands down again and again while its racks are off | late or missed | `lab/sim/test_partial_cuts.py` |
 | [N321](N321.md) | A mended link's alert stays open if its far end has lost its mirror and ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
@@ -576,7 +629,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
 | [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended | other | `api/notify/test_kept_pages.py` |
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
-| [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | `localizer/test_shown_details.py` |
 | [N919](N919.md) | On real interfaces a prober falls behind while it waits for the kernel to hand over replies | late or missed | `prober/test_held_messages.py` |
 | [N920](N920.md) | A moment's gap in the copies leaves a switch `partial` for many seconds | late or missed | `localizer/test_healthy.py` |
 | [N921](N921.md) | For up to 4 s after a machine joins, the nodes differ on who is in the cluster, and sound switches read `partial` | late or missed | `cluster/test_newcomer.py` |
@@ -642,6 +694,19 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N996](N996.md) | A sound leaf gets an ambiguous_loss notice for 0.009% | wrong answer | `localizer/test_notices.py` |
 | [N997](N997.md) | While copies come late, silent hosts are called off | wrong answer | `localizer/test_notices.py` |
 | [N998](N998.md) | A mended ToR that ends no IP-in-IP pages again, for 100% loss | wrong answer | `localizer/test_rise_to_critical.py` |
+| [NET2](NET2.md) | While a leaf is off, a pod's last ToRs die without a page | lost page | `lab/sim/test_last_tor_of_a_pod.py` |
+| [NET3](NET3.md) | A pod's only probed ToR gets no page if it dies in a reboot or a pause | lost page | `lab/sim/test_last_tor_of_a_pod.py` |
+| [NET4](NET4.md) | Renaming a server makes its port's alert page again | wrong answer | `lab/sim/test_changing_topology.py` |
+| [NET5](NET5.md) | Loss of east-west traffic at one port is taken for a full queue | late or missed | `lab/sim/test_heavy_loss.py` |
+| [NOT1](NOT1.md) | A prober that wakes is called cut off, by what it knew before its pause | wrong answer | `localizer/test_notices.py` |
+| [NOT2](NOT2.md) | `ambiguous_loss` comes and goes, mostly at a switch that is already paged | wrong answer | `localizer/test_notices.py` |
+| [NOT3](NOT3.md) | A switch that passes nothing at all is said to end no IP-in-IP | wrong answer | `lab/sim/test_true_notices.py` |
+| [NOT4](NOT4.md) | A dead spine is called `out_of_service` just after a restart | wrong answer | `lab/sim/test_true_notices.py` |
+| [NOT5](NOT5.md) | One ToR's heavy loss is told as outages of its whole pod | wrong answer | `lab/sim/test_true_notices.py` |
+| [NOT6](NOT6.md) | What stalled hosts drop is told as `unobserved_loss` | wrong answer | `lab/sim/test_true_notices.py` |
+| [NOT7](NOT7.md) | Replies that a bonded ToR drops are told as `last_hop_loss` at its partner | wrong answer | `lab/sim/test_true_notices.py` |
+| [NOT8](NOT8.md) | A link that drops only large packets is called shut | wrong answer | `localizer/test_notices.py` |
+| [NOT9](NOT9.md) | Live spines are said to be dead where no switch ends IP-in-IP | wrong answer | `lab/sim/test_true_notices.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
@@ -684,6 +749,17 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PAGE3](PAGE3.md) | `probing pause` pages a critical `HopsightBlind` through Prometheus | wrong answer | `api/notify/test_distinct_pages.py` |
 | [PAGE4](PAGE4.md) | An api node pages a link that is in maintenance | wrong answer | `api/notify/test_distinct_pages.py` |
 | [PAGE5](PAGE5.md) | The console says "Confirmed" of a probing rule that was refused | wrong answer | `api/web/test_probing_page.py` |
+| [PAGE6](PAGE6.md) | An alert that came and went during a long absence of Alertmanager is not paged | late or missed | `api/notify/test_long_absence.py` |
+| [PAGE7](PAGE7.md) | A notice or blindness that ends while Alertmanager restarts is never resolved at the pager | wrong answer | `api/notify/test_long_absence.py` |
+| [PILE1](PILE1.md) | A sound switch is paged for louder losses further on that lack a copy | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PILE2](PILE2.md) | A ToR that ends no IP-in-IP is paged for the replies that one of its leaves eats | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PILE3](PILE3.md) | A ToR that ends no IP-in-IP is paged as a black hole for a few late replies | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PILE4](PILE4.md) | A rack that goes off below leaves that end no IP-in-IP pages its ToR | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PILE5](PILE5.md) | A queue that has drained is paged for the late replies that it dropped | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PILE6](PILE6.md) | Sound ToRs are paged where no loopback gets to a leaf with a lossy mirror | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PILE7](PILE7.md) | A leaf's alert for a dead link gains a sound link | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PILE9](PILE9.md) | A spine whose queue drops most of what meets it is paged for quiet loss | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PORT1](PORT1.md) | Port counters can be those of another switch with a like name | wrong answer | `api/repair/test_counters_by_name.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |
@@ -698,6 +774,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [R13](R13.md) | 5% loss from a top switch to the only prober is missed half of the time | late or missed | `lab/sim/test_ordinary_fabrics.py` |
 | [R14](R14.md) | Every alert gives the same sentence for what was ruled out | wrong answer | `localizer/test_ruled_out.py` |
 | [R15](R15.md) | An alert's chart of loss stays empty for ten seconds | other | `lab/sim/test_rechecks.py` |
+| [REA1](REA1.md) | With a server on one border, a border's page has no servers and no team | wrong answer | `api/repair/test_wirings.py` |
 | [REC1](REC1.md) | After one clustered Alertmanager restarts, an open alert pages every 15 s | wrong answer | `api/notify/test_distinct_pages.py` |
 | [REC2](REC2.md) | A leaf that is back from the dead is on no path that is in use | wrong answer | `api/repair/test_parts.py` |
 | [REC3](REC3.md) | A drain is safe over a lossy uplink of a ToR in maintenance | wrong answer | `api/repair/test_parts.py` |
@@ -745,8 +822,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SCALE2](SCALE2.md) | Beside a late prober, a ToR whose outages eat their copies is paged late or never | late or missed | `analyzer/test_evidence.py`, `cluster/test_priority.py` |
 | [SIZE1](SIZE1.md) | A request that is too large for etcd is reported as a lost quorum | wrong answer | `ledger/test_large_requests.py` |
 | [SRCH1](SRCH1.md) | A spine that corrupts all that goes up raises an exception in the localizer | crash | `lab/sim/test_kinds.py` |
+| [SRCH2](SRCH2.md) | With a large fleet's rules, a ToR that ends no IP-in-IP is paged as a black hole | wrong answer | `lab/sim/test_searched_seeds.py` |
+| [SRCH4](SRCH4.md) | A top switch that is switched off can be paged as down | wrong answer | `lab/sim/test_searched_seeds.py` |
 | [STOP1](STOP1.md) | After a change of `cell_size`, an applied pod crashes every prober and analyzer | crash | `cluster/test_new_cells.py`, `topology/test_reload_failures.py` |
 | [STOP2](STOP2.md) | A request of 2 kB takes gigabytes of an api node's memory | crash | `api/test_largest_requests.py` |
+| [STOP3](STOP3.md) | A query of the outcomes hangs now and then | other | `ledger/archive/test_table.py` |
 | [TRU1](TRU1.md) | A policed mirror whose copies all come seconds late reads healthy | wrong answer | `localizer/test_healthy.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU3](TRU3.md) | An all-clear that the ledger refuses begins its clean spell again | late or missed | `localizer/test_rise_to_critical.py` |
@@ -770,7 +850,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [UI5](UI5.md) | Notes are dropped in silence, or cannot be found | other | `api/web/test_agreement.py`, `api/repair/test_between.py` |
 | [UI6](UI6.md) | The maintenance form takes bad values, and the search finds no link | other | `api/web/test_agreement.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
-| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
 | [W4](W4.md) | An all-clear is given for a faulty switch that is off, or a bad link that is shut | wrong answer | `lab/sim/test_alert_life.py` |
 | [W5](W5.md) | Maintenance does not hold back every page | other | `lab/sim/test_alert_life.py` |
@@ -815,6 +894,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
 | [XDP1](XDP1.md) | On a Linux bond, AF_XDP drops replies and copies, and counts nothing | wrong answer | `wire/test_xdp.py` |
 | [XDP2](XDP2.md) | With zero copy, a full-size frame can come in two parts | wrong answer | `wire/test_xdp.py` |
+| [XDP3](XDP3.md) | An analyzer takes ERSPAN that is addressed to another machine | other | `wire/test_xdp.py` |
 
 ## Shown to be no bug, or gone with their code (7)
 
