@@ -146,3 +146,20 @@ def test_a_damaged_copy_of_the_rules_stops_no_node(stores):
     present = ask(stores.connect(node="api-0"), "pause")
     (stores.config.state_dir / "api-0/probing-rules").write_bytes(b"damaged")
     assert stores.connect(node="api-0").read_controls() == present
+
+
+def test_a_resume_outlasts_the_restore_of_an_older_backup_and_then_of_a_newer(stores):
+    api, file = stores.connect(node="api-0"), stores.config_file.with_name("backup")
+    back_up(stores)
+    older = file.rename(file.with_name("older"))
+    ask(api, "pause")
+    back_up(stores)
+    newer = file.rename(file.with_name("newer"))
+    ask(api, "resume")
+    for number in range(controls.CHANGES_SHOWN + 5):
+        ask(api, "limit", "other", limit=50 + number)
+    for kept in (older, newer):
+        kept.replace(file)
+        restore(stores)
+        present = api.read_controls()
+    assert not present.paused, "the pause came back"
