@@ -142,4 +142,4 @@ Two readers who wrote none of these changes judged them, by reading only.
 | `test_drains`, trouble in a ToR; `test_confirmed_topology`; `test_stored_samples`; `test_rise_to_critical`; `test_xdp` | as strict, or stricter |
 
 Not read by a second person: the expected failure of `test_simulation[every-kind]` now also accepts a needless second page, which the newly added `growth_true` finds;
-`test_parts`' rack that is out of sight has no traffic in its `unknown` half; and N429's expected failure is gone, since its test passes for a reason that was not traced.
+`test_parts`' rack that is out of sight has no traffic in its `unknown` half; and `test_claims`' quiet bad link, unchanged, is an expected failure of [N4](bugs/N4.md) again.

@@ -1,6 +1,6 @@
 # N429: A ToR without a mirror that drops all replies on one uplink gets no notice
 
-- **State:** partly fixed
+- **State:** open
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_side_by_side.py::test_that_tor_gets_a_notice`
 - **Found by:** tracing [N427](N427.md)
@@ -14,4 +14,4 @@
 
 **Left to try.** Hosts that drop would leave the replies spread evenly over the leaves. Here all that come home do so by one.
 
-**Since then.** The test has passed since the other changes of 765e74f6, none of which aimed at it. Which one did it was not traced, so the notice may still be missed.
+Its test passed from `765e74f6` to `ba702dda`, probably by [LOUD3](LOUD3.md)'s fix, which was then undone.
