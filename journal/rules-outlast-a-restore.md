@@ -1,7 +1,7 @@
 # A pause or rule outlasts a restore
 
-Every prober and api node keeps the rules on probing, their last 50 changes, the last `resume` and each place's last `lift` on its own disk.
-One that finds the ledger's log without them makes them again, under their first signatures.
+Every prober and api node keeps on its own disk the last change of the pause, and of each kind of rule at each place.
+Each change has a rank that outlasts restores. A node that knows of a higher one than the ledger has makes it again, under its first signature.
 After a known loss, no batch is committed until each of these nodes has looked, or 3 s have passed.
 
 An operator pauses probes because they may do harm. A restore used to end that pause ([DAT5](bugs/DAT5.md)).
@@ -14,12 +14,19 @@ An operator pauses probes because they may do harm. A restore used to end that p
 | probers obey the stricter of what they knew and what the ledger has | the API would show other rules than those in force, and nobody could lift them |
 | **nodes write lost changes back** | the ledger stays the only truth. It also works when two old disks lose a write and no command is run |
 
-No clock orders anything. A change is lost if the ledger's log lacks it. What was asked for after the loss is told by its revision, and stands.
+## Which change is the later
 
-Three cases were not foreseen at first:
+| option | why not, or why |
+| --- | --- |
+| no order: make again what the log lacks, with a rule for each way in which two changes can meet | the first design. Each new order of restores needed another rule ([DAT6](bugs/DAT6.md), [RED1](bugs/RED1.md)). Of two changes that different restores had lost it kept the stricter, even if that was the earlier |
+| the writers' clocks | one api node's wrong clock would end a pause |
+| a vector of the generations that each writer knew of | it orders nothing if no node saw both changes |
+| **the ledger's last epoch, and its revision** | a restore must raise the epoch past all lost ones anyway, so that no probe ID is used twice |
 
-- After the restore an operator repeats the backup's pause, which changes nothing. A node that returns later must not make a lost `resume` again, so such repeats count too.
-- Two restores lose different changes, which different nodes remember. Nobody knows their order, so the one that holds back more probes stands.
-- A lost `lift` is overruled by a later limit. The exclusion that it had ended must then not be made again.
+A rank is also above every one that its writer knows of. What was asked for since the last loss stands whatever its rank.
+A change by a node of 0.2.0 has none, and ranks next after the one before it in the ledger.
+
+A request that changes nothing gets a rank too: an operator who repeats the backup's pause must not lose it to an older `resume`.
+A lost `lift` ends only the kinds of rule that were not set again later.
 
 A node that is down for longer than the 3 s, and alone knows of a pause, brings it back only when it returns. Waiting for it would let one dead machine stop all probing.

@@ -111,6 +111,7 @@ def describe_rule(rule: Rule) -> str:
 def describe_change(change: Change) -> str:
     places = ", ".join(f"{place.scope} {place.name}" for place in change.places)
     asked = " ".join(filter(None, [change.action, str(change.limit or ""), places]))
+    asked += f" except `{'` and `'.join(change.spares)}`" * bool(change.spares)
     return f"{asked}, {change.signature}" + "; made again after the ledger had lost it" * change.made_again
 
 

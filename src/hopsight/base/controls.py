@@ -47,6 +47,7 @@ class Change(Signed, frozen=True):
     places: tuple[Place, ...] = ()
     limit: int | None = None
     made_again: bool = Field(False, description="by a node that remembered it, after the ledger had lost it")
+    spares: tuple[str, ...] = Field((), description="of a lift that was made again: kinds of rule that were set later")
 
     def bears_on(self, other: "Change") -> bool:
         """Whether the order of the two matters."""
@@ -67,7 +68,8 @@ class Controls(BaseModel, frozen=True):
             return self.model_copy(update={"paused": paused})
         places = dict.fromkeys(change.places)
         if change.action == "lift":
-            return self.model_copy(update={"rules": tuple(rule for rule in self.rules if rule.place not in places)})
+            left = tuple(rule for rule in self.rules if rule.place not in places or rule.kind in change.spares)
+            return self.model_copy(update={"rules": left})
         rules = {(rule.place, rule.kind): rule for rule in self.rules}
         for place in places:
             if (old := rules.get((place, change.action))) is None or old.limit != change.limit:

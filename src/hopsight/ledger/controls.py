@@ -8,7 +8,6 @@ which has gone back lacks. After such a loss no batch is committed until every w
 """
 
 import hashlib
-import math
 import secrets
 import threading
 import time
@@ -21,6 +20,7 @@ import structlog
 from hopsight.base.config import Config
 from hopsight.base.controls import Change, Controls
 from hopsight.ledger import codec, keys
+from hopsight.ledger.epochs import LastEpoch
 from hopsight.ledger.etcd.calls import (
     GIVE_UP_S,
     Etcd,
@@ -36,9 +36,9 @@ from hopsight.ledger.etcd.calls import (
     unchanged_since,
     written,
 )
-from hopsight.ledger.known_controls import KnownControls, last_ends
+from hopsight.ledger.known_controls import KnownControls, RankedChange, rank_after
+from hopsight.ledger.stored_controls import CHANGES_SHOWN, StoredControls
 
-CHANGES_SHOWN = 50
 MADE_AGAIN_AT_ONCE = 100  # derived: they fit one transaction, and are more than the last changes that a witness keeps
 MOST_STEPS = 30  # derived: twice as many as it takes to make the most rules again
 WITNESS_WAIT_S = 3.0  # derived: a node that can reach the ledger looks twice a second, and gives up a call after 2 s
@@ -61,10 +61,6 @@ def unchanged(stamp: str) -> Message:
     return holds(keys.CONTROLS_STAMP, keys.with_checksum(stamp.encode())) if stamp else written(keys.CONTROLS_STAMP, 0)
 
 
-def decode(stored: Sequence[Message]) -> Controls:
-    return codec.decode_model(Controls, stored[0].value) if stored else Controls()
-
-
 class ControlStore:
     """Thread-safe. Any method may raise LedgerUnavailable."""
 
@@ -75,10 +71,13 @@ class ControlStore:
 
     def read(self) -> Controls:
         """The same object for as long as nothing changes."""
+        return self._read().controls
+
+    def _read(self) -> KnownControls:
         for _ in range(MOST_STEPS):
-            known = self._known.controls
-            reply = self._etcd.txn([unchanged(known.stamp)], [get_under(keys.RULES_IN_DOUBT)])
-            if reply.succeeded:
+            known = self._known
+            reply = self._etcd.txn(_all_known(known), [get_under(keys.RULES_IN_DOUBT), get(keys.GENERATION)])
+            if reply.succeeded and known.may_precede(keys.number_held(found(reply)[1]), reply.header.revision):
                 self._vouch(found(reply)[0])
                 return known
             if not self._lock.acquire(timeout=GIVE_UP_S):
@@ -104,58 +103,41 @@ class ControlStore:
         waited at a paused node, while its client went on at another. Raises TooManyRules."""
         deadline = self._etcd.deadline()
         while True:
-            before, logs = self.read(), (keys.CONTROLS_LOG, keys.CONTROLS_REPEAT)
-            reply = self._etcd.txn((), [get_under(prefix, min_mod_revision=since + 1) for prefix in logs])
+            known, epoch = self._read(), LastEpoch.read(self._etcd).number
+            logs = (get_under(key, min_mod_revision=since + 1) for key in (keys.CONTROLS_LOG, keys.CONTROLS_REPEAT))
+            reply = self._etcd.txn((), [*logs])
             is_overtaken = any(change.bears_on(later) for stored in found(reply) for later in _changes_in(stored))
-            after, none_repeated = before.after(change), unchanged_since(keys.CONTROLS_REPEAT, reply.header.revision)
-            none_repeated.range_end = end_of(keys.CONTROLS_REPEAT)
-            if after == before:  # it is recorded all the same, so that an earlier request cannot come later and undo it
-                writes = [] if is_overtaken else [put(_repeat_key(change), codec.encode_model(change))]
+            ranked = RankedChange(**dict(change), rank=rank_after(known.highest, epoch, reply.header.revision))
+            after = known.controls.after(change)
+            if after == known.controls:  # it is recorded all the same, so that no earlier change can later undo it
+                writes = [] if is_overtaken else [put(_repeat_key(change), codec.encode_model(ranked))]
             elif is_overtaken:
                 return None
             else:
-                after, writes = _writing(before, [change])
-            if self._etcd.txn([unchanged(before.stamp), none_repeated], [*writes, deadline]).succeeded:
+                after, writes = _writing(known.controls, [ranked])
+            if self._etcd.txn(_all_known(known), [*writes, deadline]).succeeded:
                 self.read()  # so that this node has it on its disk before it confirms
                 return after
 
     def _catch_up(self) -> None:
         """One step towards knowing the ledger's controls: it makes lost changes again, or else takes those over."""
         known = self._known
-        stored, lineage, logged = self._etcd.read(
-            get(keys.CONTROLS), get_under(keys.LINEAGE), _log_before(known.controls)
-        )
-        present, has_gone_back = decode(stored), tuple(_changes_in(logged)) != known.last_changes
-        if present.stamp == known.controls.stamp:  # another thread was first
-            return
-        if self._witness and has_gone_back and (lost := self._lost(present, lineage)):
-            writes = _writing(present, lost[: len(lost) % MADE_AGAIN_AT_ONCE or MADE_AGAIN_AT_ONCE])[1]
-            if self._etcd.txn([unchanged(present.stamp)], writes).succeeded:
-                log.warning("the ledger had lost changes to the rules on probing, so they were made again")
+        stored = StoredControls.read(self._etcd, known)
+        if stored.follows(known):
+            present = stored.added_to(known)
         else:
-            self._take_over(present, lineage, KnownControls() if has_gone_back else known)
-
-    def _take_over(self, present: Controls, lineage: Sequence[Message], before: KnownControls) -> None:
-        """A witness reads every change that has followed those `before`."""
-        unread = max(0, present.changes - before.controls.changes) if self._witness else 0
-        reply = self._etcd.txn([unchanged(present.stamp)], [_log_before(present, CHANGES_SHOWN + unread)])
-        if reply.succeeded:
-            changes = _changes_in(*found(reply))
-            known = KnownControls(
-                controls=present,
-                last_changes=tuple(changes[-CHANGES_SHOWN:]),
-                earlier_ends=last_ends([*before.earlier_ends, *changes[:-CHANGES_SHOWN]]),
-                generations=tuple(keys.number_in(entry.key) for entry in lineage),
-            )
-            if self._witness:
-                known.save(self._witness.file)
-            self._known = known
-
-    def _lost(self, present: Controls, lineage: Sequence[Message]) -> list[Change]:
-        unheard_of = [each.mod_revision for each in lineage if keys.number_in(each.key) not in self._known.generations]
-        logged, repeats = self._etcd.read(get_under(keys.CONTROLS_LOG), get_under(keys.CONTROLS_REPEAT))
-        since = [entry for entry in (*logged, *repeats) if entry.mod_revision > min(unheard_of, default=math.inf)]
-        return self._known.to_make_again(present, _changes_in(logged), _changes_in(since))
+            stored = StoredControls.read(self._etcd, KnownControls())
+            present = stored.added_to(KnownControls())
+            if self._witness and (lost := known.to_make_again(present.changes, stored.asked_since(known.generation))):
+                writes = _writing(present.controls, lost[: len(lost) % MADE_AGAIN_AT_ONCE or MADE_AGAIN_AT_ONCE])[1]
+                if self._etcd.txn(_all_known(present), writes).succeeded:
+                    log.warning("the ledger had lost changes to the rules on probing, so they were made again")
+                return
+        if present.controls == known.controls:
+            present = present.model_copy(update={"controls": known.controls})
+        if self._witness:
+            present.save(self._witness.file)
+        self._known = present
 
     def _vouch(self, doubt: Sequence[Message]) -> None:
         """Says that the ledger has all that this node knows of. The last witness to do so ends the doubt."""
@@ -177,6 +159,13 @@ def doubting() -> list[Message]:
     return [vouched, put(keys.RULES_IN_DOUBT, secrets.token_hex(8).encode())]
 
 
+def _all_known(known: KnownControls) -> list[Message]:
+    """The conditions that there has been no change since, nor a repeat."""
+    none_repeated = unchanged_since(keys.CONTROLS_REPEAT, known.revision)
+    none_repeated.range_end = end_of(keys.CONTROLS_REPEAT)
+    return [unchanged(known.controls.stamp), none_repeated]
+
+
 def _writing(before: Controls, changes: Sequence[Change]) -> tuple[Controls, list[Message]]:
     after, writes = before, []
     for number, change in enumerate(changes, before.changes + 1):
@@ -186,8 +175,8 @@ def _writing(before: Controls, changes: Sequence[Change]) -> tuple[Controls, lis
     return after, [*writes, put(keys.CONTROLS, codec.encode_model(after)), put(keys.CONTROLS_STAMP, stamp)]
 
 
-def _log_before(controls: Controls, most: int = CHANGES_SHOWN) -> Message:
-    first, end = (keys.numbered(keys.CONTROLS_LOG, max(0, controls.changes + 1 - n)) for n in (most, 0))
+def _log_before(controls: Controls) -> Message:
+    first, end = (keys.numbered(keys.CONTROLS_LOG, max(0, controls.changes + 1 - n)) for n in (CHANGES_SHOWN, 0))
     return get(first, range_end=end)
 
 

@@ -1,27 +1,41 @@
 """What one node remembers of the controls on probing, and which of those changes a ledger that has gone back lacks.
 
-See journal/rules-outlast-a-restore.md.
+A change sets or clears some *settings*: the pause, or one kind of rule at one place. Each change has a rank that
+outlasts restores, and of each setting the change with the highest stands. See journal/rules-outlast-a-restore.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import get_args
 
 import structlog
 from pydantic import BaseModel
 
-from hopsight.base.controls import Change, Controls, Place, Signed
+from hopsight.base.controls import Change, Controls, Place, RuleKind
 from hopsight.ledger import codec
 from hopsight.ledger.etcd.calls import LedgerUnavailable
 from hopsight.security.files import PRIVATE, write_whole
 
+Rank = tuple[int, int]  # the ledger's last epoch, which a restore raises, and its revision
+Setting = tuple[str, str, str]  # a rule's scope, name and kind
+UNRANKED: Rank = 0, 0
+PAUSE: Setting = "", "", "pause"
+ENDS = "resume", "lift"
+
 log = structlog.get_logger()
+
+
+class RankedChange(Change, frozen=True):
+    rank: Rank = UNRANKED  # 0.2.0 writes none
 
 
 class KnownControls(BaseModel, frozen=True):
     controls: Controls = Controls()
-    last_changes: tuple[Change, ...] = ()  # that led to them, the oldest first
-    earlier_ends: tuple[Change, ...] = ()  # see `last_ends`; of the changes before those
-    generations: tuple[int, ...] = ()  # all that the ledger had begun when they were read
+    changes: tuple[RankedChange, ...] = ()  # see `worth_keeping`; the oldest first
+    last_logged: tuple[Rank, ...] = ()  # the end of the ledger's log, which leaves out repeats
+    last_entry: int = 0  # a checksum of the log's last entry
+    generation: int = -1  # the ledger's, when they were read
+    revision: int = 0
 
     @classmethod
     def load(cls, file: Path) -> "KnownControls":
@@ -39,71 +53,68 @@ class KnownControls(BaseModel, frozen=True):
         except OSError as error:
             log.warning("this node cannot keep a copy of the rules on probing", file=str(file), reason=str(error))
 
-    def to_make_again(self, present: Controls, logged: Sequence[Change], since: Sequence[Change]) -> list[Change]:
-        """The known changes that the ledger has not `logged`, oldest first, less what later ones overrule.
+    @property
+    def highest(self) -> Rank:
+        return max((change.rank for change in self.changes), default=UNRANKED)
 
-        `since` has all that was asked for after the ledger went back.
+    def may_precede(self, generation: int, revision: int) -> bool:
+        """False if a ledger that has come so far may have gone back since these were read."""
+        return generation == self.generation and revision >= self.revision
+
+    def to_make_again(self, held: Sequence[RankedChange], since: Iterable[Change]) -> list[RankedChange]:
+        """The known changes that outrank those `held` by the ledger, each cut down to the settings at which it does.
+
+        What was asked for `since` the ledger went back is later than all of them, whatever its rank.
         """
-        ruled = {rule.place for rule in present.rules}
-        ends = (end for end in self.earlier_ends if (ruled.intersection(end.places) if end.places else present.paused))
-        known, again = [*ends, *self._changes()], list[Change]()
-        own, kept = set(map(_identity, known)), set(map(_identity, logged))
-        rivals = [change for change in since if _identity(change) not in own]
-        for change in reversed(known):
-            if _identity(change) in kept:
-                rivals.append(change.model_copy(update={"made_again": False}))  # it is known to be the later one
-                continue
-            if left := _not_overruled(change, rivals):
-                again.append(left.model_copy(update={"made_again": True}))
-            if change.action == "lift" and (skipped := set(change.places).difference(left.places if left else ())):
-                # Where a lift is not made again, neither are the rules that it ended.
-                rivals.append(change.model_copy(update={"places": tuple(skipped), "made_again": False}))
-        return again[::-1]
-
-    def _changes(self) -> list[Change]:
-        """The last ones, and before them one for each older pause or set of rules that still stands."""
-        places, paused = dict[Change, list[Place]](), self.controls.paused
-        if paused:
-            places[Change(action="pause", **dict(paused))] = []
-        for rule in self.controls.rules:
-            asked = Change(action=rule.kind, limit=rule.limit, **rule.model_dump(include=set(Signed.model_fields)))
-            places.setdefault(asked, []).append(rule.place)
-        last = set(map(_identity, self.last_changes))
-        earlier = (asked.model_copy(update={"places": tuple(own)}) for asked, own in places.items())
-        return [*(change for change in earlier if _identity(change) not in last), *self.last_changes]
+        ranks = {setting: change.rank for change in held for setting in _settings(change)}
+        ranks |= dict.fromkeys((setting for change in since for setting in _settings(change)), self.highest)
+        return [part for change in self.changes for part in _outranking(change, ranks)]
 
 
-def last_ends(changes: Sequence[Change]) -> tuple[Change, ...]:
-    """The last `resume`, and each place's last `lift`. A backup of any age may hold what they ended."""
-    ends, lifted = [change for change in changes if change.action == "resume"][-1:], set[Place]()
-    for lift in (change for change in reversed(changes) if change.action == "lift"):
-        if places := tuple(place for place in lift.places if place not in lifted):
-            ends.append(lift.model_copy(update={"places": places}))
-            lifted.update(places)
-    return tuple(reversed(ends))
+def rank_after(highest: Rank, epoch: int, revision: int) -> Rank:
+    return max((epoch, revision), (highest[0], highest[1] + 1))
 
 
-def _identity(change: Change) -> tuple[float, str, str]:
-    """The time only tells changes apart. It orders nothing."""
-    return change.at, change.by, change.action
+def worth_keeping(changes: Sequence[RankedChange], present: Controls, whole: Sequence[Rank]) -> list[RankedChange]:
+    """Of each setting: its last change, its last end, and the change that it is signed by. Those of the ranks `whole`
+    are kept too, for the log's sake."""
+    signed = {(rule.scope, rule.name, rule.kind): rule.at for rule in present.rules}
+    signed |= {PAUSE: present.paused.at} if present.paused else {}
+    changed, ended, kept = set[Setting](), set[Setting](), []
+    for change in reversed(changes):
+        settings, later = _settings(change), ended if change.action in ENDS else changed
+        needed = {setting[:2] for setting in settings if setting not in later or signed.get(setting) == change.at}
+        later.update(settings)
+        changed.update(settings)
+        if change.rank in whole:
+            kept.append(change)
+        elif needed:
+            places = tuple(place for place in change.places if (place.scope, place.name) in needed)
+            kept.append(change.model_copy(update={"places": places}))
+    return kept[::-1]
 
 
-def _not_overruled(lost: Change, rivals: list[Change]) -> Change | None:
-    """A change that an operator has made since stands. Of two that were both lost nobody knows the order, so the one
-    that holds back more probes stands."""
-    winners = [
-        rival for rival in rivals if lost.bears_on(rival) and not (rival.made_again and _holds_back_more(lost, rival))
-    ]
-    if not lost.places:
-        return None if winners else lost
-    # Rules of different kinds stand side by side, so a later limit does not end an exclusion.
-    winners = [rival for rival in winners if rival.action == lost.action or "lift" in (rival.action, lost.action)]
-    overruled = {place for rival in winners for place in rival.places}
-    places = tuple(place for place in lost.places if place not in overruled)
-    return lost.model_copy(update={"places": places}) if places else None
+def _kinds(change: Change) -> list[str]:
+    if change.action == "lift":
+        return [kind for kind in get_args(RuleKind) if kind not in change.spares]
+    return [change.action]
 
 
-def _holds_back_more(one: Change, other: Change) -> bool:
-    if one.action in ("resume", "lift"):
-        return False
-    return one.action != other.action or (one.limit or 0) <= (other.limit or 0)
+def _settings(change: Change) -> list[Setting]:
+    if change.action in ("pause", "resume"):
+        return [PAUSE]
+    return [(place.scope, place.name, kind) for kind in _kinds(change) for place in change.places]
+
+
+def _outranking(change: RankedChange, ranks: dict[Setting, Rank]) -> Iterator[RankedChange]:
+    """A lift may come in several parts, since at each place it spares the kinds of rule that were set later."""
+    overruled = {setting for setting in _settings(change) if ranks.get(setting, UNRANKED) >= change.rank}
+    if not (change.places or overruled):
+        yield change.model_copy(update={"made_again": True})
+    kinds, parts = _kinds(change), dict[tuple[str, ...], list[Place]]()
+    for place in change.places:
+        spared = tuple(kind for kind in kinds if (place.scope, place.name, kind) in overruled)
+        if len(spared) < len(kinds):
+            parts.setdefault(change.spares + spared, []).append(place)
+    for spares, places in parts.items():
+        yield change.model_copy(update={"places": tuple(places), "spares": spares, "made_again": True})
