@@ -158,6 +158,13 @@ def test_a_queue_at_the_place_of_the_loss_shows_congestion(site, hop, ticks, fla
     assert traced.look() == [(1, SCATTERED | flag, INTO_SPINE, INTO_TOR)]
 
 
+def test_copies_without_a_clock_rule_out_no_queue_whatever_the_topology_says(site):
+    traced = Traced(site)
+    traced.lose(1, INTO_SPINE)
+    traced.traces["clocks"] = 0
+    assert traced.look() == [(1, SCATTERED, INTO_SPINE, INTO_TOR)]
+
+
 def test_replies_that_were_all_overtaken_say_nothing_of_a_queue(site):
     """Hosts answer out of order too. Without a clock a queue is told by its runs: see tests/localizer/test_proof.py."""
     traced = Traced(site)

@@ -160,6 +160,7 @@ class Bench:
         fabric, path = self.site.fabric, [self.number[name] for name in route if name != HOST]
         outward, traces = route.index(HOST) if HOST in route else len(path), np.zeros((runs, run), TRACE)
         traces["outward_hops"], traces["hops"], traces["path"], traces["nic"] = outward, len(path), NONE, NONE
+        traces["clocks"][..., : 2 * len(path)] = np.repeat(fabric.erspan[path] == 3, 2)  # 0 without a clock
         if HOST in route:
             rack = path[outward] - fabric.first_tor
             traces["nic"] = self._random.integers(*fabric.rack_start[rack : rack + 2], size=(runs, 1))

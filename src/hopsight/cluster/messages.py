@@ -195,6 +195,7 @@ class MirrorHealth(NamedTuple):
     copies: np.ndarray  # for each switch, since the last one
     moved: list[tuple[int, int]]  # NICs whose copies come from another ToR than the topology's, and that ToR
     counters: dict[str, float]
+    unnumbered: np.ndarray = np.zeros(0, np.uint32)  # see analyzer/numbering.py
 
 
 class UpperCounts(NamedTuple):

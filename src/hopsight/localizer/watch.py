@@ -41,6 +41,7 @@ class Watch:
                 evidence.baselines.note_boosts(crossings, self.screen.tables.probes)
             case messages.MirrorHealth() if len(message.copies) == len(fabric):
                 evidence.hear_mirrors(sender, message.copies, now)
+                evidence.unnumbered[sender] = message.unnumbered
                 self.surveyor.hear(sender, message, now)
             case messages.Baseline() if sender in fabric.prober_names:
                 evidence.baselines.hear(sender, message, now)

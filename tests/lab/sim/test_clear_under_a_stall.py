@@ -1,7 +1,11 @@
 """A ToR goes on losing probes for its hosts after they have stopped answering."""
 
+from dataclasses import replace
+
 import pytest
 
+from hopsight.topology.fabric import Fabric
+from hopsight_lab.network.model import Network
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
 
@@ -11,8 +15,8 @@ LOSS = {"at": 0, "kind": "loss", "rate": 0.02, "direction": "down", "stage": "eg
 DOWN, STALL = {"at": 4, "kind": "host_down"}, {"at": 4, "kind": "host_stall", "delay_ms": [200, 6000]}
 
 
-@pytest.mark.parametrize("erspan", [1, 3])
-def test_its_alert_stays_open(erspan: int) -> None:
+def resolved_switches(erspan: int) -> list[str]:
+    """Of six faults, only that of tor-1-2 ends."""
     events = [
         LOSS | {"switch": "tor-0-0"},
         DOWN | {"rack": "tor-0-0"},
@@ -30,4 +34,19 @@ def test_its_alert_stays_open(erspan: int) -> None:
     fields = {"duration": 42, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
     record = Simulation(Scenario.model_validate(fields)).run()
     assert len({alert.switch for alert in record.claims}) == 6
-    assert [alert.switch for alert in record.alerts if alert.state == "resolved"] == ["tor-1-2"]
+    return [alert.switch for alert in record.alerts if alert.state == "resolved"]
+
+
+@pytest.mark.parametrize("erspan", [1, 3])
+def test_its_alert_stays_open(erspan: int) -> None:
+    assert resolved_switches(erspan) == ["tor-1-2"]
+
+
+def test_it_stays_open_though_the_topology_wrongly_says_that_copies_are_numbered(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def with_erspan_1(scenario: Scenario, fabric: Fabric, origin: float) -> Network:
+        return Network(scenario, replace(fabric, erspan=fabric.erspan.clip(max=1)), origin=origin)
+
+    monkeypatch.setattr("hopsight_lab.sim.simulation.Network", with_erspan_1)
+    assert resolved_switches(erspan=3) == ["tor-1-2"]

@@ -51,6 +51,7 @@ class Evidence:
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
         self.can_loop = self.known.can_loop
+        self.unnumbered: dict[str, np.ndarray] = {}  # by analyzer: the addresses whose copies came without numbers
         self._ways_home = WaysHome(site.graph)
         self.dying = np.zeros(site.fabric.levels)  # for each level, the share of routed probes that dead switches take
         self.unreachable: list[int] = []  # switches whose links from above are all shut
@@ -176,7 +177,9 @@ class Evidence:
         fabric, node = self.site.fabric, int(fault["node"])
         if not fabric.first_tor <= node < len(fabric):
             return False
-        return bool(fabric.erspan[node] < 2 or (fault["mode"] != EATEN and fabric.egress[node] == EGRESS_NONE))
+        if fabric.erspan[node] < 2 or any(fabric.address[node] in seen for seen in self.unnumbered.values()):
+            return True
+        return bool(fault["mode"] != EATEN and fabric.egress[node] == EGRESS_NONE)
 
     def share_answering(self, fault: np.void, now: float) -> float:
         """Of the probes for the hosts behind a ToR's fault, the share whose loss would be told just now."""
