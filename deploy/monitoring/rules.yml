@@ -55,6 +55,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.role }} on {{ $labels.node }} keeps restarting."
+      - alert: HopsightCertificateExpiring
+        expr: (hopsight_certificate_expiry_time_seconds - time()) / 86400 < 21
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.file }} at {{ $labels.instance }} expires in {{ $value | printf \"%.0f\" }} days. Renew every machine's."
       - alert: HopsightStoreDown
         expr: max by (node) (hopsight_store_up) == 0
         for: 1m

@@ -144,6 +144,15 @@ class Scrape:
         yield _counters("notifications", "This api node's attempts to notify.", (*labels, "result"), attempts)
 
 
+@dataclass(frozen=True, eq=False)
+class Expiries:
+    times: Mapping[str, float]
+
+    def collect(self) -> Iterator[Metric]:
+        times = {(file,): at for file, at in self.times.items()}
+        yield gauges("certificate_expiry_time_seconds", "When one that this api node runs with ends.", ("file",), times)
+
+
 def render(*collectors: Any) -> bytes:
     return b"".join(map(generate_latest, collectors))
 

@@ -29,6 +29,7 @@ from hopsight.ledger.archive import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
 from hopsight.security import tls
+from hopsight.security.expiry import expiry_times
 from hopsight.topology.reload import start_over
 
 THREAD_SWITCH_S = 0.001  # a notification takes the interpreter back from busy readers some dozens of times
@@ -71,7 +72,7 @@ def run(config: Config, name: str) -> None:
     topology = CachedTopology(config)
     config_as_loaded = config.path.read_bytes()
     host, port = split_address(str(config.apis[name].http.listen))
-    https = config.security.https
+    https, expiries = config.security.https, expiry_times(config.security)
     sys.setswitchinterval(THREAD_SWITCH_S)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # each reader takes one, and the soft limit is 1,024
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -83,9 +84,8 @@ def run(config: Config, name: str) -> None:
         notifiers = notifiers_for(notify, ledger, history, tracker, repairs)
         warners = [NoticeNotifier(name, peer, notify, tracker, repairs) for name, peer in notify.alertmanagers.items()]
         in_loop = AlertFeed(history), OutcomeFeed(history), LateRequests(ledger, tracker)
-        node = ApiNode(
-            name, config, history, tracker, archiver.start(config, ledger, name), ledger, notifiers, repairs, *in_loop
-        )
+        archiving = archiver.start(config, ledger, name)
+        node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop, expiries)
         stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)

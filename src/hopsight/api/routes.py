@@ -102,6 +102,7 @@ class ApiNode:
     alert_feed: AlertFeed
     outcome_feed: OutcomeFeed
     late_requests: LateRequests
+    expiry_times: dict[str, float]  # of the certificates that it started with
 
     @property
     def fabric(self) -> Fabric:
@@ -219,7 +220,8 @@ def prometheus_metrics(node: Node) -> Response:
         node.config, node.ledger, node.status(), tracker.picture(), tracker.alerts, node.notifiers, node.archiver
     )
     fabric = FabricSeries(scrape.picture, scrape.alerts, node.repairs)
-    return Response(metrics.render(scrape, fabric), media_type=metrics.MEDIA_TYPE)
+    expiries = metrics.Expiries(node.expiry_times)
+    return Response(metrics.render(scrape, fabric, expiries), media_type=metrics.MEDIA_TYPE)
 
 
 async def _confirmed_picture(node: ApiNode, request: Request) -> tuple[Picture, AlertState]:

@@ -30,14 +30,15 @@ def make_keys(config: Config, folder: Path) -> list[Path]:
     if missing and any(folder.glob(f"*/{KEY}")):
         cure = "Put it back, since the machines' keys here rest on it; or give a new folder"
         raise BadInput(f"{folder / missing[0]}: is missing. {cure}")
-    if (folder / AUTHORITY).exists():
-        _read_authority(folder)
+    present = _read_authority(folder) if (folder / AUTHORITY).exists() else None
     if (folder / SECRET).exists():
         read_secret(folder / SECRET, "the secret")  # or one that was cut short would replace each machine's
     else:
         write_whole(folder / SECRET, secrets.token_hex(32).encode(), PRIVATE)
-    if not (folder / AUTHORITY).exists():
+    if not present:
         _found_authority(folder)
+    elif present[0].not_valid_after_utc < datetime.now(UTC) + timedelta(MACHINE_DAYS):
+        _sign_authority(folder, present[0].subject, present[1])  # the same name and key, so either copy verifies all
     machines: defaultdict[str, set[str]] = defaultdict(set)
     for service in config.services().values():
         host = split_address(service.reach)[0]
@@ -50,6 +51,11 @@ def make_keys(config: Config, folder: Path) -> list[Path]:
 
 def _found_authority(folder: Path) -> None:
     key, name = ec.generate_private_key(ec.SECP256R1()), _name(f"hopsight authority {secrets.token_hex(4)}")
+    _write_key(folder / AUTHORITY_KEY, key)
+    _sign_authority(folder, name, key)
+
+
+def _sign_authority(folder: Path, name: x509.Name, key: ec.EllipticCurvePrivateKey) -> None:
     signs_only = x509.KeyUsage(
         digital_signature=False,
         content_commitment=False,
@@ -63,7 +69,6 @@ def _found_authority(folder: Path) -> None:
     )
     draft = _draft(name, name, key, AUTHORITY_DAYS).add_extension(signs_only, critical=True)
     draft = draft.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-    _write_key(folder / AUTHORITY_KEY, key)
     write_whole(folder / AUTHORITY, draft.sign(key, hashes.SHA256()).public_bytes(PEM), PUBLIC)
 
 

@@ -40,6 +40,18 @@ tests:
           - exp_labels: {severity: warning, role: prober, node: prober-1}
             exp_annotations: {summary: The prober on prober-1 is not reporting.}
 
+  - name: a certificate has 20 days left, and its authority years
+    interval: 1m
+    input_series:
+      - {series: 'hopsight_certificate_expiry_time_seconds{instance="a", file="machine.pem"}', values: 1728000 1728000}
+      - {series: 'hopsight_certificate_expiry_time_seconds{instance="a", file="authority.pem"}', values: 1e8 1e8}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: HopsightCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, file: machine.pem}
+            exp_annotations: {summary: machine.pem at a expires in 20 days. Renew every machine's.}
+
   - name: a hole that two api nodes report is one alert
     interval: 1m
     input_series:

@@ -1,0 +1,41 @@
+"""Certificates that near their end."""
+
+import time
+from pathlib import Path
+
+import pytest
+from cryptography import x509
+
+from hopsight.base.config import Security, Tls, load_config
+from hopsight.security import keys
+from hopsight.security.expiry import expiry_times
+
+CONFIG = Path(__file__).parents[2] / "deploy" / "hopsight.yaml"
+
+
+def days_left(machine: Path) -> dict[str, int]:
+    files = Tls(certificate=machine / keys.CERTIFICATE, key=machine / keys.KEY, authority=machine / keys.AUTHORITY)
+    return {
+        Path(path).name: round((at - time.time()) / 86_400) for path, at in expiry_times(Security(tls=files)).items()
+    }
+
+
+def certificates(machine: Path) -> list[x509.Certificate]:
+    return [
+        x509.load_pem_x509_certificate((machine / name).read_bytes()) for name in (keys.CERTIFICATE, keys.AUTHORITY)
+    ]
+
+
+def test_a_renewal_outlasts_an_old_authority_and_can_go_one_machine_at_a_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as long_ago:
+        long_ago.setattr(keys, "AUTHORITY_DAYS", 11)
+        machine = keys.make_keys(load_config(CONFIG), tmp_path)[0]
+    assert days_left(machine) == {keys.CERTIFICATE: 824, keys.AUTHORITY: 10}
+    old, old_authority = certificates(machine)
+    keys.make_keys(load_config(CONFIG), tmp_path)
+    assert days_left(machine) == {keys.CERTIFICATE: 824, keys.AUTHORITY: 3649}
+    new, new_authority = certificates(machine)
+    old.verify_directly_issued_by(new_authority)
+    new.verify_directly_issued_by(old_authority)
