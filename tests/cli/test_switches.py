@@ -452,3 +452,19 @@ def test_sonics_yang_models_accept_it(site: Site, system: str, knows_the_switch:
     database = loaded(CONFIG_DB, site.sonic(*options, mirror=EDGE, **BUNDLED))
     assert complaint(database) == ""
     assert "eth1" in complaint(loaded(database, {"ACL_TABLE": {"EVERFLOW": {"ports": ["eth1"]}}}))
+
+
+@pytest.mark.parametrize(
+    ("theirs", "parent_routes", "unwraps"),
+    [("Ethernet5", False, False), ("Ethernet5.10", True, False), ("Ethernet5.10", False, True)],
+)
+def test_on_eos_no_acl_of_ours_can_hide_that_of_a_parent_or_subinterface(
+    site: Site, theirs: str, parent_routes: bool, unwraps: bool
+) -> None:
+    config = RUNNING_CONFIG + f"ip access-list tenants\n{GUARD_LINES}!\n"
+    config += "interface Ethernet5\n   no switchport\n" + "   ip address 10.9.0.0/31\n" * parent_routes
+    config += "!\ninterface Ethernet5.10\n   ip address 10.9.1.0/31\n"
+    config += f"!\ninterface {theirs}\n   ip access-group tenants in\n"
+    lines = site.eos(*site.running(config))
+    assert [line for line in lines if line.startswith("interface ")] == ["interface Ethernet1"]
+    assert ("ip decap-group hopsight" in lines) == unwraps

@@ -23,7 +23,9 @@ class Eos:
     @property
     def _guarded(self) -> list[str]:
         """An interface has one ACL, so ours goes only where it is known to replace none."""
-        return [name for name in self.present.ways_in if not self.present.filter_on(name)] if self.present else []
+        if (present := self.present) is None:
+            return []
+        return [name for name in present.ways_in if not (present.filter_on(name) or present.may_share_filter(name))]
 
     @property
     def _guard(self) -> list[str]:
@@ -38,6 +40,9 @@ class Eos:
         theirs = dict.fromkeys(filter(None, map(self.present.filter_on, self.present.ways_in)))
         if unguarded := [name for name in theirs if not self._begins_with_guard(self._rules_of(name))]:
             return f"begin {', '.join(unguarded)} with `{'; '.join(self._guard)}`, and print this again"
+        sharing = filter(self.present.may_share_filter, self.present.ways_in)
+        if bare := [name for name in sharing if not self.present.is_only_a_parent(name)]:
+            return f"give {', '.join(bare)} an ACL that begins with `{'; '.join(self._guard)}`, and print this again"
         return None
 
     def _rules_of(self, access_list: str) -> dict[int, str]:

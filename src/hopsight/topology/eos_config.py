@@ -49,6 +49,17 @@ class RunningConfig:
         """The operator's own ACL or traffic policy on what enters there."""
         return next((name for name in _values(self.interfaces[interface], FILTER) if name != GUARD), None)
 
+    def may_share_filter(self, interface: str) -> bool:
+        """Whether it has no filter, and its parent or a subinterface has one. The platform says which wins."""
+        parent, dot, _ = interface.partition(".")
+        kin = [name for name in self.interfaces if (name == parent if dot else name.startswith(f"{parent}."))]
+        return not self.filter_on(interface) and any(map(self.filter_on, kin))
+
+    def is_only_a_parent(self, interface: str) -> bool:
+        """Whether it forwards nothing but what its subinterfaces take."""
+        commands = self.interfaces[interface]
+        return "no switchport" in commands and not _values(commands, r"ip address|ipv6 (address|enable)")
+
     @property
     def guarded(self) -> list[str]:
         """The interfaces on which an earlier load put our ACL."""
