@@ -1,6 +1,6 @@
 # DRN1: The warning of a forced maintenance can miss a link that was just shut
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/api/notify/test_repair_desk.py::test_a_forced_maintenance_does_not_call_a_drain_safe_beside_a_link_just_shut`
 
@@ -8,6 +8,9 @@
 
 **Cause.** Such a request answered at once, by probes up to 12 s old.
 
-**Fix.** A forced `POST` begins the maintenance at once, and then waits for new probes before it says `safe`. `PUT` goes by the last 4 s of its view.
+**Fix.** A forced `POST` and a `PUT` begin the maintenance at once, and then wait for new probes before they call the drain safe.
+A `PUT` that is repeated, or has `wait=false`, is answered at once and always has a warning.
 
-**Left.** `PUT` still answers at once, since programs take its answer for the start of the maintenance. No probe can by then have shown a link that was shut a moment before.
+**Cost.** A `PUT` with no warning takes 2 to 7 s. The Python client of 0.2.0 gives up after 1 s, and gets its answer from the next api node, or at its next call.
+
+**The test was replaced.** Its view said for ever that the link had carried traffic 3 s before, which is a link that goes on working. The traffic on the shut link now ages.

@@ -56,6 +56,7 @@ class Desk:
         self.addresses = [api.http.reach for api in config.apis.values()]
         self.fabric = load_fabric(config.topology)
         self.view: Coverage | None = self.healthy_view()  # what the stand-in localizer publishes
+        self._shut_at: dict[str, float] = {}
         stopped = threading.Event()
         publisher = threading.Thread(target=self._publish, args=(stopped,), daemon=True)
         publisher.start()
@@ -92,8 +93,12 @@ class Desk:
             with Client([address]) as client:
                 self.until(lambda client=client: client.status().ready, 60)
 
+    def shut(self, link: str, ago_s: float) -> None:
+        """The last traffic on it is older in each view, and no notice tells of that."""
+        self._shut_at = self._shut_at | {link: time.monotonic() - ago_s}
+
     def reset(self) -> None:
-        self.view = self.healthy_view()
+        self.view, self._shut_at = self.healthy_view(), {}
         self.await_ready()
         for switch, event in self.ledger.latest_alerts().items():
             if event.state != "resolved":
@@ -113,6 +118,8 @@ class Desk:
         while not stopped.wait(0.5):
             with suppress(LedgerUnavailable):
                 if view := self.view:
+                    if ages_s := {link: time.monotonic() - at for link, at in self._shut_at.items()}:
+                        view = with_traffic(view, Wiring(self.fabric), ages_s)
                     seen = self.ledger.read_coverage()[0].revision
                     self.ledger.publish_coverage(replace(view, after_revision=seen))
 

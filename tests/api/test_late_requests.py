@@ -8,10 +8,8 @@ import pytest
 from typer.testing import CliRunner
 
 from hopsight.api.client import Refused
-from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import split_address
 from hopsight.cli import lab
-from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.drill.planned_work import work_on
 
 pytestmark = pytest.mark.cluster
@@ -136,7 +134,7 @@ def test_a_drill_and_the_lab_s_command_start_maintenance_through_the_api(desk, c
 
 
 def test_maintenance_that_begins_at_once_warns_of_a_link_that_was_just_shut(desk):
-    desk.view = with_traffic(desk.view, Wiring(desk.fabric), {"leaf-1-0:tor-1-0": 1})
+    desk.shut("leaf-1-0:tor-1-0", 1)
     url = f"http://{desk.addresses[0]}/maintenance/leaf-1-1"
     time.sleep(2)  # for that view to reach the api node
     try:
@@ -144,3 +142,18 @@ def test_maintenance_that_begins_at_once_warns_of_a_link_that_was_just_shut(desk
         assert "tor-1-0" in (warning or ""), "no warning"
     finally:
         httpx.delete(url, timeout=30).raise_for_status()
+
+
+def test_it_has_no_warning_on_a_sound_fabric_unless_its_client_does_not_wait(desk):
+    url = f"http://{desk.addresses[0]}/maintenance"
+
+    def warning(**query: str) -> str | None:
+        return httpx.put(f"{url}/leaf-1-1", params=query, json={"by": "ada"}, timeout=30).json()["warning"]
+
+    time.sleep(2)  # for the sound view to reach the api node
+    try:
+        as_of = httpx.get(url, timeout=30).headers["Hopsight-As-Of"]
+        assert warning(as_of=as_of) is None
+        assert "has not waited" in warning(as_of=as_of) == warning(wait="false")
+    finally:
+        httpx.delete(f"{url}/leaf-1-1", timeout=30).raise_for_status()

@@ -5,7 +5,7 @@ import shlex
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 from types import SimpleNamespace
@@ -177,8 +177,7 @@ def test_maintenance_takes_patterns_and_links_and_warns_of_a_last_uplink(desk, c
 def test_a_forced_maintenance_does_not_call_a_drain_safe_beside_a_link_just_shut(desk, run, method):
     url, asked = f"http://{desk.addresses[0]}/maintenance", {"by": "ada"}
     desk.until(lambda: run("drain-check leaf-0-0")[0] == 0, LONG_S)
-    desk.view = with_traffic(desk.view, Wiring(desk.fabric), {"leaf-0-1:tor-0-2": 3})
-    shut = with_traffic(desk.view, Wiring(desk.fabric), {"leaf-0-1:tor-0-2": 11})
+    desk.shut("leaf-0-1:tor-0-2", 0)
     try:
         with ThreadPoolExecutor(1) as pool:
             if method == "POST":
@@ -187,12 +186,9 @@ def test_a_forced_maintenance_does_not_call_a_drain_safe_beside_a_link_just_shut
                 httpx.request, method, url + "/leaf-0-0" * (method == "PUT"), json=asked, timeout=LONG_S
             )
             desk.until(desk.ledger.maintenance, LONG_S)
-            wait([reply], timeout=LONG_S if method == "PUT" else 1)
-            desk.view = shut
             said = reply.result(LONG_S).json()
         assert said.get("warning") or said.get("drain", {}).get("verdict") == "unknown", "it was called safe"
     finally:
-        desk.view = desk.healthy_view()
         run("maintenance end leaf-0-0")
 
 

@@ -15,7 +15,7 @@ from hopsight.api.readers.turns import CLIENT_GONE, LISTS, QUESTIONS
 from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
 from hopsight.api.repair.drains import at_last, check_drain, settled
-from hopsight.api.repair.parts import RETURN_S, Parts
+from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.wiring import NotFound, Place
 from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
@@ -28,6 +28,7 @@ from hopsight.ledger.repairs.works import MOST_PARTS, change_works, read_works
 
 BUSY = "other changes of maintenance keep coming first; ask again"
 UNCONFIRMED = "hopsight cannot say that it is safe: new probes could not be read. Ask `drain-check`."
+NOT_AWAITED = "hopsight cannot say that it is safe: it has not waited for new probes. Ask `drain-check`."
 LOOK_S = 0.1
 Named = Annotated[list[str], Query(description="each is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, or a pattern")]
 
@@ -156,16 +157,33 @@ def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
 
 
 @router.put("/maintenance/{switch:path}", responses=problems(404, 409, 503))
-def start_maintenance(
-    node: Node, switch: str, asked: MaintenanceRequest, caller: Caller, as_of: AsOf
+async def start_maintenance(
+    node: Node,
+    switch: str,
+    asked: MaintenanceRequest,
+    caller: Caller,
+    as_of: AsOf,
+    request: Request,
+    wait: Annotated[bool, Query(description="for new probes. Without them there is always a `warning`")] = True,
 ) -> StartedMaintenance:
-    """From this answer until it expires, the switch raises no new alert. An open one stays until it is clean."""
+    """From now until it expires, the switch raises no new alert. An open one stays until it is clean.
+
+    An answer without a `warning` rests only on probes that were sent after the request, so it takes 2 to 7 s.
+    A repeat with the same `as_of` is answered at once, since its client would not wait so long.
+    """
+    asked_at, by = time.monotonic(), caller.name if caller else asked.by
     number_of(switch, node.fabric)
-    by = caller.name if caller else asked.by
-    work = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s, is_timed=True)
-    work = node.ledger.start_maintenance(work, as_of)
-    since = node.tracker.picture().made_after - RETURN_S - LOOK_S  # it answers at once, by the newest probes there are
-    report = _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values(), since)
+    wanted = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s, is_timed=True)
+
+    def begin() -> tuple[Maintenance, DrainReport]:
+        work = node.ledger.start_maintenance(wanted, as_of)
+        return work, _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values())
+
+    work, report = await run_sync(begin)
+    if report.verdict == "safe":
+        if not wait or work != wanted:
+            return StartedMaintenance(**dict(work), warning=NOT_AWAITED)
+        report = await _confirmed(node, report, request, asked_at)
     return StartedMaintenance(**dict(work), warning=None if report.verdict == "safe" else report.answer)
 
 
