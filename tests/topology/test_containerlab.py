@@ -119,3 +119,14 @@ def test_dells_sonic_is_sonic(tmp_path: Path) -> None:
     described, _ = import_containerlab(changed(tmp_path, {"spine-a": {"kind": "dell_sonic"}}), [])
     [spine] = (switch for switch in described.switches if switch.name == "spine-a")
     assert (spine.mirror.erspan, spine.interfaces) == (1, ["Ethernet0", "Ethernet1", "Ethernet2"])
+
+
+def test_each_address_of_a_server_stays_under_the_tor_that_its_link_leads_to(tmp_path: Path) -> None:
+    lab = yaml.safe_load((file := changed(tmp_path, {"both": {"kind": "linux"}})).read_text())
+    given = {"rack-b": "10.20.2.5", "rack-a": "10.20.1.5"}
+    for number, (tor, address) in enumerate(given.items(), 1):
+        lab["topology"]["links"].append({"endpoints": [f"both:eth{number}", f"{tor}:eth9"], "ipv4": [address, ""]})
+    file.write_text(yaml.safe_dump(lab))
+    described, _ = import_containerlab(file, [])
+    tors = [switch.name for switch in described.switches if "both" in switch.ports]
+    assert dict(zip(tors, described.hosts["both"], strict=True)) == given

@@ -208,6 +208,22 @@ def test_a_servers_address_may_be_on_a_vlan_a_bridge_or_its_loopback(netbox: Net
     assert (hosts["server-2"], notes) == (["10.12.2.1"], [])
 
 
+@pytest.mark.parametrize("has_primary", [True, False])
+def test_of_a_servers_vlans_the_primary_is_taken_or_else_the_guess_is_told(netbox: NetBox, has_primary: bool) -> None:
+    server = netbox.site("bundles")["server-2"]
+    address, interfaces = netbox.tables["ip-addresses"].pop(), netbox.tables["interfaces"]
+    port = next(row for row in interfaces if row["id"] == address["assigned_object"]["id"])
+    for number, own in (98, "192.168.77.9/24"), (99, "10.12.2.1/24"):
+        vlan = {"id": number, "name": f"eth0.{number}"}
+        interfaces.append(port | vlan | {"connected_endpoints": None, "parent": {"id": port["id"]}})
+        row = address | {"id": number, "address": own, "assigned_object": address["assigned_object"] | vlan}
+        netbox.tables["ip-addresses"].append(row)
+    server["primary_ip4"] = row if has_primary else None
+    _, hosts, notes = netbox.with_notes()
+    guess = ["192.168.77.9"], ["guessed: 192.168.77.9 is probed, and not 10.12.2.1 on the same port: none is primary"]
+    assert (hosts["server-2"], notes) == ((["10.12.2.1"], []) if has_primary else guess)
+
+
 def test_a_switchs_bundles_are_kept(netbox: NetBox) -> None:
     netbox.site("bundles")
     assert netbox.with_notes()[0]["rack-1"].bundles == {"PortChannel1": ["Ethernet100", "Ethernet96"]}

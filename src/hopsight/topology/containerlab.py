@@ -134,7 +134,8 @@ def import_containerlab(
         )
         for name in tops:
             ports[name].append((ADDED_PROBER, _free_port([interface for _, interface in ports[name]])))
-    cabled = {host: [port for peer, port in ports[host] if peer in names] for host in servers}
+    # A topology gives a host's addresses to its ports in the order of the switches.
+    cabled = {host: [port for name in names for peer, port in ports[host] if peer == name] for host in servers}
     notes += [f"left out: {host}: it links to no switch" for host in servers if not cabled[host]]
     given = {end: address for link in wiring.links for end, address in link.addresses.items()}
     taken = {*given.values()}

@@ -52,6 +52,7 @@ class Inventory:
         self._loopbacks: dict[int, str] = {}  # by device
         self._interface_of = {row["id"]: row["assigned_object"] for row in addresses}  # by address
         primary = {(device["primary_ip4"] or {}).get("id") for device in devices}
+        self._with_primary = {row["assigned_object"]["id"] for row in addresses if row["id"] in primary}
         self._floating = {row["id"] for row in addresses if (row.get("role") or {}).get("value") in FLOATING_ROLES}
         own = (row for row in addresses if row["id"] not in self._floating)
         for row in sorted(own, key=lambda row: (row["id"] in primary, -row["id"])):
@@ -204,13 +205,17 @@ class Inventory:
         return found
 
     def _address_on(self, interface: int) -> str:
-        """Its own; or else that of the nearest VLAN or bridge that it carries. Empty if there is none."""
+        """Of its own and those of the VLANs and bridges that it carries: the primary, or else the nearest, or none."""
         carried = [interface]
         for each in carried:  # which grows
-            if each in self._addresses and each not in self._management:
-                return self._addresses[each]
             carried += sorted(set(self._carried.get(each, ())).difference(carried))
-        return ""
+        having = [each for each in carried if each in self._addresses and each not in self._management]
+        found = [self._addresses[each] for each in self._with_primary.intersection(having) or having]
+        if len(found) > 1:
+            self.notes.append(
+                f"guessed: {found[0]} is probed, and not {some(found[1:])} on the same port: none is primary"
+            )
+        return found[0] if found else ""
 
     def _switch(self, device: Row, cables: list[tuple[Row, Row]]) -> Switch:
         mirror = None if _has_tag(device, NO_MIRROR_TAG) else self._selection.mirror
