@@ -11,9 +11,10 @@ from hopsight.preflight.judge import judge
 from hopsight.preflight.report import Report
 from hopsight.preflight.survey import Survey
 from hopsight.topology.load import build_fabric
+from hopsight.topology.names import dotted
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight.wire.trains import pack, unpack
-from hopsight_lab.network.clos import topology_of
+from hopsight_lab.network.clos import FIRST_RACK, topology_of
 from hopsight_lab.network.model import Network
 from hopsight_lab.scenario.schema import CLASSES, Scenario, parse_event
 
@@ -173,3 +174,56 @@ def test_a_mirror_that_lacks_one_rule_is_found(monkeypatch: pytest.MonkeyPatch, 
     decoder = Decoder(Probing().port, build_fabric(lab.listed))
     monkeypatch.setattr(lab, "exchange", without_those)
     assert changes(lab.preflight(probing=Probing(classes=CLASSES))) == {"mirror_incomplete": ["spine-0-1"]}
+
+
+def is_of_storage(packet: bytes) -> bool:
+    return bytes([0x08, 0x00, 0x45, 27 << 2]) in packet
+
+
+@pytest.mark.parametrize(
+    ("switch", "lacks", "said"),
+    [
+        (
+            "spine-0-1",
+            lambda packet, copy, _: is_of_storage(packet) and copy.leg == "reply",
+            "no reply, with the mark 27",
+        ),
+        (
+            "tor-0-1",
+            lambda packet, copy, _: is_of_storage(packet) and copy.leg == "probe" and copy.source != copy.destination,
+            "no probe to a host, with the mark 27",
+        ),
+        ("leaf-0-1", lambda _, copy, macs: copy.source_mac == macs["tor-0-1"], "enters from tor-0-1"),
+        ("tor-0-1", lambda _, copy, macs: copy.source_mac == macs["leaf-0-1"], "enters from leaf-0-1"),
+        (
+            "border-0",
+            lambda _, copy, macs: copy.layers and copy.source_mac not in macs.values(),
+            "enters from prober-0",
+        ),
+        ("tor-0-0", lambda _, copy, macs: copy.source == dotted(FIRST_RACK + 1), "enters from host-0-0-0"),
+    ],
+    ids=[
+        "one class's replies",
+        "one class's probes",
+        "a port down",
+        "a port up",
+        "loopbacks from the prober",
+        "a host's port",
+    ],
+)
+def test_so_is_one_that_lacks_it_for_one_class_or_port(
+    monkeypatch: pytest.MonkeyPatch, switch: str, lacks: Callable, said: str
+) -> None:
+    def without_those(probes: list[bytes], seconds: float) -> tuple[list[bytes], list[bytes]]:
+        answers, copies = Lab.exchange(lab, probes, seconds)
+        read = ((packet, decoder.decode(0, packet)) for packet in copies)
+        return answers, [packet for packet, copy in read if not (copy.switch == switch and lacks(packet, copy, macs))]
+
+    lab = Lab()
+    decoder = Decoder(Probing().port, build_fabric(lab.listed))
+    macs = {each.name: each.mac for each in lab.listed.switches}
+    monkeypatch.setattr(lab, "exchange", without_those)
+    findings = lab.preflight(probing=Probing(classes=CLASSES)).findings
+    assert [(each.names, said in each.text) for each in findings if each.kind == "mirror_incomplete"] == [
+        ([switch], True)
+    ]

@@ -6,9 +6,10 @@ from typing import Literal
 
 from hopsight.preflight.probes import Probe, Sighting, Test
 from hopsight.preflight.report import Report
-from hopsight.preflight.survey import BURST, TRIES, Survey
+from hopsight.preflight.survey import BURST, ENTRY_TRIES, TRIES, Survey
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.schema import Mirror
+from hopsight.topology.watchable import some
 from hopsight.wire.probe import ACK, RST
 
 LEAST_OF_BURST = 0.8  # chosen: with more of a burst than this, what is missing may be chance
@@ -60,21 +61,31 @@ def judge_mirrors(survey: Survey, crossed: set[int], report: Report) -> None:
 
 
 def _lacks(survey: Survey) -> dict[str, list[str]]:
-    """The switches whose mirrors work but lack a rule, by what they do not copy."""
-    turned, copied, legs = Counter[tuple[str, int]](), set[tuple[str, int]](), Counter[tuple[str, bool]]()
+    """The switches whose mirrors work but lack a rule or a port, by what they do not copy."""
+    turned, copied, legs = Counter[tuple[str, int]](), set[tuple[str, int]](), Counter[tuple[str, int, bool]]()
     for probe in (probe for probe in survey.probes if probe.answer):
         if probe.test == Test.unwrap:
             turned[survey.fabric.names[probe.route[0]], probe.dscps[0]] += 1
         if probe.test == Test.host and (probe.answer, probe.answer_dscp) == (RST | ACK, probe.dscps[0]):
-            legs.update({(seen.switch, seen.is_reply) for seen in probe.sightings})
+            legs.update({(seen.switch, probe.dscps[0], seen.is_reply) for seen in probe.sightings})
         copied.update((seen.switch, probe.dscps[0]) for seen in probe.sightings)
     lacks = defaultdict[str, list[str]](list)
     for (name, mark), count in turned.items():
         if count >= TRIES and name in survey.erspan and (name, mark) not in copied:
             lacks[f"no probe with the mark {mark}"].append(name)
-    for (name, is_reply), count in legs.items():
-        if count >= LEAST_PASSED and (name, not is_reply) not in legs:
-            lacks["replies, and no probe to a host" if is_reply else "probes, and no reply"].append(name)
+    one_legged = defaultdict[tuple[str, bool], list[str]](list)
+    for (name, mark, is_reply), count in sorted(legs.items()):
+        if count >= LEAST_PASSED and (name, mark, not is_reply) not in legs:
+            one_legged[name, is_reply].append(str(mark))
+    for (name, is_reply), marks in one_legged.items():
+        lack = "replies, and no probe to a host" if is_reply else "probes, and no reply"
+        lacks[f"{lack}, with the mark {' or '.join(marks)}"].append(name)
+    lacking_rules, unbound = {name for names in lacks.values() for name in names}, defaultdict[str, list[str]](list)
+    for (name, peer), tried in survey.uncopied_entries().items():
+        if len(tried) >= ENTRY_TRIES and name not in lacking_rules:
+            unbound[name].append(peer)
+    for name, peers in unbound.items():
+        lacks[f"nothing that enters from {some(peers)}"].append(name)
     return lacks
 
 

@@ -32,6 +32,7 @@ class Test(Enum):
     unwrap = auto()  # to one switch, in one layer of IP-in-IP, and back
     dscp_mode = auto()  # the same, with only the outer layer marked
     link = auto()  # to a switch, on to its neighbour below, and back
+    entry = auto()  # to a switch by a known port: from a neighbour, or from the prober
     burst = auto()
 
 

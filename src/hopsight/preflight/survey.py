@@ -8,6 +8,7 @@ from typing import Protocol
 
 from hopsight.analyzer.decode import Decoder
 from hopsight.base.config import Probing
+from hopsight.preflight.entries import Entry, uncopied_entries
 from hopsight.preflight.probes import Probe, Sighting, Test, read_answer, source_port
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import build_graph
@@ -16,6 +17,7 @@ from hopsight.topology.reach import reach_of
 from hopsight.wire.probe import IP_BYTES, MTU
 
 TRIES = 3  # chosen: so that a probe or a copy that is lost by chance shows nothing
+ENTRY_TRIES = 12  # derived: a mirror that misses three copies in ten misses so many at one port in two million
 BURST = 100  # chosen: probes back to back. It is four of hopsight's own runs, and 7 kB
 LEAST_TO_RACK = 24  # chosen: marked probes of each class, so that the switches of a small fabric meet enough replies
 AT_ONCE = 10
@@ -33,7 +35,7 @@ class Survey:
         number = fabric.prober_names.index(prober)
         reached = reach_of(build_graph(fabric)[0])[number]
         chosen = [switch for switch, name in enumerate(fabric.names) if name in only or not only]
-        self.fabric, self.probing, self._reached = fabric, probing, reached
+        self.fabric, self.probing, self._reached, self._prober = fabric, probing, reached, prober
         self.switches = [switch for switch in chosen if reached[switch]]
         self.beyond = [fabric.names[switch] for switch in chosen if not reached[switch]]  # for other probers
         self.probes: list[Probe] = []  # in order of token
@@ -52,10 +54,17 @@ class Survey:
             sent = self._send(
                 [probe.again() for probe in sent if probe.test in (Test.host, Test.link) and not probe.answer], AT_ONCE
             )
+        uncopied = self.uncopied_entries().values()
+        self._send([tried[0].again() for _ in range(ENTRY_TRIES) for tried in uncopied], AT_ONCE)
         traffic = next(iter(self.probing.classes.values()))
         unwrapping = dict.fromkeys(probe.route for probe in self.probes if probe.test == Test.unwrap and probe.answer)
         bursts = (Probe(Test.burst, route, (traffic.mark, traffic.dscp)) for route in unwrapping for _ in range(BURST))
         self._send(list(bursts), BURST)
+
+    def uncopied_entries(self) -> dict[Entry, list[Probe]]:
+        """At the switches that do send copies."""
+        found = uncopied_entries(self.fabric, self._prober, self.probes)
+        return {(switch, peer): tried for (switch, peer), tried in found.items() if switch in self.erspan}
 
     def _plan(self) -> Iterator[Probe]:
         """One turn through everything after another, so that no switch or host gets two probes in a row."""
@@ -65,6 +74,12 @@ class Survey:
             yield Probe(Test.dscp_mode, (switch,), (traffic.mark, traffic.dscp))
             for upper in filter(self._reached.__getitem__, fabric.above[switch]):
                 yield Probe(Test.link, (upper, switch), (traffic.mark,) * 3)
+        for switch in self.switches:
+            uppers = filter(self._reached.__getitem__, fabric.above[switch])
+            routes = [route for upper in uppers for route in ((upper, switch), (switch, upper))]
+            yield from (Probe(Test.entry, route, (traffic.mark,) * 3) for route in routes)
+            if fabric.level[switch] == 0:
+                yield Probe(Test.entry, (switch,), (traffic.mark,) * 2)
         dscps = [each.dscp for each in self.probing.classes.values()]
         for dscp, switch in product((*dscps, *self.probing.marks), self.switches):
             for upper in filter(self._reached.__getitem__, fabric.above[switch]):
