@@ -372,3 +372,12 @@ def test_what_a_host_drops_is_not_counted_with_its_only_reply_if_that_is_lost(si
     traced.look()
     losses = traced.evidence.losses
     assert losses["probes"][losses["last"] > OUT_OF_TOR].tolist() == [1]
+
+
+def test_a_late_reply_that_sets_out_another_way_does_not_keep_the_path_of_its_runs_first(site) -> None:
+    traced = Traced(site, run=2)
+    traced.lose(1, OUT_OF_TOR, OVERDUE)
+    assert traced.look() == []
+    traced.traces["seen"][1], traced.traces["path"][1, 5] = (1 << 11) - 1, LEAF + 1
+    assert len(traced.look()) == 1
+    assert traced.evidence.losses["path"][0, 5:7].tolist() == [LEAF + 1, NONE]
