@@ -22,8 +22,8 @@ from hopsight.wire.octets import mix
 BOTH = -2  # as a run's ToR
 # A way into a ToR: one uplink, or all of them. Since a probe was last copied there, `unseen` runs were copied by
 # neither ToR, less SPARED for each of the `idle` runs that the other copied. It `was_avoided` if routing went round it
-# when the other last copied one.
-WAY = np.dtype([("unseen", "f4"), ("idle", "f4"), ("was_avoided", "?")], align=True)
+# when the other last copied one. `vanished` loopbacks, fading, have died on it since the last that passed.
+WAY = np.dtype([("unseen", "f4"), ("idle", "f4"), ("vanished", "f4"), ("was_avoided", "?")], align=True)
 # Fading, for each switch: the loopbacks that were sent into it, and those that vanished there; the same for the routed
 # runs into its pair; and those of them that were answered though neither ToR copied them.
 LOOPED, LOOPED_LOST, ROUTED, ROUTED_LOST, UNCOPIED = range(5)
@@ -71,7 +71,8 @@ class Bonds:
         return shares
 
     def fade(self, seconds: float) -> None:
-        self._pairs.lately[:] *= 0.5 ** (seconds / HALF_LIFE_S)
+        for counts in (self._pairs.lately, self._pairs.ways["vanished"]):
+            counts *= 0.5 ** (seconds / HALF_LIFE_S)
 
 
 @inner
@@ -115,21 +116,30 @@ def _note_run(pairs, tor, leaf, entered):
         elif entered == pairs.partner[tor]:
             way["unseen"], way["idle"] = max(way["unseen"] - SPARED, 0.0), way["idle"] + 1
             way["was_avoided"] = way["idle"] >= ENOUGH_IDLE and way["unseen"] < ENOUGH_UNSEEN
+            way["vanished"] *= not way["was_avoided"]
         else:
             way["unseen"], way["idle"], way["was_avoided"] = 0, 0, False
 
 
 @inner
 def _note_loopbacks(pairs, run, states):
-    """Only on links that routed probes take too: a shut one loses all its loopbacks."""
+    """A link that is shut loses all its loopbacks, and it takes a while to show that routed probes go round it. So
+    those that vanish count only once the link has passed another. Some of those that are lost just after the ToR
+    lack its copy, and seem to vanish too."""
     for hop in range(1, run[0]["hops"]):
         if not is_planned(run[0], hop):
             break
         leaf, tor = signed(run[0]["path"][hop - 1]), signed(run[0]["path"][hop])
         for place in range(len(run) if pairs.partner[tor] != tor and _standing(pairs, tor, leaf) else 0):
             reach = hop if states[place] >= PROMPT else last_point(run[place]["seen"]) >> 1
-            pairs.lately[tor, LOOPED] += reach >= hop - 1
-            pairs.lately[tor, LOOPED_LOST] += reach == hop - 1 and states[place] >= OVERDUE
+            is_lost = OVERDUE <= states[place] < PROMPT
+            way = pairs.ways[_way_into(pairs, tor, leaf)]
+            way["vanished"] += reach == hop - 1 and is_lost
+            if reach >= hop:
+                pairs.lately[tor, LOOPED] += way["vanished"] + 1
+                pairs.lately[tor, LOOPED_LOST] += way["vanished"]
+                way["vanished"] = 0
+            pairs.lately[tor, LOOPED_LOST] -= MIRROR_OFF_SHARE * (reach == hop and is_lost)
 
 
 @inner

@@ -49,3 +49,9 @@ def test_when_both_die_no_listed_probe_is_said_to_have_gone_to_the_wrong_one(tor
     record = run(8, *({"at": 2, "kind": "switch_down", "switch": tor} for tor in (ONE, OTHER)), tors=tors)
     assert {name for alert in record.alerts for name in (alert.switch, *alert.suspects)} >= {ONE, OTHER}
     assert findings_of(record, [evidence.alert_evidence]).problems == []
+
+
+def test_what_a_tor_eats_for_its_hosts_is_not_put_on_a_partner_that_ends_no_ip_in_ip() -> None:
+    hole = {"at": 2, "kind": "blackhole", "switch": OTHER, "rate": 0.02, "direction": "down", "stage": "egress"}
+    refusal = {"at": 3, "kind": "decap_limit", "switch": ONE, "per_second": 0}
+    assert ONE not in {alert.switch for alert in run(8, refusal, hole | {"eats_mirror": True}).alerts}
