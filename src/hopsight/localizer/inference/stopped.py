@@ -16,8 +16,18 @@ from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.second_visits import echoes_of
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import DEAD_ODDS, ENOUGH, LARGE_SHARE, LEAST_EVENTS, RECENT_S, SHUT_S, SURE, WIDE_MARGIN
-from hopsight.topology.graph import ACROSS, DOWN, NONE, ports_of, side_of
+from hopsight.localizer.tuning import (
+    DEAD_ODDS,
+    ENOUGH,
+    LARGE_SHARE,
+    LEAST_EVENTS,
+    RECENT_S,
+    SHUT_S,
+    SILENT_S,
+    SURE,
+    WIDE_MARGIN,
+)
+from hopsight.topology.graph import ACROSS, DOWN, LOWER, NONE, UPPER, ports_of, side_of
 
 
 def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
@@ -99,7 +109,23 @@ def is_switched_off(evidence: Evidence, fault: np.void) -> bool:
     """Routing goes round nearly all the links from above to the switch, or to the far end of its link. Those carry
     many routed probes. Each of its other links carries few, and beside a loud fault some seem dead by chance. Or
     it may be the one that is off, of two that stopped at once."""
-    return bool(np.isin(_ends_of(evidence, fault), [*evidence.links.avoided(), *evidence.twins.nodes()]).any())
+    ends = _ends_of(evidence, fault)
+    is_avoided = np.isin(ends, [*evidence.links.avoided(), *evidence.twins.nodes()]).any()
+    return bool(is_avoided) or any(_do_replies_go_round(evidence, end) for end in ends if end in evidence.lifeless)
+
+
+def _do_replies_go_round(evidence: Evidence, node: int) -> bool:
+    """Whether no reply dies on the links up to a switch, though they stopped loopbacks when those from above did. A
+    dead switch takes both. No copy shows where the probes went that die on their way down: it may be to a switch that
+    the topology lacks."""
+    graph, links = evidence.site.graph, evidence.links
+    if node >= evidence.site.fabric.first_tor:
+        return False
+    down, up = (graph.far_port[ports_of(graph, node, side)] for side in (UPPER, LOWER))
+    below = links.table[up[~links.is_hostless[graph.owner[up]]]]
+    below = below[(below["deaths"] > 0) & (below["died_at"] > links.table["died_at"][down].max() - SILENT_S)]
+    is_avoided = (below["odds"] < -DEAD_ODDS / 2) & (below["shown"] >= LEAST_EVENTS)
+    return bool(is_avoided.any() and below["odds"].max() <= 0)
 
 
 def _ends_of(evidence: Evidence, fault: np.void) -> list[int]:
