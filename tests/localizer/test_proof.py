@@ -387,3 +387,16 @@ def test_the_loss_in_view_of_a_node_with_no_uplink_is_nothing(new_bench):
     weighing = best_weighing(bench.evidence.known, bench.number[TOR], bench.rows_near(TOR), False)
     weighing.fault["node"], weighing.fault["port"], weighing.fault["pattern"] = len(bench.site.fabric), NONE, RANDOM
     assert loss_in_view(bench.evidence, weighing) == (0, 0)
+
+
+@pytest.mark.parametrize(("lacking_its_copy", "is_proved"), [(0, True), (1 / 3, False)])
+def test_a_neighbours_background_does_not_lift_a_few_losses_above_the_bar(bench, lacking_its_copy, is_proved):
+    """Twelve in 47,000. Those that were last copied one hop before are this switch's only if its copy went missing."""
+    bench.drop(SPINE, 0.002)
+    bench.probe(bench.to_hosts("tor-*") + bench.loopbacks("tor-*"), rate=48_000)
+    weighing = best_weighing(bench.evidence.known, bench.number[SPINE], bench.rows_near(SPINE), False)
+    weighing.fault["events"], weighing.fault["rate"] = 12, 12 / 47_000
+    some = np.arange(round(lacking_its_copy * len(weighing.rows)))
+    weighing.rows["path"]["weights"][some, weighing.hops[some]] *= 0.02
+    verdict = check(bench.evidence, weighing._replace(supposed_rate=12 / 47_000), bench.now)
+    assert isinstance(verdict, Proof) == is_proved
