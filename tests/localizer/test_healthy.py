@@ -452,3 +452,10 @@ def test_what_a_policer_takes_when_it_is_first_met_counts_against_no_spine_but_h
     timeline.run(2, SPINE, lost=own)
     assert is_cleared(bench, SPINE) != is_faulty
     assert not is_cleared(bench, LEAF) and not is_cleared(bench, TOR)
+
+
+def test_a_link_that_by_chance_loses_half_of_what_is_due_has_an_end_that_is_not_healthy(bench):
+    """Of the nine losses that the least due rate gives in a window, as few as four come once in fifteen."""
+    timeline = Timeline(bench)
+    timeline.run(12, lost=(4 / WINDOW_S, bench.loopbacks(LEAF, TOR)))
+    assert {bench.reason(LEAF), bench.reason(TOR)} != {Reason.watched}, "both ends read healthy"

@@ -156,3 +156,10 @@ def test_racks_that_lost_nothing_get_no_top_up_because_most_others_were_boosted(
     bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boosts)), bench.now)
     list(at_lean_pace(bench, 2))
     assert not len(bench.watch.dispatcher.orders([], bench.now).streams)
+
+
+def test_a_tor_passes_only_on_so_many_probes_that_the_promised_loss_would_have_taken_one(new_bench):
+    bench = new_bench(**BUSY)
+    list(at_lean_pace(bench, 11))
+    promise, probes = bench.site.promise, 10 * BUSY_KEPT_SHARE * bench.site.rates.needed
+    assert not passes(bench) or (1 - promise.loss) ** probes <= promise.miss_chance, "it passes on too few"

@@ -44,6 +44,7 @@ from hopsight.prober.flight import Flights
 from hopsight.prober.followup import FollowUpPlanner
 from hopsight.prober.losses import HOST_COLUMNS, LossDetector
 from hopsight.prober.outlet import Outlet, Slice
+from hopsight.prober.repeats import RepeatCounts
 from hopsight.prober.rows import unanswered
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
@@ -114,6 +115,7 @@ def warm_up_prober() -> None:
     follow_up.note_lost(PLAN.segments)
     follow_up.segments(0.0, 1.0)
     follow_up.segments(2.0, 1.0)
+    RepeatCounts(site).add(PLAN)
     counts, nics = crossings_of(site, PLAN.segments)[:0], np.zeros(0, np.int32)
     ReportsByCell(_site_of_two_cells()).baseline(messages.Baseline(1.0, 0, nics, counts, nics, nics, False, {}))
     tap.warm_up()

@@ -225,6 +225,7 @@ class Baseline(NamedTuple):
     vanished: tuple[int, ...] = ()  # while it is deaf: the IDs of a few marked probes from rounds that had no reply
     upper_hosts: tuple[UpperCounts, ...] = ()
     were_mute: np.ndarray = np.zeros(0, bool)  # for each rack: see prober/mute_spells.py
+    repeated: np.ndarray = np.zeros(0, COUNT)  # lost probes, keyed by node, way and class: see prober/repeats.py
 
 
 class Boosted(NamedTuple):

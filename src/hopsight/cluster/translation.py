@@ -169,6 +169,7 @@ def _baseline(baseline: Baseline, cell: Renumbering, classes: int) -> Baseline:
         noticing=by_rack(baseline.noticing),
         were_mute=by_rack(baseline.were_mute),
         loopbacks=_counts(baseline.loopbacks, cell, cell.nodes, 2 * WAYS * classes),
+        repeated=_counts(baseline.repeated, cell, cell.nodes, WAYS * classes),
         silent_nics=remaining(cell.nics, baseline.silent_nics),
         unheard_nics=remaining(cell.nics, baseline.unheard_nics),
     )

@@ -45,6 +45,7 @@ class Watch:
                 self.surveyor.hear(sender, message, now)
             case messages.Baseline() if sender in fabric.prober_names:
                 evidence.baselines.hear(sender, message, now)
+                self.bounds.unheard.add_counted(message.repeated)
                 evidence.upper_hosts.hear(message.upper_hosts, now)
 
     def advance(self, now: float) -> None:

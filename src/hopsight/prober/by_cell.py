@@ -3,6 +3,8 @@
 A cell of pods hears of its own racks and switches. The cells above the pods hear of all, as sums.
 """
 
+from functools import partial
+
 import numpy as np
 
 from hopsight.base.jit import kernel, signed
@@ -44,6 +46,7 @@ class ReportsByCell:
         racks = baseline.first_rack + np.arange(len(baseline.racks))
         sampled = racks[cells.is_sampled[self._site.fabric.first_tor + racks]]
         with_racks, without = {*self._cell_of_rack[racks].tolist()}, self._of_racks(0, baseline, racks[:0])
+        of_repeat = cells.of_switch[baseline.repeated["key"] // (keys // 2)]
         for cell, folding in enumerate(self._foldings):
             part, counts = without, loopbacks[starts[cell] : starts[cell + 1]]
             if cell < cells.uppers:
@@ -51,7 +54,9 @@ class ReportsByCell:
             elif cell in with_racks:
                 part = self._of_racks(cell, baseline, racks[self._cell_of_rack[racks] == cell])
                 counts = join([loopbacks[: starts[cells.uppers]], counts])
-            found[cell] = part._replace(loopbacks=_fold_counts(folding.node_of, len(folding.nodes), keys, counts))
+            fold = partial(_fold_counts, folding.node_of, len(folding.nodes))
+            repeated = fold(keys // 2, pick(baseline.repeated, of_repeat == cell))
+            found[cell] = part._replace(loopbacks=fold(keys, counts), repeated=repeated)
         return found
 
     def _of_racks(self, cell: int, baseline: Baseline, racks: np.ndarray) -> Baseline:

@@ -16,6 +16,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, kernel, signed
 from hopsight.cluster.messages import LARGE, SLOW_HOST, SORTS, UNMARKED, WHOLE_RUN
+from hopsight.localizer.coverage.unheard import WAITED_PERIODS, UnheardLosses, counted_hops, is_counted_at
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import HOST, is_placed, shortened, take, weight_of
@@ -62,11 +63,12 @@ class LossBounds:
         # whole.
         self._gains, self._probes = np.zeros((2, PERIODS, 2, site.nodes, WAYS, site.classes), np.float32)
         self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
-        self._kept = 0
+        self._kept, self.unheard = 0, UnheardLosses(site)
         # For each period in which a policer of IP-in-IP was first met: the gains that it may have caused further up.
         self._policed: dict[int, np.ndarray] = {}
 
     def add_losses(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
+        self.unheard.add_heard(rows)
         self._allow_for_copies(rows := shortened(rows, is_steady))
         self._allow_for_dead(rows)
         _add_gains(rows, self._stands_for, *self._rates, 1.0, self._gains[self._period % PERIODS])
@@ -141,11 +143,20 @@ class LossBounds:
             looped[is_bundled, way] = marked[is_bundled, way, :, 0, LARGE, RUNS]
         probes[1] += looped
         _add_runs_to_hosts(marked, self._evidence.baselines.telling, fabric.first_tor, probes[1])
+        self._add_unheard()
         for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
             self._gains[period % PERIODS] = self._probes[period % PERIODS] = 0
         self._period = int(now / RECENT_S)
         self._rows = {period: parts for period, parts in self._rows.items() if period > self._period - REVISED}
         self._kept = sum(len(rows) for parts in self._rows.values() for rows in parts)
+
+    def _add_unheard(self) -> None:
+        """Each counts as the mean of those that were heard of there, and of one more that nothing explains."""
+        overdue = self.unheard.take_overdue()
+        where = np.nonzero(overdue)
+        gains = np.moveaxis(self._gains[:, 0], 0, -1)[where].sum(axis=1) - math.log(QUIET_SHARE)
+        each = (gains / (self.unheard.heard[where] + 1)).clip(0, -math.log(QUIET_SHARE))
+        self._gains[(self._period - WAITED_PERIODS) % PERIODS, 0][where] += overdue[where] * each
 
     def _telling(self, unmarked: np.ndarray) -> np.ndarray:
         """Of `Baselines.counts`, by node, way and class: the large probes, and the replies."""
@@ -305,11 +316,10 @@ def _add_gains(rows, stands_for, promised, harmless, sign, gains):
     for row in rows:
         loss, others = row["loss"], row["explained"] / KNOWN_MARGIN
         is_marked, outward = int(not loss["flags"] & UNMARKED), loss["outward_hops"]
-        first, last = (1, row["hops"] - 2) if loss["nic"] < 0 else (outward, outward + 1)
-        for at in range(first, last + 1 if loss["flags"] < SLOW_HOST else first):
+        for at in counted_hops(row, loss["flags"] < SLOW_HOST):
             hop, by_host = row["path"][at], row["path"][outward]["weights"][HOST]
             weight = max(weight_of(hop), by_host) if is_placed(row) else 1.0
-            if hop["node"] != NONE and (hop["cell"] & LARGE or at > outward) and (weight or not is_marked):
+            if is_counted_at(row, at) and (weight or not is_marked):
                 # An outage takes all the runs of its moment, so there are far fewer trials than runs. But harmless
                 # loss is random, and only background takes a run whole.
                 usual = min(BACKGROUND, harmless) if loss["flags"] & WHOLE_RUN and by_host < 0.5 else harmless
