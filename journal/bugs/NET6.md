@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_a_page_for_one_without_ip_in_ip_lists_its_mirror_and_hosts`
-- **Known issue:** A sound ToR that ends no IP-in-IP, below leaves that do, is paged as `down` if it comes back about 5 s before both its mirror and its hosts. The page does not list that cause if the localizer started while the ToR was off.
+- **Known issue:** A sound ToR that ends no IP-in-IP, below leaves that do, is paged as `down` if it comes back about 5 s before both its mirror and its hosts. The page lists that cause.
 - **Found by:** a search for sound look-alikes of [NET3](NET3.md), in the simulator
 
 **How it showed.** Such a ToR was switched off, and came back with its mirror and its hosts still off. It was paged 4 to 7 s later, with no other cause.
@@ -12,4 +12,6 @@
 
 **Fix.** The page lists the mirror and the hosts if the ToR was seen to forward without returning loopbacks.
 
-**Left.** A new localizer has not seen that, and the ledger does not keep it for a ToR that is off. One more fact in `ledger/remembered.py` would do, and was not tried.
+**Second fix.** That is now a fact in the ledger, so a new localizer knows it too. It also covers a ToR that went off under 5 s after its last loopback returned, whose page still had one cause.
+
+**Left.** It is still a page for sound gear, as in [N115](N115.md). `tests/lab/sim/test_same_packets.py` shows the same bytes as from a ToR that comes back dead.

@@ -40,6 +40,7 @@ class Fact(IntFlag):
     off = 4  # above the racks: it is out of service
     forwarded = 8  # a ToR: it returned loopbacks and its hosts' replies, and neither has stopped without the other
     dead = 16  # it has stopped where no loopback gets, and is still sent its share of routed probes
+    unlooped = 32  # when it was last seen to forward, no loopback could get to it and back
 
 
 @dataclass(frozen=True)

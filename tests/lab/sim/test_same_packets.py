@@ -11,6 +11,7 @@ import pytest
 from hopsight.api.wording import describe_fault
 from hopsight.topology.schema import TopologyFile
 from hopsight_lab.network.clos import topology_of
+from hopsight_lab.network.wiring import build_tables
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim import ports
 from hopsight_lab.sim.simulation import ZERO, Simulation
@@ -57,6 +58,35 @@ def test_a_dead_tor_without_ip_in_ip_and_one_whose_mirror_stops_as_its_hosts_fal
     assert "its mirror and its hosts stopped together" in dead[1]
 
 
+def test_a_tor_without_ip_in_ip_that_comes_back_dead_and_one_that_is_back_before_its_mirror_and_hosts() -> None:
+    before = [{"at": 0, "kind": "decap_limit", "switch": TOR, "per_second": 0}]
+    before.append({"at": 5, "for": 5, "kind": "switch_off", "switch": TOR})
+    dead = heard(18, *before, {"at": 8, "kind": "switch_down", "switch": TOR})
+    dark = {"at": 8, "kind": "mirror_off", "switch": TOR}, {"at": 8, "kind": "host_off", "rack": TOR}
+    assert dead == heard(18, *before, *dark)
+    assert "its mirror and its hosts stopped together" in dead[1]
+
+
+def test_a_dead_tor_and_its_leaves_dropping_everything_for_it() -> None:
+    drops = [{"at": 1, "kind": "loss", "rate": 1, "stage": "egress", "switch": leaf, "peer": TOR} for leaf in LEAVES]
+    assert heard(3, {"at": 1, "kind": "switch_down", "switch": TOR}) == heard(3, *drops)
+
+
+def test_a_tor_that_drops_flows_as_they_leave_and_bundles_whose_members_eat_them(monkeypatch) -> None:
+    """The lab picks a member by the hash of the faulty end, so here all switches hash alike."""
+
+    def hashing_alike(*arguments: object) -> list:
+        workers = build_tables(*arguments)
+        workers[0].nodes["seed"] = 1
+        return workers
+
+    monkeypatch.setattr("hopsight_lab.network.model.build_tables", hashing_alike)
+    dead = {"at": 1, "kind": "loss", "rate": 1, "member": 1}
+    own = [dead | {"switch": TOR, "peer": leaf, "stage": "egress"} for leaf in LEAVES]
+    theirs = [dead | {"switch": leaf, "peer": TOR, "stage": "ingress"} | EATS for leaf in LEAVES]
+    assert heard(3, *own, parallel_links=2) == heard(3, *theirs, parallel_links=2)
+
+
 def test_a_probers_only_switch_dead_or_off_and_that_probers_link_cut() -> None:
     file = Path(__file__).parents[3] / "drills" / "topologies" / "two-probers-each-under-own-leaf.yaml"
     causes = [{"kind": kind, "switch": "svc1"} for kind in ("switch_down", "switch_off")]
@@ -73,6 +103,14 @@ def test_an_empty_racks_tor_dead_or_off() -> None:
         for kind in ("switch_down", "switch_off")
     )
     assert dead == off
+
+
+def test_an_empty_racks_tor_that_drops_everything_or_ends_no_ip_in_ip() -> None:
+    file = Path(__file__).parents[3] / "drills" / "topologies" / "empty-rack.yaml"
+    idle = {"at": 0, "kind": "decap_limit", "switch": "leaf1", "per_second": 1e9, "burst": 1e9}
+    causes = {"kind": "loss", "rate": 1}, {"kind": "decap_limit", "per_second": 0}
+    faulty, sound = (heard(4, idle, {"at": 1, "switch": "leaf5"} | cause, probers=1, file=file) for cause in causes)
+    assert faulty == sound
 
 
 def test_either_of_the_only_two_spines_dead_and_the_other_off() -> None:

@@ -52,6 +52,8 @@ class Evidence:
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
         self.can_loop = self.known.can_loop
         self.unnumbered: dict[str, np.ndarray] = {}  # by analyzer: the addresses whose copies came without numbers
+        self.faulty_at_hosts: set[int] = set()  # ToRs whose proved faults have been shown to spare loopbacks
+        self.were_unlooped = np.zeros(site.nodes, bool)  # see `Fact.unlooped`
         self._ways_home = WaysHome(site.graph)
         self.dying = np.zeros(site.fabric.levels)  # for each level, the share of routed probes that dead switches take
         self.unreachable: list[int] = []  # switches whose links from above are all shut

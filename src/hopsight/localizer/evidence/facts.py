@@ -11,6 +11,7 @@ from hopsight.localizer.tuning import SILENT_S
 class Facts:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, self._fabric = evidence, evidence.site.fabric
+        self._looped_at = np.full(len(self._fabric), -np.inf)  # when loopbacks were last thought to get to each
 
     def recall(self, facts: np.ndarray, began_at: float) -> None:
         evidence, fabric = self._evidence, self._fabric
@@ -18,6 +19,7 @@ class Facts:
         evidence.starved.were_reached[: len(fabric)] = has(facts, Fact.reached)
         evidence.links.had_forwarded[: len(fabric)] = has(facts, Fact.forwarded)
         evidence.links.take_over(np.flatnonzero(has(facts, Fact.off)[: fabric.first_tor]).tolist())
+        evidence.were_unlooped[: len(fabric)] = has(facts, Fact.unlooped)
         evidence.gaps.were_dead = {*np.flatnonzero(has(facts, Fact.dead)).tolist()}
 
     def note(self, facts: np.ndarray, now: float) -> bool:
@@ -34,4 +36,8 @@ class Facts:
         put(facts, Fact.off | Fact.dead, False, is_passing)
         evidence.links.note_forwarding(evidence.can_loop)
         put(facts, Fact.forwarded, evidence.links.had_forwarded[:count], slice(None))
+        self._looped_at[evidence.can_loop[:count]] = now
+        put(facts, Fact.unlooped, False, is_passing & evidence.can_loop[:count])
+        put(facts, Fact.unlooped, True, evidence.mirrors.passed_at[:count] > self._looped_at)
+        evidence.were_unlooped[:count] = has(facts, Fact.unlooped)
         return bool(is_passing.any())

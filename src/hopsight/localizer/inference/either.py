@@ -78,8 +78,10 @@ def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:
     is_missed = evidence.is_missed[node] and node not in evidence.gaps.dead and not evidence.mirrors.is_heard(now, node)
     may_be_off = bool(is_lifeless_tor and causes.looks_dead_if_off(site, node))
     may_be_hosts = is_missed and not _was_looped(evidence, node)
-    if node >= site.fabric.first_tor and node in evidence.lifeless and np.isfinite(evidence.mirrors.passed_at[node]):
-        may_be_hosts |= not _looped_to_the_end(evidence, node)  # they died in it before, and only lack its copy now
+    if node >= site.fabric.first_tor and node in evidence.lifeless:
+        # Loopbacks may have died in it before, and only lack its copy now.
+        was_seen = np.isfinite(evidence.mirrors.passed_at[node])
+        may_be_hosts |= evidence.were_unlooped[node] or (was_seen and not _looped_to_the_end(evidence, node))
     return causes.unreachable(site, node, may_be_off, bool(may_be_hosts))
 
 
