@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_verdicts.py::test_no_switch_passes_while_east_west_probes_go_round_an_alerted_one_below_it`; open: `tests/lab/sim/test_side_by_side.py::test_a_leaf_does_not_read_healthy_while_it_drops_what_an_alerted_tor_sends_east_west`
+- **Test:** `tests/api/repair/test_verdicts.py::test_no_switch_passes_while_east_west_probes_go_round_an_alerted_one_below_it`; `tests/lab/sim/test_side_by_side.py::test_a_leaf_does_not_read_healthy_while_it_drops_what_an_alerted_tor_sends_east_west`
 
 **How it showed.** In an independent test on real processes, a leaf dropped 5% of what an alerted ToR sent east-west. It had no alert, read healthy, and passed `verify`.
 
@@ -10,4 +10,8 @@
 
 **Fix.** A switch does not pass while one below it has an alert for the whole switch.
 
-**Left.** The leaf still reads healthy, and is not paged. Not tried: keeping loopbacks through a ToR whose fault they cannot meet.
+**Second fix** (`search/faulty_links.py`). After 5 s, 2,000 marked loopbacks a second cross the uplinks of each switch that the baseline goes round.
+A ToR whose fault is shown to spare loopbacks is no longer gone round at all, nor does its alert hold back its leaf's. So beside a ToR that loses 2% at its hosts, the leaf's 0.3% is paged.
+
+**Left.** If the ToR's fault takes loopbacks too, the leaf is paged only for over 16 times as much, and for quiet loss it can read healthy. None of these probes is sent where policers are known, or past a switch that loses over a quarter.
+`test_nor_if_it_loses_far_less` is the expected failure.

@@ -119,3 +119,28 @@ def test_a_leaf_does_not_read_healthy_while_it_drops_what_an_alerted_tor_sends_e
     leaf = {"at": 3, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.05, "direction": "across"}
     readings = [reading for reading in run(16, tor, leaf).coverage if 13 < reading.seen_at <= 16]
     assert all("leaf-0-0" in reading.not_healthy for reading in readings), "the leaf read healthy"
+
+
+def test_it_is_paged_for_far_less_if_the_tor_loses_only_at_its_hosts() -> None:
+    tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.02, "direction": "down", "stage": "egress"}
+    leaf = {"at": 8, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.003, "direction": "across"}
+    assert peers_named(run(18, tor, leaf), "leaf-0-0")[-1:] == ["tor-0-1"]
+
+
+def test_and_for_far_more_if_the_tor_loses_loopbacks_too() -> None:
+    tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.002}
+    leaf = {"at": 8, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.2, "direction": "across"}
+    assert peers_named(run(18, tor, leaf), "leaf-0-0")[-1:] == ["tor-0-1"]
+
+
+def test_nor_does_it_read_healthy_if_both_lose_about_as_much() -> None:
+    tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.02}
+    leaf = {"at": 8, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.05, "direction": "across"}
+    assert all("leaf-0-0" in it.not_healthy for it in run(21, tor, leaf).coverage if 18 < it.seen_at <= 21)
+
+
+def test_nor_if_it_loses_far_less() -> None:
+    tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.4}
+    leaf = {"at": 3, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.003, "direction": "across"}
+    readings = [reading for reading in run(19, tor, leaf).coverage if 13 < reading.seen_at <= 19]
+    assert all("leaf-0-0" in reading.not_healthy for reading in readings), "the leaf read healthy"

@@ -112,8 +112,7 @@ def doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait
     theirs, has_chips = evidence.known.faults[peer], [graph.chip[ports_of(graph, end)].any() for end in (node, peer)]
     if theirs["rate"] and theirs["port"] not in (NONE, far_port) and not has_chips[1]:
         return None
-    if theirs["rate"] > fault["rate"] / WIDE_MARGIN**2 or (
-        has_chips == [False, True] and evidence.mirrors.is_heard(now)[peer]
-    ):
+    may_be_theirs = theirs["rate"] > fault["rate"] / WIDE_MARGIN**2 and peer not in evidence.faulty_at_hosts
+    if may_be_theirs or (has_chips == [False, True] and evidence.mirrors.is_heard(now)[peer]):
         return Wait.far_end
     return Wait.link if evidence.links.is_unsettled(peer) else None

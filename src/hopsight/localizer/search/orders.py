@@ -18,6 +18,7 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
+from hopsight.localizer.search.faulty_links import FaultyLinks
 from hopsight.localizer.search.room import LEAST_LOOPED, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import (
@@ -63,7 +64,7 @@ MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
 
 class Dispatcher:
     def __init__(self, evidence: Evidence, screen: Screen, trials: Trials, top_ups: TopUps) -> None:
-        self._top_ups = top_ups
+        self._top_ups, self._faulty_links = top_ups, FaultyLinks(evidence)
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
         self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
         self.avoided, self._ordered_at = Avoided(), -math.inf
@@ -112,6 +113,8 @@ class Dispatcher:
         self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
         if not needs_copies:
             self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
+        beside = self._faulty_links.streams(self.avoided.switches + self.avoided.spared, now)
+        self._give(beside, STEADY_SHARE, self._left / SEARCH_STEP)
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
         rows = pick(rows, np.argsort(rows["marked"] == 0, kind="stable"))  # as in any plan
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start).clip(1)
@@ -241,13 +244,14 @@ class Dispatcher:
         )
         nodes = {*evidence.unreachable, *np.flatnonzero(limits[LOOPBACKS] < LEAST_LOOPED).tolist()}
         spared = {*np.flatnonzero(limits[LOOPBACKS] < FULL_RATE / 2).tolist()}
+        self._faulty_links.review(self._trials.values())
         for node, trial in self._trials.items():
             if (fault := trial.main_fault) is None or now - trial.lost_at > ACTIVE_S or node >= switches:
                 continue
             port, rate, aim = int(fault["port"]), fault["rate"], trial.fault_aim or trial.aim
             if fault["pattern"] == QUEUE and aim.way == DOWN and node >= self._site.fabric.first_tor:
                 continue  # no loopback meets its queues to the hosts, and only loopbacks test its uplinks in full
-            if node in evidence.starved.tors:
+            if node in evidence.starved.tors or node in evidence.faulty_at_hosts:
                 continue  # they pass it, and show that it is not dead
             if port != NONE:
                 ports |= {port} if graph.far_port[port] != NONE and rate > LOUD else set()
