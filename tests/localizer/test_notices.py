@@ -425,3 +425,14 @@ def test_a_link_that_takes_all_loopbacks_is_not_called_shut_while_routed_probes_
         bench.watch.surveyor.traffic.add(ports[:carries], ports[:0], bench.now)
         found |= noticed(bench)
     assert (("link_shut", leaf) in found) != carries
+
+
+@pytest.mark.parametrize(("lossy", "text"), [("border-0", "only on its link with border-0"), ("border-*", "own NIC")])
+def test_a_probers_nic_is_blamed_only_for_loss_on_several_of_its_links(bench, lossy: str, text: str) -> None:
+    bench.drop(lossy, 0.1, eats_copy=True)
+    bench.probe([["border-0"], ["border-1"]], seconds=1, rate=2400)
+    prober, fault = len(bench.site.fabric), np.zeros(1, FAULT)[0]
+    fault["node"], fault["rate"] = prober, 0.1
+    bench.watch.trials[prober] = Trial(prober, Stage.followed, Aim(0, 0), bench.now, fault=fault, lost_at=bench.now)
+    notices = bench.watch.surveyor.report([], [], {}, Avoided(), bench.now).notices
+    assert [text in notice.text for notice in notices if notice.kind == "prober_loss"] == [True]

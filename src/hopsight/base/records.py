@@ -423,6 +423,8 @@ class Coverage:
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`
     gaps: dict[str, tuple[float, float]] = field(default_factory=dict)  # in those of `clean_s`: see `Trial.gaps`
+    # By kind and switch: for how long each notice that a new localizer inherits has gone without a new finding.
+    unfound_s: dict[str, float] = field(default_factory=dict, kw_only=True)
     cell_size: int = 0  # the setting by which the fabric was divided; 0 if this is a view of all of it
     memory: bytes = b""  # see ledger/remembered.py. It is stored apart, so a view that is read back has none
 

@@ -153,7 +153,7 @@ def encode_coverage(view: Coverage) -> bytes:
         suspects=[suspect.model_dump() for suspect in view.suspects],
         **{
             name: getattr(view, name)
-            for name in (*_PLAIN_IN_VIEW, "rechecks", "peers", "standing", "gaps", "cell_size")
+            for name in (*_PLAIN_IN_VIEW, "rechecks", "peers", "standing", "gaps", "cell_size", "unfound_s")
         },
     )
 
@@ -181,6 +181,7 @@ def decode_coverage(data: bytes) -> Coverage:
         standing=fields.get("standing", list(fields["clean_s"])),
         gaps={switch: tuple(seconds[:2]) for switch, seconds in fields.get("gaps", {}).items()},
         cell_size=fields.get("cell_size", 0),
+        unfound_s=fields.get("unfound_s", {}),
         **{name: fields[name] for name in _PLAIN_IN_VIEW},
     )
 

@@ -48,3 +48,12 @@ def test_a_silent_host_is_told_in_time_though_its_prober_dies_meanwhile() -> Non
     readings = Simulation(Scenario.model_validate(fields)).run().coverage
     told_after = min(it.seen_at for it in readings if ("hosts_silent", "tor-0-0") in it.notices) - 1
     assert told_after <= 10, f"told after {told_after} s"
+
+
+def test_a_host_that_is_switched_off_while_it_is_stalled_is_called_off_and_never_silent() -> None:
+    stall = {"at": 1, "for": 4, "kind": "host_stall", "host": "host-0-0-1", "drop": 1}
+    events = [stall, {"at": 5, "kind": "host_off", "host": "host-0-0-1"}]
+    fields = {"seed": 1, "duration": 13, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events}
+    readings = Simulation(Scenario.model_validate(fields)).run().coverage
+    kinds = {kind for reading in readings for kind, _ in reading.notices if reading.seen_at <= 13}
+    assert kinds & {"hosts_off", "hosts_silent"} == {"hosts_off"}

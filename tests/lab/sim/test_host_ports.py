@@ -55,6 +55,12 @@ def test_a_cable_that_loses_half_a_percent_has_one_steady_notice_and_its_host_no
     assert not views[max(views)].picture.notices
 
 
+def test_a_tor_is_not_healthy_while_one_of_its_ports_has_that_notice() -> None:
+    cable = {"switch": "tor-0-1", "peer": "host-0-1-5", "rate": 0.005, "direction": "up", "eats_mirror": True}
+    reports = [each.picture.report() for each in run(clos(64), 20, {"at": 1, "kind": "loss"} | cable).values()]
+    assert {"tor-0-1" in report.partial for report in reports if report.notices} == {True}
+
+
 @pytest.mark.parametrize("switch", ["leaf-0-0", "tor-0-1"])
 def test_a_switchs_queue_is_not_blamed_on_the_hosts_below(switch: str) -> None:
     queue = {"direction": "down", "rate": 0.0000009, "drop": 0.000001, "queue_ms": 20, "burst_ms": 200}

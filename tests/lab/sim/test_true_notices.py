@@ -1,5 +1,8 @@
 """Troubles that look like another kind get no notice of that kind."""
 
+from pathlib import Path
+
+import pytest
 from known_bugs import assert_none
 
 from hopsight_lab.checks.catalogue import problems_in
@@ -82,3 +85,27 @@ def test_replies_that_a_bonded_tor_drops_are_no_loss_at_its_partners_hosts() -> 
 
 def test_switches_that_send_copies_are_not_called_dead_where_no_loopback_gets() -> None:
     assert_true(start_of("real-gear", 63300002, 7))
+
+
+def test_a_pod_is_not_said_to_lack_large_packets_of_one_class_for_a_time_in_which_none_could_be_seen_to_pass() -> None:
+    off = {"at": 12, "kind": "switch_off", "switch": "leaf-1-1"}
+    fields = {"noise": NOISE | {"busy_hosts": 0.03, "mirror_loss": 0}, "classes": ["default", "storage"]}
+    stall = {"at": 0, "kind": "host_stall", "rack": "tor-1-*", "share": 0.3, "delay_ms": [500, 5000]}
+    assert_true(simulation(15, stall, off, fabric=FABRIC | {"hosts_per_tor": 40}, **fields))
+
+
+def on_sample(name: str, probers: int, *events: dict) -> Simulation:
+    fabric = {"file": Path(__file__).parents[3] / "drills" / "topologies" / f"{name}.yaml"}
+    return simulation(12, *events, fabric=fabric, cluster={"analyzers": 1, "probers": probers})
+
+
+@pytest.mark.parametrize(
+    "fault", [{"kind": "switch_down"}, {"kind": "loss", "rate": 1, "stage": "egress"}], ids=["dead", "drops everything"]
+)
+def test_an_empty_racks_faulty_tor_gets_no_notice_of_sound_gear(fault: dict) -> None:
+    assert_true(on_sample("empty-rack", 1, {"at": 1, "switch": "leaf5", "expect": "not_healthy"} | fault))
+
+
+def test_a_leaf_whose_only_uplink_is_shut_is_not_called_out_of_service() -> None:
+    shut = {"at": 1, "kind": "link_down", "switch": "leaf-0-0", "peer": "spine-0-0"}
+    assert_true(simulation(12, shut, fabric=FABRIC | {"spines_per_plane": 1}))

@@ -85,7 +85,7 @@ class Surveyor:
     def take_over(self, view: Coverage, now: float) -> None:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
         that had not been located keeps its notice until there has been time to see it again."""
-        self.notices.take_over(view.notices, now)
+        self.notices.take_over(view, now)
         self.spells.take_over(view, now)
 
     def blindness(self, now: float) -> str | None:
@@ -121,6 +121,8 @@ class Surveyor:
         # nothing. More probes would not tell the two apart, so this comes after the watches are chosen.
         of_tors, was_mute = reasons[site.fabric.first_tor :], now - self._evidence.baselines.muted_at < WINDOW_S
         of_tors[was_mute & (of_tors == Reason.watched)] = Reason.hosts_not_answering
+        losing = np.array([site.fabric.number[it.switch] for it in notices if it.kind == "last_hop_loss"], int)
+        reasons[losing[reasons[losing] == Reason.watched]] = Reason.last_hop_loss  # it may be that port's
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
         return Coverage(
             reasons,
@@ -129,6 +131,7 @@ class Surveyor:
             ),
             notices,
             port_floors=port_floors,
+            unfound_s=self.notices.unfound_s(now),
             own_reasons=np.where(np.isin(reasons, OVERLAID), self._own_reasons, reasons),
             link_sightings=self.traffic.of_links(now),
             port_sightings=self.traffic.of_ports(now),

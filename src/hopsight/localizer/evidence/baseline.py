@@ -220,6 +220,10 @@ class Baselines:
         since = np.maximum(self._broken_at[nics], self._listed_at[nics] - RECENT_S / 2)
         return np.asarray(reported_at - since > LONGEST_STALL_S + RECENT_S)
 
+    def stall_ends(self, nics: np.ndarray) -> np.ndarray:
+        """For silent NICs: by when a stall that began with their silence was over."""
+        return np.asarray(self._listed_at[nics] - UNHEARD_S - RECENT_S + LONGEST_STALL_S)
+
     def is_past_a_stall(self, nics: np.ndarray) -> np.ndarray:
         """For silent NICs. One that is seldom probed may have missed only one run."""
         least_s = self._least_s[nics]

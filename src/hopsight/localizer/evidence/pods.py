@@ -60,6 +60,11 @@ class Kind(NamedTuple):
     traffic: int  # a class, or ANY
     is_large: bool  # or of any size
 
+    @property
+    def needs_loopbacks(self) -> bool:
+        """Whether only they can show that it passes: replies are small, and copies are not counted by class."""
+        return self.is_large and self.traffic != ANY
+
     def has(self, cells: np.ndarray) -> np.ndarray:
         return np.asarray(((cells // SORTS == self.traffic) | (self.traffic == ANY)) & (cells & LARGE >= self.is_large))
 
@@ -83,6 +88,8 @@ class Outage:
     tors: list[int]  # but for those that had stopped before it
     voids_losses: bool = True  # or else it is only worth a notice
     is_news: bool = True  # or else nearly all its losses were at ToRs with known faults
+    # From when probes died whose passing would have been seen. Before that, none of those may have been sent.
+    shown_since: float = -math.inf
 
 
 @dataclass
@@ -152,7 +159,7 @@ class Pods:
                 can_tell = self._can_tell(kind, traffic, loops)
                 self._find_heavy_loss(pod, kind, traffic, seconds, now, can_tell or not loops)
                 if can_tell:
-                    self._find_outages(pod, traffic, now)
+                    self._find_outages(pod, kind, traffic, now)
             else:
                 traffic.crossed = 0.0
             if not (traffic.stops or traffic.outages or traffic.heavy or pod in watched):
@@ -161,13 +168,12 @@ class Pods:
         self._watched = np.array(sorted(pods), np.int64)
 
     def _can_tell(self, kind: Kind, traffic: Traffic, can_loop: bool) -> bool:
-        """Where loopbacks go they must die too, or the mirrors may have stopped above silent hosts. And only they can
-        show that large probes of one class pass."""
+        """Where loopbacks go they must die too, or the mirrors may have stopped above silent hosts."""
         if can_loop:
             return not all(stop.is_routed for stop in traffic.stops)
-        return kind.traffic == ANY or not kind.is_large
+        return not kind.needs_loopbacks
 
-    def _find_outages(self, pod: int, traffic: Traffic, now: float) -> None:
+    def _find_outages(self, pod: int, kind: Kind, traffic: Traffic, now: float) -> None:
         """Each lies between two rounds in which probes passed, or after the last."""
         passes, tors, between = traffic.passes, self._tors[pod], defaultdict[int, list[Stop]](list)
         for stop in sorted(stop for stop in traffic.stops if stop.is_whole):
@@ -182,13 +188,17 @@ class Pods:
                 continue
             others = [stop.tor for stop in stops if self._known.faults["rate"][stop.tor] < LOUD]
             is_news = len({*others}) > 1 and len(others) >= min(len(stops), 2 * LEAST_EVENTS)
+            shown_since = min((it.at for it in stops if not (it.is_routed and kind.needs_loopbacks)), default=math.inf)
+            is_news &= shown_since < math.inf
             if traffic.outages and since < traffic.outages[-1].until + RECENT_S:  # one round may straddle its start
                 traffic.outages[-1].until = max(traffic.outages[-1].until, until)
                 traffic.outages[-1].is_news |= is_news
+                traffic.outages[-1].shown_since = min(traffic.outages[-1].shown_since, shown_since)
                 continue
             were_sound = (self._mirrors.passed_at[tors] > since - TOLD_S) & (self._known.faults["rate"][tors] < 0.5)
             if np.count_nonzero(were_sound) > 1:  # the last ToR to stop is one cause, and its leaves would be several
-                traffic.outages.append(Outage(since, until, tors[were_sound].tolist(), is_news=is_news))
+                sound = tors[were_sound].tolist()
+                traffic.outages.append(Outage(since, until, sound, is_news=is_news, shown_since=shown_since))
 
     def _find_heavy_loss(
         self, pod: int, kind: Kind, traffic: Traffic, seconds: float, now: float, can_tell: bool

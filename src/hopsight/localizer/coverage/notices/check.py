@@ -19,7 +19,7 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from hopsight.base.records import Notice
+from hopsight.base.records import Coverage, Notice
 from hopsight.localizer.tuning import ACTIVE_S, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
@@ -118,11 +118,13 @@ class Check:
         self._spells: dict[tuple[str, int, int], Spell] = {}
         self._inherited: dict[tuple[str, str, str], Notice] = {}  # from the last localizer, and not found again yet
         self._inherited_at = self._reviewed_at = -math.inf
+        self._unfound_s: dict[str, float] = {}  # of that one's last view
 
-    def take_over(self, notices: Iterable[Notice], now: float) -> None:
+    def take_over(self, view: Coverage, now: float) -> None:
         fabric, self._inherited_at = self._site.fabric, now
-        ours = (n for n in notices if n.switch in fabric.number or n.switch in ("", *fabric.prober_names))
-        self._inherited |= {notice.subject: notice for notice in ours}
+        self._unfound_s = view.unfound_s
+        ours = (n for n in view.notices if n.switch in fabric.number or n.switch in ("", *fabric.prober_names))
+        self._inherited = {notice.subject: notice for notice in ours}
         for spell in self._spells.values():
             spell.notice = None
 
@@ -165,12 +167,22 @@ class Check:
         return found
 
     def notices(self, told: list[Spell], now: float) -> list[Notice]:
-        """One for each, and after them those that are still inherited."""
+        """One for each, and after them those that are still inherited. Their time runs from their last finding, or
+        localizers that keep failing would hand them on for ever."""
         if now - self._inherited_at > SAME_TROUBLE_S:
             self._inherited.clear()
         notices = [spell.notice or self._word(spell) for spell in told]
-        is_new = now - self._started_at < RELEARN_S
-        return notices + [notice for notice in self._inherited.values() if is_new and RULES[notice.kind].is_inherited]
+        kept = self._inherited.values() if now - self._started_at < RELEARN_S else ()
+        return notices + [it for it in kept if RULES[it.kind].is_inherited and self._inherited_s(it, now) < RELEARN_S]
+
+    def _inherited_s(self, notice: Notice, now: float) -> float:
+        return self._unfound_s.get(_key(notice), 0.0) + now - self._inherited_at
+
+    def unfound_s(self, now: float) -> dict[str, float]:
+        """For the view that has the last `notices`."""
+        seconds = [(notice, self._inherited_s(notice, now)) for notice in self._inherited.values()]
+        seconds += [(it.notice, now - it.until) for it in self._spells.values() if it.until < now and it.notice]
+        return {_key(notice): age_s for notice, age_s in seconds if RULES[notice.kind].is_inherited}
 
     def _word(self, spell: Spell) -> Notice:
         site, finding = self._site, spell.finding
@@ -186,3 +198,7 @@ class Check:
         before = self._inherited.pop(notice.subject, notice)
         notice.since = spell.began = before.since or spell.began or time.time()
         return notice
+
+
+def _key(notice: Notice) -> str:
+    return f"{notice.kind} {notice.switch}"

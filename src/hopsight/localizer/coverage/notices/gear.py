@@ -16,8 +16,9 @@ from hopsight.topology.graph import LOWER, NONE, ports_of
 
 LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests
 NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the smallest packets, and so no loopback
-OUT_OF_SERVICE = "all of its links towards the probers are shut, and routing goes round it"
+OUT_OF_SERVICE = "routing from the probers goes round it: it is off, or all of its links towards them are shut"
 NO_DECAP = "it does not end IP-in-IP, so its east-west traffic is untested"
+NO_DECAP_OR_LOSS = "no loopback leaves it. No host is below it, so it may end no IP-in-IP, or drop everything"
 SHUT = "its link to {} is shut, and routing goes round it"
 OFF_OR_DEAD = "no probe gets to it. No host is below it, so it may be off or dead"
 SHUT_OR_DEAD = "no probe gets over its link to {}. No host is behind that link, so it may be shut or dead"
@@ -36,7 +37,7 @@ class Gear:
         for node in np.flatnonzero(self._reasons == Reason.out_of_service).tolist():
             yield Finding("out_of_service", node, OFF_OR_DEAD if is_hostless[node] else OUT_OF_SERVICE)
         for node in self._without_decap(now).tolist():
-            yield Finding("decap_limited", node, NO_DECAP)
+            yield Finding("decap_limited", node, NO_DECAP_OR_LOSS if is_hostless[node] else NO_DECAP)
         for upper, lower in self._shut_links(now).T.tolist():
             text = SHUT_OR_DEAD if is_hostless[lower] else SHUT
             yield Finding("link_shut", upper, text.format(self._site.name_of(lower)), lower)

@@ -132,7 +132,9 @@ class Hosts:
         unreached_share = np.bincount(tors, ~is_reached)[tors] / np.bincount(tors)[tors]
         is_off &= undelivered < COPY_MARGIN * unreached_share * (delivered + undelivered)
         is_off &= delivered >= 2 * np.bincount(tors, is_reached)[tors]  # or any port may by chance have had no copy
-        is_silent = is_probed & is_sure & (~has_egress | (is_reached & (self._off_at[nics] < now - WAKING_S)))
+        # A host that goes off while it is stalled was reached, but only in the time that a stall can last.
+        is_still_on = is_reached & (self._passed_at[self._site.graph.nic_port[nics]] > self._baselines.stall_ends(nics))
+        is_silent = is_probed & is_sure & (~has_egress | (is_still_on & (self._off_at[nics] < now - WAKING_S)))
         self._off_at[nics[is_off]] = now
         self._note_other_ports(nics, now)
         is_one_port = is_sure & (self._alone_at[nics] > now - STEADY_S) & (self._all_silent_at[nics] < now - WAKING_S)

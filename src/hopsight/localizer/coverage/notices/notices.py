@@ -46,7 +46,7 @@ class Notices:
         unlocated = Unlocated(evidence, trials, self._reasons, self._probers.alone_at)
         gear = Gear(evidence, self._check.rival_at, self._reasons, routed_at)
         self._sources: list[Source] = [gear, unlocated, self._last_hop, self._probers, hosts]
-        self.moved, self.take_over = hosts.moved, self._check.take_over
+        self.moved, self.take_over, self.unfound_s = hosts.moved, self._check.take_over, self._check.unfound_s
         self.streams = self._last_hop.ports.streams
         self.has_last_hop_loss, self.dark_pods = self._last_hop.in_whole_rack, unlocated.dark_pods
 

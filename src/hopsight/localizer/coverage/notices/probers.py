@@ -13,12 +13,13 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.lossy_probers import to_stand_down
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S, TINY_SHARE
 from hopsight.topology.graph import NONE, UPPER, Graph, ports_of
 
 TIMES_THE_OTHERS = 3  # chosen: a prober's losses count only beyond so many times the mean of the others'
 BEYOND_CHANCE = 4  # chosen: losses by way of one border
 WITH_ITS_SWITCH = "probes are lost by its NIC, its cable or {}, which no other prober tests"
+ON_ONE_LINK = "probes are lost only on its link with {}: at its own port, in the cable, or at that switch"
 ON_ALL_LINKS = "probes are lost alike on all its links, likely by its own NIC or machine"
 
 
@@ -65,6 +66,8 @@ class Probers:
                 yield Finding("prober_loss", node, text)
             elif trial and trial.fault is not None and trial.is_active(now):
                 text = f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
+                if (top := self._only_lossy_link(node, lost)) != NONE:
+                    text = ON_ONE_LINK.format(fabric.names[top])
                 text += ", so the others probe its racks" * bool(own and not len(own.racks) and is_spared)
                 yield Finding("prober_loss", node, text)
             elif has_peers and excess.sum() > 2 * BEYOND_CHANCE and excess[:-1].sum() > BEYOND_CHANCE / 2:
@@ -74,6 +77,11 @@ class Probers:
                 yield Finding("prober_loss", node, text)
             elif self.alone_at[node] == now:
                 yield Finding("prober_loss", node, ON_ALL_LINKS)
+
+    def _only_lossy_link(self, prober: int, bounced: np.ndarray) -> int:
+        """Of its several top switches, the one by way of which it lost nearly all those loopbacks; or NONE."""
+        is_on_one = bounced.max() > BEYOND_CHANCE and bounced.sum() - bounced.max() < TINY_SHARE * bounced.max()
+        return int(bounced.argmax()) if is_on_one and len(ports_of(self._site.graph, prober)) > 1 else NONE
 
     def _loses_before(self, top: int, prober: int) -> bool:
         """What a prober's only switch drops with its copies leaves the same trace as what the prober drops. So do a

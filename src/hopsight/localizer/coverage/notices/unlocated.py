@@ -147,7 +147,7 @@ class Unlocated:
         yield from (_lasting(node, text) for node, text in texts.items() if self._worked_at[node] < now)
 
     def _lasting_at(self, outage: Outage, now: float) -> list[int]:
-        is_lasting = outage.until - outage.since > SILENT_S and now - outage.until < SILENT_S
+        is_lasting = outage.until - max(outage.since, outage.shown_since) > SILENT_S and now - outage.until < SILENT_S
         return [tor for tor in outage.tors if is_lasting and outage.until > self._worked_at[tor] + SILENT_S]
 
     def dark_pods(self, now: float) -> dict[int, int]:
