@@ -129,3 +129,18 @@ def test_with_no_api_node_to_end_it_a_localizer_does(stores, machines, monkeypat
     lasted_s = sum(machines.lasts(1) for _ in range(70))
     assert starts_after_s + lasted_s == pytest.approx(ends_after_s, abs=2)
     assert stores.ledger.append_alert(stores.alert("a", 1))
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_one_that_a_backup_brings_to_another_machine_ends_by_a_clock_that_the_fleet_shares(
+    machines, monkeypatch, tmp_path, is_shared
+):
+    monkeypatch.setattr(countdown, "time", machines._clock(0))
+    machines.begin()
+    countdown.Countdown(machines.ledger.etcd, "api").tick(is_clock_shared=True)
+    machines.now += HOUR_S
+    (tmp_path / "boot").write_text("another")
+    monkeypatch.setattr(countdown, "BOOT_ID", tmp_path / "boot")
+    (restored := countdown.Countdown(machines.ledger.etcd, "api")).tick()  # it has no view yet
+    restored.tick(is_shared)
+    assert bool(machines.ledger.maintenance()) != is_shared

@@ -5,9 +5,13 @@ from types import SimpleNamespace
 
 import pytest
 
+from hopsight.api.coverage import Picture, Reading
 from hopsight.api.notify import alertmanager
-from hopsight.base.config import Alertmanager, Notify
+from hopsight.api.repair.keeper import RepairKeeper
+from hopsight.base.config import Alertmanager, Notify, load_config
+from hopsight.base.controls import Signed
 from hopsight.base.records import AlertEvent, LostWrites
+from hopsight.ledger import applied
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.lineage import Generation, Lineage
 
@@ -109,3 +113,32 @@ def test_it_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_on
             assert summary == "mended drops some packets"
         else:
             assert summary == (f"{alertmanager.IN_DOUBT}mended drops some packets" if second < 32 else None)
+
+
+def test_nor_while_the_restore_has_taken_its_switch_or_link_out_of_the_topology(desk, tools, monkeypatch):
+    peer, now = tools.alertmanager(tools.receiver()), [0.0]
+    monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
+    picture = Picture(desk.fabric, Reading(desk.healthy_view(), 0), set(), 0)
+    tracker = SimpleNamespace(picture=lambda: picture, loss=None, fabric=desk.fabric)
+    history, repairs = (
+        SimpleNamespace(alerts=lambda *_, limit: 0),
+        RepairKeeper(load_config(desk.config_file), desk.ledger, tracker),
+    )
+    notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker, repairs)
+
+    def after(seconds: int, alerts: AlertState) -> set[str | None]:
+        tracker.confirmed_alerts = lambda: alerts
+        for _ in range(0, seconds, 5):
+            now[0] += 5
+            notifier._step()
+        return set(peer.alerts())
+
+    links = {"new-tor": None, "tor-0-0": "new-host", "tor-0-1": "host-0-1-0", "border-0": "prober-0"}
+    fired = [event(switch).model_copy(update={"peer": far_end}) for switch, far_end in links.items()]
+    assert after(5, AlertState().followed_by(fired)) == {*links}
+    etcd, tracker.loss = desk.ledger.etcd, LostWrites(text="restored")
+    loss = Generation(id=7, lost=True, revision=etcd.txn((), ()).header.revision)
+    restored = AlertState(lineage=Lineage((Generation(), loss)))
+    assert after(60, restored) == {"new-tor", "tor-0-0"}
+    assert applied.apply(etcd, desk.fabric, Signed(by="ada", at=0), [], loss.revision, 0)
+    assert after(40, restored) == set()

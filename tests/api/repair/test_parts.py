@@ -185,3 +185,11 @@ def test_the_port_of_a_server_that_is_probed_less_is_not_relied_on(scene_of):
 def test_no_drain_is_safe_that_dead_members_in_several_bundles_would_make_unsafe(scene_of):
     """With one dead in each of its three other bundles, the ToR would keep 3 of its 8 cables."""
     assert check(scene_of(parallel_links=2, leaves_per_pod=4), LAST).verdict != "safe"
+
+
+@pytest.mark.parametrize(("switch", "peer"), [("tor-0-1", "host-0-1-0"), ("leaf-0-1", "tor-0-2")])
+def test_an_alert_for_another_port_does_not_hide_that_a_switch_is_not_healthy(scene_of, switch, peer):
+    (scene := scene_of(leaves_per_pod=4)).alert(switch, peer=peer)
+    assert check(scene, "leaf-0-[2-3]:tor-0-1").verdict == "safe"
+    scene.reasons[switch] = Reason.loss_not_located
+    assert check(scene, "leaf-0-[2-3]:tor-0-1").verdict == "unknown"

@@ -50,6 +50,7 @@ from hopsight.api.notify.posted import (
 )
 from hopsight.api.notify.routing import Routing
 from hopsight.api.repair.keeper import RepairKeeper
+from hopsight.api.repair.wiring import Place
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.ledger.alerts.state import Alert, AlertState
@@ -258,6 +259,9 @@ class AlertmanagerNotifier(Notifier):
             self._watched_s, stepped_at = {}, now
         self._stepped, picture = (loss.id, now), self._tracker.picture()
         watched = set() if picture.blind or not lost else lost.difference(picture.out_of_view)
+        if watched and self._repairs:
+            parts = {Place(page["labels"].get("switch", ""), page["annotations"].get("peer")) for page in held}
+            watched -= self._repairs.taken_out(parts, loss)
         for switch in lost if self._tracker.loss else lost - watched:  # an old loss counts only for what is out of view
             self._watched_s.setdefault(switch, 0.0)
         for switch in watched & self._watched_s.keys():

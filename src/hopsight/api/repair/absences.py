@@ -36,7 +36,7 @@ def _broken(claim: AlertEvent, wiring: Wiring) -> Iterator[Place]:
     yield from switches_in_place_of_links(claim)
     for part in claim.all_parts:
         if part.peer or part.chip is None:
-            yield wiring.place(claim.switch, part.peer)
+            yield wiring.place(claim.switch, part.peer, part.interface)
         else:
             switch = fabric.number[claim.switch]
             ports = zip(wiring.ports(switch), fabric.port_chip[fabric.ports(switch)], strict=True)

@@ -16,8 +16,7 @@ AGREE_S = 5.0  # chosen: more than a node's report or an alert's event takes to 
 
 def of_clock(own: str, nodes: Mapping[str, Mapping[str, float]], since: float, now: float) -> Iterator[Happening]:
     """Nothing while most probers and analyzers have this node's time. `nodes` has their counters, from a fresh view."""
-    told = (counters for name, counters in nodes.items() if not name.startswith("localizer/"))
-    ahead_s = [now - counters["clock_at"] / 1000 for counters in told if "clock_at" in counters]
+    ahead_s = _ahead_s(nodes, now)
     apart_s = [abs(seconds) for seconds in ahead_s if not -AGREE_S <= seconds <= AGREE_S + STALE_AFTER_S]
     if apart_s and 2 * len(apart_s) >= len(ahead_s):
         text = (
@@ -25,6 +24,16 @@ def of_clock(own: str, nodes: Mapping[str, Mapping[str, float]], since: float, n
             f"of the {len(ahead_s)} probers and analyzers, so past times may be wrong by as much."
         )
         yield Happening("clock", "", own, CLOCKS_DIFFER, text, [[since, now]], [(EVERYWHERE, None, None, None)])
+
+
+def is_shared(nodes: Mapping[str, Mapping[str, float]], now: float) -> bool:
+    """Whether most probers and analyzers are seen to have this node's time."""
+    return bool(_ahead_s(nodes, now)) and not any(of_clock("", nodes, now, now))
+
+
+def _ahead_s(nodes: Mapping[str, Mapping[str, float]], now: float) -> list[float]:
+    told = (counters for name, counters in nodes.items() if not name.startswith("localizer/"))
+    return [now - counters["clock_at"] / 1000 for counters in told if "clock_at" in counters]
 
 
 class AlertTimes:

@@ -15,9 +15,10 @@ from hopsight.api.readers.turns import CLIENT_GONE, LISTS, QUESTIONS
 from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
 from hopsight.api.repair.drains import at_last, check_drain, settled
+from hopsight.api.repair.members import UNKNOWN, Members, members_near
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.patterns import BadQuestion
-from hopsight.api.repair.wiring import NotFound, Place
+from hopsight.api.repair.wiring import NotFound, Place, by_its_host
 from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
 from hopsight.api.schema import AS_OF_HEADER, MaintenanceRequest
 from hopsight.base.records import Maintenance
@@ -41,23 +42,33 @@ async def drain_check(node: Node, parts: Named, request: Request) -> DrainReport
 
     `safe` rests only on probes that were sent after the question, so it takes 2 to 7 s.
     """
-    return await _await_evidence(node, parts, request, time.monotonic())
+    return (await _await_evidence(node, parts, request, time.monotonic()))[0]
 
 
-async def _await_evidence(node: ApiNode, parts: list[str], request: Request, asked_at: float) -> DrainReport:
-    """It holds no turn while it waits."""
+async def _await_evidence(
+    node: ApiNode, parts: list[str], request: Request, asked_at: float
+) -> tuple[DrainReport, Members]:
+    """It holds no turn while it waits for probes."""
+    members: Members = UNKNOWN
+    if node.repairs.prometheus:
+        async with QUESTIONS.turn(request):
+            members = await run_sync(_members_near, node, parts)
 
     def look() -> DrainReport | None:
         places, works = _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values()
-        return settled(partial(_check, node, places, works), asked_at, time.monotonic())
+        return settled(partial(_check, node, places, works, members=members), asked_at, time.monotonic())
 
     while True:
         viewed_at = max(node.tracker.picture().made_after, asked_at)
         async with QUESTIONS.turn(request):
             if report := await run_sync(look):
-                return report
+                return report, members
         while node.tracker.picture().made_after <= viewed_at and time.monotonic() <= asked_at + EVIDENCE_S:
             await asyncio.sleep(LOOK_S)
+
+
+def _members_near(node: ApiNode, parts: list[str]) -> Members:
+    return members_near(node.repairs.prometheus, node.repairs.wiring(node.fabric), _named(node, parts))
 
 
 def _named(node: ApiNode, parts: list[str]) -> list[Place]:
@@ -66,13 +77,15 @@ def _named(node: ApiNode, parts: list[str]) -> list[Place]:
     return places
 
 
-def _check(node: ApiNode, places: list[Place], works: Iterable[Work], since: float = -math.inf) -> DrainReport:
+def _check(
+    node: ApiNode, places: list[Place], works: Iterable[Work], since: float = -math.inf, members: Members = UNKNOWN
+) -> DrainReport:
     picture, alerts = node.tracker.confirmed_picture()
     if gone := [place.switch for place in places if place.switch not in picture.fabric.number]:
         raise NotFound(f"{gone[0]} has just left the topology")
     known = node.repairs.labels(picture.fabric)
     parts, least = Parts(picture, known.wiring, alerts), node.config.repair.least_paths
-    return check_drain(known, parts, absences(parts, works), dict.fromkeys(places), least, since)
+    return check_drain(known, parts, absences(parts, works), dict.fromkeys(places), least, since, members)
 
 
 @router.get("/maintenance", responses=problems(503), dependencies=LISTS.for_route, response_model_exclude_none=True)
@@ -93,25 +106,32 @@ async def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: As
     """
     asked_at = time.monotonic()
     if asked.force:
-        begun = await run_sync(_start_works, node, asked, caller, as_of, -math.inf)
-        if begun.drain.verdict == "safe":
+        begun = await run_sync(_start_works, node, asked, caller, as_of, -math.inf, {})
+        if _may_prove_safe(node, begun.drain):
             begun.drain = await _confirmed(node, begun.drain, request, asked_at)
         return begun
-    await _await_evidence(node, asked.parts, request, asked_at)
+    _, members = await _await_evidence(node, asked.parts, request, asked_at)
     if await request.is_disconnected():
         raise HTTPException(CLIENT_GONE)
-    return await run_sync(_start_works, node, asked, caller, as_of, asked_at)
+    return await run_sync(_start_works, node, asked, caller, as_of, asked_at, members)
+
+
+def _may_prove_safe(node: ApiNode, report: DrainReport) -> bool:
+    """For a report that was made without waiting for probes or for Prometheus."""
+    return report.verdict == "safe" or (report.verdict == "unknown" and node.repairs.prometheus is not None)
 
 
 async def _confirmed(node: ApiNode, report: DrainReport, request: Request, asked_at: float) -> DrainReport:
     """The maintenance has begun, so no failure to judge it may read as a refusal."""
     try:
-        return await _await_evidence(node, report.parts, request, asked_at)
+        return (await _await_evidence(node, report.parts, request, asked_at))[0]
     except (HTTPException, LedgerUnavailable, NotFound, BadQuestion):
         return report.model_copy(update={"verdict": "unknown", "answer": UNCONFIRMED})
 
 
-def _start_works(node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int, asked_at: float) -> WorksReport:
+def _start_works(
+    node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int, asked_at: float, members: Members
+) -> WorksReport:
     places, etcd, signed = (
         _named(node, asked.parts),
         node.ledger.etcd,
@@ -122,7 +142,7 @@ def _start_works(node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int,
     while time.monotonic() < give_up_at:
         read = read_works(etcd, now := time.time(), since)
         wanted = [read.begun(Work(switch=place.switch, peer=place.peer, at=now, **signed)) for place in places]
-        report = at_last(partial(_check, node, places, read.in_force.values()), asked_at)
+        report = at_last(partial(_check, node, places, read.in_force.values(), members=members), asked_at)
         if read.changed.intersection(places):
             standing = [read.in_force[place] for place in places if place in read.in_force and place in read.changed]
             if [work.model_copy(update={"at": now}) for work in standing] != wanted:
@@ -149,6 +169,9 @@ def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
             *(listed[part] for part in parts if part in listed),
             *_named(node, [p for p in parts if p not in listed]),
         }
+        wiring = node.repairs.wiring(node.fabric)  # 0.2.0 kept one record for all of a host's ports
+        places |= {port for place in places for port in wiring.ports_in(place)}
+        places |= {by_its_host(wiring.fabric, place) for place in places}.intersection(read.in_force)
         if restarted := places & read.changed & read.in_force.keys():
             raise Overtaken(f"{Place(*min(restarted, key=str))} was put in maintenance meanwhile")
         if change_works(etcd, read, deadline, (), places - read.changed):
@@ -180,10 +203,10 @@ async def start_maintenance(
         return work, _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values())
 
     work, report = await run_sync(begin)
-    if report.verdict == "safe":
-        if not wait or work != wanted:
-            return StartedMaintenance(**dict(work), warning=NOT_AWAITED)
+    if wait and work == wanted and _may_prove_safe(node, report):
         report = await _confirmed(node, report, request, asked_at)
+    elif report.verdict == "safe":
+        return StartedMaintenance(**dict(work), warning=NOT_AWAITED)
     return StartedMaintenance(**dict(work), warning=None if report.verdict == "safe" else report.answer)
 
 

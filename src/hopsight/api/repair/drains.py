@@ -10,10 +10,11 @@ import numpy as np
 
 from hopsight.api.repair.drain_schema import EVIDENCE_S, Absence, DrainReport, RackPaths
 from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.members import UNKNOWN, Members, cables_of
 from hopsight.api.repair.parts import LATELY_S, Parts
 from hopsight.api.repair.reliance import relied_on
 from hopsight.api.repair.remains import Remains
-from hopsight.api.repair.wiring import Place
+from hopsight.api.repair.wiring import Place, by_its_host
 from hopsight.api.wording import counted, listed, percent
 from hopsight.topology.tiers import Tiers, tiers_of
 
@@ -21,7 +22,13 @@ MOST_RACKS, MOST_NAMES = 20, 200
 VERDICTS = "unsafe", "unknown", "safe"  # the worst first
 MAY_BE_BACK = "hopsight cannot say that it is safe: a part that was out of service may be back. Ask again."
 NOT_IN_USE = "it is on no path that is in use"
+MEMBERS_DOWN = "would keep too few paths without the bundles' members that your Prometheus has as down"
+MEMBERS_UNSEEN = (
+    "would keep enough paths only if all members of the bundles are up, which no probe shows; "
+    "link states from `repair.prometheus` would"
+)
 BUNDLES = " Enough are kept if any one bundle is down to a single cable. No probe shows which members are up."
+BUNDLES_SEEN = " Enough members of the bundles were up at your Prometheus's last scrape."
 
 
 def check_drain(
@@ -31,9 +38,11 @@ def check_drain(
     asked: Collection[Place],
     least: float,
     since: float = -np.inf,
+    members: Members = UNKNOWN,
 ) -> DrainReport:
     """With `since`, by the monotonic clock, it relies only on what later probes have shown."""
-    reports = (_Drain(labels, parts, tiers, absent, asked, least, since).report() for tiers in tiers_of(labels.wiring))
+    given = absent, asked, least, since, members
+    reports = (_Drain(labels, parts, tiers, *given).report() for tiers in tiers_of(labels.wiring))
     return min(reports, key=lambda report: (VERDICTS.index(report.verdict), not report.racks))
 
 
@@ -66,10 +75,12 @@ class _Drain:
         asked: Collection[Place],
         least: float,
         since: float,
+        members: Members,
     ) -> None:
         self._labels, self._parts, self._asked, self._least, self._since = labels, parts, asked, least, since
         wiring = self._wiring = labels.wiring
         fabric = self._fabric = wiring.fabric
+        self._cables = cables_of(wiring, members)
         self._absent = {place: why for place, why in absent.items() if place not in asked}
         # Each of these lacks more than the one before. A part in maintenance may still be in use, as may a silent
         # server, so neither hides whom this drain touches.
@@ -118,16 +129,18 @@ class _Drain:
         unseen = self._parts_at(np.flatnonzero(is_relied_on & self._is_unseen)[:MOST_NAMES])
         verdict, answer = self._verdict(cut_off, unseen)
         has_bundles, around = bool((self._wiring.cables[has_link] > 1).any()), {None, *near, *self._host_names(hosts)}
+        are_known = bool(np.equal(*self._cables)[has_link].all())
         untested = {
             "whether the paths that are left can carry the load": True,
             f"a link that was shut in the last {LATELY_S:.0f} s": verdict == "safe" and self._since == -np.inf,
-            "members of a bundle that are down": has_bundles,
+            "members of a bundle that are down": has_bundles and not are_known,
+            "members of a bundle that went down since the last scrape": has_bundles and are_known,
             "the switches that are not probed: see `hopsight check`": bool(self._fabric.left_out),
         }
         return DrainReport(
             stale=picture.stale,
             verdict=verdict,  # type: ignore[arg-type]
-            answer=answer + BUNDLES * (has_bundles and verdict == "safe"),
+            answer=answer + (BUNDLES_SEEN if are_known else BUNDLES) * (has_bundles and verdict == "safe"),
             parts=[*map(str, self._asked)],
             least_paths=self._least,
             racks_affected=len(self._racks),
@@ -139,7 +152,7 @@ class _Drain:
             already=[
                 Absence.model_validate({"part": str(p), "why": why})
                 for p, why in self._absent.items()
-                if around.issuperset(p)
+                if around.issuperset(by_its_host(self._fabric, p))
             ][:MOST_NAMES],
             unseen=[name for name in unseen if name in self._fabric.number] * (not picture.blind),
             unseen_links=[name for name in unseen if name not in self._fabric.number] * (not picture.blind),
@@ -154,10 +167,11 @@ class _Drain:
             return "unknown", f"hopsight cannot say that it is safe: {doubt}."
         racks, hosts, seen, whole, kept = self._racks, self._hosts, self._seen, self._whole, []
         if len(racks):
-            worst = racks[np.argmin(seen.paths[racks] / whole.paths[racks])]
+            paths = seen.paths_with_members_down(self._cables[1], self._cables[1])
+            worst = racks[np.argmin(paths[racks] / whole.paths[racks])]
             who = f"each of {len(racks):,} racks" if len(racks) > 1 else self._fabric.names[worst]
-            at_least = " at least" * bool(len(racks) > 1 or seen.paths[worst] < self._sound.paths[worst])
-            kept.append(f"{who} keeps{at_least} {seen.paths[worst]:,.0f} of its {whole.paths[worst]:,.0f} paths")
+            at_least = " at least" * bool(len(racks) > 1 or paths[worst] < self._sound.paths[worst])
+            kept.append(f"{who} keeps{at_least} {paths[worst]:,.0f} of its {whole.paths[worst]:,.0f} paths")
         if len(hosts):
             share = percent((seen.ports[hosts] / whole.ports[hosts]).min())
             kept.append(f"{counted(len(hosts), 'server loses', 'servers lose')} a port, and each keeps {share} or more")
@@ -196,9 +210,11 @@ class _Drain:
         if any(map(len, self._short_of(self._seen))):
             general = f"it relies on parts that are not seen to be healthy and to carry traffic: {listed(unseen)}"
             return general + self._but_for_racks_out_of_sight()
-        if len(racks := self._racks[self._seen.paths_with_members_down[self._racks] < self._needed(self._racks)]):
-            who = listed(self._parts_at(racks[:MOST_NAMES]))
-            return f"{who} would keep enough paths only if all members of the bundles are up, which no probe shows"
+        least, most = self._cables
+        for cables, why in ((most, MEMBERS_DOWN), (least, MEMBERS_UNSEEN)):
+            paths = self._seen.paths_with_members_down(cables, most)[self._racks]
+            if len(racks := self._racks[paths < self._needed(self._racks)]):
+                return f"{listed(self._parts_at(racks[:MOST_NAMES]))} {why}"
         without_paths = np.flatnonzero(self._is_rack & (self._sound.paths == 0))
         if pair := self._after.parted(self._before, self._racks, without_paths):
             return "it may take the last way between {} and {}".format(*self._parts_at(np.array(pair)))

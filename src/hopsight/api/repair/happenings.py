@@ -8,7 +8,7 @@ from functools import lru_cache
 import numpy as np
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair.wiring import Place, Wiring
+from hopsight.api.repair.wiring import Place, Wiring, by_its_host
 from hopsight.api.wording import describe_harm, describe_rule
 from hopsight.base.records import AlertEvent, Notice, Reason
 from hopsight.base.repairs import Work
@@ -41,7 +41,7 @@ def faulty_places(claim: AlertEvent, wiring: Wiring) -> list[Place]:
     """Every part that the alert names, or that it lists among its possible causes."""
     if claim.is_of_group:
         return [Place(switch) for switch in claim.suspects]
-    named = (wiring.place(claim.switch, part.peer) for part in claim.all_parts)
+    named = (wiring.place(claim.switch, part.peer, part.interface) for part in claim.all_parts)
     return list(dict.fromkeys([*named, *switches_in_place_of_links(claim)]))
 
 
@@ -132,7 +132,10 @@ def of_picture(picture: Picture, works: Iterable[Work], since: float, now: float
     yield from of_notices((notice for notice in picture.notices if notice.kind != "maintenance"), since, now)
     for work in works:
         text = f"{work.part} is in maintenance, by {work.by}" + (f": {work.note}" * bool(work.note))
-        span, place = [min(work.at, now), now], (work.switch, work.peer, None, None)
+        span, place = (
+            [min(work.at, now), now],
+            (*by_its_host(picture.fabric, Place(work.switch, work.peer)), None, None),
+        )
         yield Happening(
             "maintenance", work.switch, f"{work.peer or ''}/{work.at}", "maintenance", text, [span], [place]
         )

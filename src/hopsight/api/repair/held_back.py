@@ -18,8 +18,11 @@ def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
     """Whether it names only links that were in maintenance as it fired, and still are."""
     switch = alert.fired.switch
     near = (work for work in works if work.peer and switch in (work.switch, work.peer))
-    worked_on = {Place(work.switch, work.peer) for work in near if _began_before(work, alert)}
-    return bool(worked_on) and worked_on.issuperset(faulty_places(alert.claim, wiring))
+    begun = (Place(work.switch, work.peer) for work in near if _began_before(work, alert))
+    worked_on = {port for place in begun for port in wiring.ports_in(place)}
+    return bool(worked_on) and all(
+        worked_on.issuperset(wiring.ports_in(it)) for it in faulty_places(alert.claim, wiring)
+    )
 
 
 class Holds:

@@ -12,21 +12,24 @@ import structlog
 
 from hopsight.api.coverage import Picture
 from hopsight.api.repair import absences, happenings
-from hopsight.api.repair.clocks import of_clock
+from hopsight.api.repair.clocks import is_shared, of_clock
 from hopsight.api.repair.delays import Delays, of_queues
 from hopsight.api.repair.held_back import Holds, is_held_back
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.verify_results import VerifyResults
-from hopsight.api.repair.wiring import Wiring
+from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.repairs import Work
+from hopsight.ledger import keys
 from hopsight.ledger.alerts.routed import first_labels, forget_labels, stored_labels
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.etcd.calls import get
+from hopsight.ledger.lineage import Generation
 from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.countdown import TICK_S, Countdown
 from hopsight.ledger.repairs.happening import EVERYWHERE, Happening, add_happenings, hashes_of
@@ -64,7 +67,7 @@ class RepairKeeper:
     def start(self) -> None:
         for chore, first_s, every_s in (
             (self._follow, 0, FOLLOW_S),
-            (self._countdown.tick, 0, TICK_S),
+            (self._count_down, 0, TICK_S),
             (self.note, 0, NOTE_S),
             (VerifyResults(self._etcd, self._tracker, self).conclude, 0, FOLLOW_S),
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
@@ -115,6 +118,15 @@ class RepairKeeper:
         clean_s = 0 if picture.blind else picture.clean_s.get(alert.fired.switch, 0)
         return self._holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic())
 
+    def taken_out(self, places: Collection[Place], loss: Generation) -> set[str]:
+        """The switches of those parts that the topology lacks, unless an operator has applied it since the ledger went
+        back. Nothing watches such a part, and nobody has asked for that. Raises LedgerUnavailable."""
+        wiring = self.wiring(self._tracker.fabric)
+        if not (lacking := {place.switch for place in places if not wiring.has(place)}):
+            return lacking
+        (applied,) = self._etcd.read(get(keys.APPLIED, keys_only=True))
+        return set() if applied and applied[0].mod_revision > loss.revision else lacking
+
     def note(self) -> float:
         """Brings the timeline up to now, and returns that time."""
         picture, now = self._tracker.picture(), time.time()
@@ -146,6 +158,10 @@ class RepairKeeper:
         self._read_works()
         if self.label_store.read() is not self.last_labels.labels:
             self.labels(self._tracker.fabric)
+
+    def _count_down(self) -> None:
+        picture = self._tracker.picture()
+        self._countdown.tick(not picture.stale and is_shared(picture.nodes, time.time()))
 
     def _follow(self) -> None:
         self.catch_up()

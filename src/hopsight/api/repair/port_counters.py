@@ -5,6 +5,7 @@ import math
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator
+from contextlib import suppress
 from string import Template
 
 import httpx
@@ -17,6 +18,8 @@ from hopsight.base.config import PortCounters
 from hopsight.base.records import AlertEvent
 
 QUERY_S, MOST_PORTS = 2.0, 16
+LINK_QUERIES = "link_up", "link_down"
+NO_ANSWER = httpx.HTTPError, ValueError, LookupError, TypeError
 
 Port = tuple[str, str]  # a switch and its interface
 
@@ -61,7 +64,7 @@ class Prometheus:
             states = self._states({*named, *own, *(port for ports in facing.values() for port in ports)}, wiring)
         except SameName as error:
             return CounterReport(trouble=f"your Prometheus has {error}: add a matcher to `repair.prometheus.queries`")
-        except (httpx.HTTPError, ValueError, LookupError, TypeError) as error:
+        except NO_ANSWER as error:
             # Only the kind of error, since its text may have the URL, and that a secret.
             why = (
                 f"it answers {error.response.status_code}"
@@ -82,10 +85,16 @@ class Prometheus:
             ports=known[:MOST_PORTS], readings=[*readings, *_drops(known, [states[port] for port in {*named, *own}])]
         )
 
-    def _states(self, ports: Collection[Port], wiring: Wiring) -> dict[Port, PortState]:
-        """Raises SameName."""
+    def links(self, ports: Collection[Port], wiring: Wiring) -> dict[Port, str | None]:
+        """Each one's `PortState.link`. Nothing is known if Prometheus gives no clear answer."""
+        with suppress(SameName, *NO_ANSWER):
+            return {port: state.link for port, state in self._states(ports, wiring, LINK_QUERIES).items()}
+        return {}
+
+    def _states(self, ports: Collection[Port], wiring: Wiring, only: Collection[str] = ()) -> dict[Port, PortState]:
+        """By all queries, or `only` those. Raises SameName."""
         found, machines = defaultdict[str, dict[Port, float]](dict), dict[str, str]()
-        for name, query in self._settings.queries:
+        for name, query in (each for each in self._settings.queries if not only or each[0] in only):
             for machine, interface, value in self._ask(query, ports):
                 if (port := (_switch_in(machine, wiring), interface)) not in ports:
                     continue

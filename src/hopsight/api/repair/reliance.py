@@ -25,6 +25,7 @@ def relied_on(
     """
     picture, wiring, first_tor = parts.picture, parts.wiring, parts.wiring.fabric.first_tor
     is_fit = np.isin(picture.reasons, [*HEALTHY_ON_LINKS, Reason.alert_open])
+    is_fit &= np.isin(picture.own_reasons, HEALTHY_ON_LINKS)
     is_fit[first_tor:] = picture.floors()[1][first_tor:] < 1
     is_so = is_sound & parts.carrying(since, unmirrored_too=~loses_uplinks)
     is_so[: len(is_fit)] &= is_fit & parts.is_in_sight
@@ -33,7 +34,7 @@ def relied_on(
     is_losing = _lose_somewhere(parts, absent)
     is_so[parts.links] &= ~(_lose_unalerted(parts, absent) | (is_losing & loses_uplinks))[wiring.lower]
     is_in_doubt = parts.is_in_sight & ~np.isin(picture.own_reasons, CLEAN_UPLINKS)
-    is_in_doubt = (is_in_doubt & (picture.reasons != Reason.alert_open)) | is_losing
+    is_in_doubt = (is_in_doubt & ~_are_alerted_for_an_uplink(parts)) | is_losing
     is_in_doubt[:first_tor] = False
     is_so[parts.links][_best_uplinks(parts, tiers, is_so, is_in_doubt)] = False
     return np.asarray(is_so)
@@ -50,13 +51,19 @@ def _best_uplinks(parts: Parts, tiers: Tiers, is_there: np.ndarray, is_in_doubt:
     return links[np.unique(wiring.lower[links], return_index=True)[1]]
 
 
+def _are_alerted_for_an_uplink(parts: Parts) -> np.ndarray:
+    """For each ToR: its alert names one of its uplinks, which shows that they have been compared."""
+    number, claims = parts.wiring.fabric.number, (parts.alerts.last[switch].claim for switch in parts.alerts.open)
+    return _among(parts, [claim.switch for claim in claims if any(part.peer in number for part in claim.all_parts)])
+
+
 def _lose_somewhere(parts: Parts, absent: dict[Place, str]) -> np.ndarray:
     """For each switch: it is known to lose probes, and nothing says on which of its links."""
     picture = parts.picture
     told = [notice.switch for notice in picture.notices if notice.kind in UNPLACED_LOSS]
     told += [place.switch for place, why in absent.items() if why == "faulty" and not place.peer]
     suspects = [each.switch for each in picture.suspects if each.waiting_for != Wait.losses.name]
-    return _among(parts, told) | (_among(parts, suspects) & (picture.reasons == Reason.loss_not_located))
+    return _among(parts, told) | (_among(parts, suspects) & (picture.own_reasons == Reason.loss_not_located))
 
 
 def _lose_unalerted(parts: Parts, absent: dict[Place, str]) -> np.ndarray:

@@ -47,7 +47,7 @@ def doubts_about(
     void, unproved = None, []
     for notice in seen.happenings.values():
         place = wiring.place(*notice.places[0][:2])
-        if notice.kind in SHUT and str(place) in names | ends:
+        if notice.kind in SHUT and (names | ends).intersection(map(str, wiring.ports_in(place))):
             void = f"{place} is or was shut. Bring it up, and ask again"
         elif notice.kind not in SHUT and place.switch in ends:
             void = f"{place} does not end IP-in-IP, so no probe can be pinned to its links"

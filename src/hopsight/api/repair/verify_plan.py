@@ -8,7 +8,7 @@ import numpy as np
 from hopsight.api.repair.happenings import faulty_places
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.verify_schema import LEAST_S, VerifyRequest
-from hopsight.api.repair.wiring import Place, Wiring
+from hopsight.api.repair.wiring import Place, Wiring, by_its_host
 from hopsight.api.wording import listed
 from hopsight.base.config import Probing, Promise
 from hopsight.base.repairs import Leg, Verification
@@ -38,7 +38,7 @@ def plan(
 ) -> Verification:
     fabric, (part, places) = wiring.fabric, _places(asked.part, wiring)
     links, nics = _links_and_nics(places, wiring)
-    own = {*places, *map(wiring.place_of_link, links), *(_place_of_nic(wiring, nic) for nic in nics)}
+    own = {*places, *map(wiring.place_of_link, links), *(wiring.place_of_nic(nic) for nic in nics)}
     own |= {Place(end) for place in places for end in place if end}
     faults = {place: alert.claim for alert in alerts.worst_first() for place in faulty_places(alert.claim, wiring)}
     claims, elsewhere = [faults[place] for place in own & faults.keys()], faults.keys() - own
@@ -83,15 +83,14 @@ def plan(
 def _places(part: str, wiring: Wiring) -> tuple[str, list[Place]]:
     if (host := wiring.host_number.get(part)) is not None:
         return part, [
-            *dict.fromkeys(_place_of_nic(wiring, nic) for nic in np.flatnonzero(wiring.host_of_nic == host).tolist())
+            *dict.fromkeys(wiring.place_of_nic(nic) for nic in np.flatnonzero(wiring.host_of_nic == host).tolist())
         ]
-    if len(places := wiring.named([part])) > 1:
+    places = wiring.named([part])
+    if places[1:] and len(links := {by_its_host(wiring.fabric, place) for place in places}) == 1:
+        return str(links.pop()), places
+    if places[1:]:
         raise BadQuestion(f"{part} is {len(places)} parts: verify one at a time, or their switch")
     return str(places[0]), places
-
-
-def _place_of_nic(wiring: Wiring, nic: int) -> Place:
-    return Place(wiring.fabric.names[wiring.fabric.nic_switch[nic]], wiring.fabric.nic_host[nic])
 
 
 def _links_and_nics(places: list[Place], wiring: Wiring) -> tuple[list[int], list[int]]:
@@ -115,7 +114,7 @@ def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int]
     for place in map(wiring.place_of_link, links):
         add("link", place.peer or "", peer=place.switch, name=str(place), controls=[add("bounce", place.switch)])
     for nic in nics:
-        place = _place_of_nic(wiring, nic)
+        place = wiring.place_of_nic(nic)
         others = [n for n in wiring.nics_under(fabric.number[place.switch]) if n not in nics][:SIBLINGS]
         controls = [add("nic", place.switch, peer=dotted(fabric.nic_address[other])) for other in others]
         if is_switch:

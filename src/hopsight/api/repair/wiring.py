@@ -1,6 +1,7 @@
 """A topology's links and hosts as arrays, and its parts by the names that people give them."""
 
 import hashlib
+from collections import Counter
 from collections.abc import Iterable
 from functools import cached_property
 from typing import NamedTuple
@@ -12,7 +13,7 @@ from hopsight.base.caches import cached_method
 from hopsight.base.sightings import Rows
 from hopsight.topology.cabling import Cabling, spread
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
-from hopsight.topology.names import interface_of, number_hosts
+from hopsight.topology.names import interface_of, interface_of_nic, number_hosts
 from hopsight.topology.tiers import tiers_of
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
@@ -23,13 +24,31 @@ class NotFound(Exception):
 
 
 class Place(NamedTuple):
-    """A switch; or its link to `peer`, which is a switch below it or a host."""
+    """A switch; or its link to `peer`, which is a switch below it or a host.
+
+    Where a host has several NICs on one ToR, the `peer` for one of them is the ToR's interface.
+    """
 
     switch: str
     peer: str | None = None
 
     def __str__(self) -> str:
         return f"{self.switch}:{self.peer}" if self.peer else self.switch
+
+
+def by_its_host(fabric: Fabric, place: Place) -> Place:
+    """The same, unless its `peer` is an interface."""
+    nic = _nic_on_interface(fabric, place)
+    return place if nic is None else Place(place.switch, fabric.nic_host[nic])
+
+
+def _nic_on_interface(fabric: Fabric, place: Place) -> int | None:
+    if place.peer and (tor := fabric.number.get(place.switch, -1)) >= fabric.first_tor:
+        rows = fabric.ports(tor)
+        for row in range(rows.start, rows.stop):
+            if interface_of(fabric, tor, row) == place.peer and fabric.port_kind[row] == TO_NIC:
+                return int(fabric.port_peer[row])
+    return None
 
 
 class Wiring(Cabling):
@@ -78,13 +97,31 @@ class Wiring(Cabling):
             return [switches + link]
         return [switches + len(self.lower) + nic for nic in self.nics_at(place)]
 
+    def has(self, place: Place) -> bool:
+        """That switch; or its link to any switch, host or prober of that name."""
+        if not place.peer:
+            return place.switch in self.fabric.number
+        uppers = zip(self.fabric.upper_switches, self.fabric.upper_hosts, strict=True)
+        return bool(self.interfaces(place.switch, place.peer)) or place in set(uppers)
+
     def place_of_link(self, link: int) -> Place:
         return Place(self.fabric.names[self.upper[link]], self.fabric.names[self.lower[link]])
 
-    def place(self, switch: str, peer: str | None) -> Place:
-        """The same from either end of a link."""
-        link = self.link(switch, peer) if peer else None
-        return Place(switch, peer) if link is None else self.place_of_link(link)
+    def place(self, switch: str, peer: str | None, interface: str | None = None) -> Place:
+        """The same from either end of a link. The switch's `interface` tells one host's ports apart."""
+        if peer and (link := self.link(switch, peer)) is not None:
+            return self.place_of_link(link)
+        is_apart = interface and Place(switch, interface) in self.ports_in(Place(switch, peer))
+        return Place(switch, interface if is_apart else peer)
+
+    def ports_in(self, place: Place) -> list[Place]:
+        """One for each NIC, if it is a host's link and stands for several; or else itself."""
+        nics = self.nics_at(place) if place.peer else []
+        return [Place(place.switch, interface_of_nic(self.fabric, nic)) for nic in nics] if nics[1:] else [place]
+
+    def place_of_nic(self, nic: int) -> Place:
+        fabric = self.fabric
+        return self.place(fabric.names[fabric.nic_switch[nic]], fabric.nic_host[nic], interface_of_nic(fabric, nic))
 
     def nics_under(self, tor: int) -> range:
         rack = tor - self.fabric.first_tor
@@ -93,7 +130,9 @@ class Wiring(Cabling):
     def nics_at(self, place: Place) -> list[int]:
         """Those of the host at a link's lower end, if that is a host."""
         nics = self.nics_under(self.fabric.number.get(place.switch, -1))
-        return [nic for nic in nics if self.fabric.nic_host[nic] == place.peer]
+        if own := [nic for nic in nics if self.fabric.nic_host[nic] == place.peer]:
+            return own
+        return [] if (named := _nic_on_interface(self.fabric, place)) is None else [named]
 
     def ports(self, switch: int) -> list[tuple[str, str]]:
         """Each one's interface, and the switch, host or prober that it leads to."""
@@ -166,7 +205,9 @@ class Wiring(Cabling):
         wanted = set(matcher.matching(far, dict.fromkeys(name for _, *names in ports for name in names)))
         if not wanted:
             raise NotFound(f"{near} has no link to a switch or host {far}, and no such interface")
-        return [self.place(switch, peer) for switch, interface, peer in ports if {interface, peer} & wanted]
+        cables = Counter((switch, peer) for switch, _, peer in ports)
+        chosen = (port for port in ports if not wanted.isdisjoint(port[1:]))
+        return [self.place(switch, peer, own if cables[switch, peer] > 1 else None) for switch, own, peer in chosen]
 
     @cached_property
     def groups(self) -> tuple[list[tuple[str, str]], np.ndarray]:

@@ -23,7 +23,8 @@ def link_states(
     states |= {wiring.place(queue.switch, queue.peer): "queue" for queue in queues}
     states |= {Place(notice.switch, host): "notice" for notice in picture.notices for host in notice.ports.values()}
     for claim in (alert.claim for alert in alerts.worst_first()[::-1]):
-        states |= {wiring.place(claim.switch, part.peer): part.severity for part in claim.all_parts if part.peer}
+        links = (part for part in claim.all_parts if part.peer)
+        states |= {wiring.place(claim.switch, part.peer, part.interface): part.severity for part in links}
     return states | {wiring.place(n.switch, n.peer): "shut" for n in picture.notices if n.kind == "link_shut"}
 
 
@@ -63,8 +64,8 @@ def ports_of(wiring: Wiring, switch: int, states: dict[Place, str]) -> list[Port
             peer=peer,
             peer_kind="switch" if peer in fabric.number else "prober" if peer in fabric.prober_names else "host",
             peer_interfaces=wiring.interfaces(peer, name),
-            part=str(wiring.place(name, peer)),
-            state=states.get(wiring.place(name, peer), ""),
+            part=str(place := wiring.place(name, peer, interface)),
+            state=states.get(place) or states.get(Place(name, peer), ""),
         )
         for interface, peer in wiring.ports(switch)
     ]

@@ -1,8 +1,8 @@
-"""Ends each maintenance when its time has run out. No two machines' clocks are compared.
+"""Ends each maintenance when its time has run out. No one machine's wall clock decides that.
 
 Every api node counts down by its monotonic clock, and deletes what has run out. Each second it leaves a note of what is
-left, from which a node that starts goes on. The time since a note counts only on the machine that wrote it, and only
-until that reboots: a wall clock could tell it then, but may be wrong.
+left, from which a node that starts goes on. The time since a note counts on the machine that wrote it, until that
+reboots. Otherwise, as after a restore, it counts by the wall clock, but only if most of the fleet shares that clock.
 """
 
 import math
@@ -18,6 +18,7 @@ from hopsight.ledger.etcd.calls import Etcd, get, get_under, put
 from hopsight.ledger.rollback import in_generation
 
 TICK_S = 1.0
+SHARED_WITHIN_S = 13.0  # derived: two clocks that the fleet shares differ by at most this; see api/repair/clocks.py
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -26,6 +27,7 @@ class Note(BaseModel):
     left_s: dict[str, float]  # by `_span_of`
     boot: str = ""  # of its writer's machine
     uptime_s: float = 0.0  # by that machine's monotonic clock
+    ends_at: dict[str, float] = {}  # by `_span_of`; by a wall clock that the fleet shared
 
 
 class Countdown:
@@ -34,9 +36,10 @@ class Countdown:
     def __init__(self, etcd: Etcd, node: str) -> None:
         self._etcd, self._key = etcd, keys.named(keys.MAINTENANCE_LEFT, node)
         self._due: dict[str, float] = {}  # by the monotonic clock
+        self._dated: set[str] = set()  # the spans that have been held against the wall clock
         self._boot = BOOT_ID.read_text().strip()
 
-    def tick(self) -> None:
+    def tick(self, is_clock_shared: bool = False) -> None:
         """Raises LedgerUnavailable."""
         prefixes = keys.MAINTENANCE, keys.LINK_MAINTENANCE, keys.MAINTENANCE_LEFT
         switches, links, noted, current = self._etcd.read(*map(get_under, prefixes), get(keys.GENERATION))
@@ -45,13 +48,19 @@ class Countdown:
         works = {_span_of(work): work for _, work in records}
         timed = {span for span, work in works.items() if work.is_timed}
         self._due = {span: self._due.get(span, now + work.for_s) for span, work in works.items()}
+        ends_at = dict[str, float]()
         for note in (codec.decode_model(Note, record.value) for record in noted):
             self._shorten(note.left_s, min(note.uptime_s, now) if note.boot == self._boot else now)
+            ends_at |= {span: min(at, ends_at.get(span, at)) for span, at in note.ends_at.items() if span in timed}
+        if is_clock_shared:
+            # Only once for each, or a step of the whole fleet's clocks would end what this node has been counting.
+            self._shorten({it: ends_at[it] - time.time() for it in ends_at.keys() - self._dated}, now + SHARED_WITHIN_S)
+            self._dated, ends_at = timed, {span: time.time() + self._due[span] - now for span in timed}
         over = (record for record, work in records if self._due[_span_of(work)] <= now)
         drop_unchanged(self._etcd, over, in_generation(generation))
         if timed:
             left_s = {span: round(self._due[span] - now, 6) for span in timed}
-            note = Note(at=time.time(), left_s=left_s, boot=self._boot, uptime_s=now)
+            note = Note(at=time.time(), left_s=left_s, boot=self._boot, uptime_s=now, ends_at=ends_at)
             self._etcd.txn([in_generation(generation)], [put(self._key, codec.encode_model(note))])
 
     def _shorten(self, left_s: dict[str, float], since: float) -> None:

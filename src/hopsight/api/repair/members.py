@@ -1,0 +1,64 @@
+"""How many cables of each bundle are up, by the link states in the operator's Prometheus.
+
+No probe shows that: a bundle's hash goes round a member that is down.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.api.repair.port_counters import Prometheus
+from hopsight.api.repair.wiring import Place, Wiring
+from hopsight.topology.cabling import spread
+from hopsight.topology.tiers import tiers_of
+
+MOST_BUNDLES = 500  # chosen: so that one query names a few thousand ports at most
+
+
+class Cables(NamedTuple):
+    """Of one bundle that carries traffic: how many are surely up, and how many may be."""
+
+    least: int
+    most: int
+
+
+Members = Mapping[Place, Cables]
+UNKNOWN: Members = {}
+
+
+def members_near(source: Prometheus | None, wiring: Wiring, drained: Iterable[Place]) -> Members:
+    """For the bundles that the drain may rely on, those nearest to the racks first."""
+    if not source or not (bundles := [*map(wiring.place_of_link, _bundles_near(wiring, drained))]):
+        return {}
+    ends = {
+        bundle: [[(near, port) for port in wiring.interfaces(near, far)] for near, far in (pair, pair[::-1])]
+        for bundle in bundles
+        for pair in [(bundle.switch, str(bundle.peer))]
+    }
+    links, found = source.links({port for both in ends.values() for end in both for port in end}, wiring), {}
+    for bundle, both in ends.items():
+        most = max(1, min(sum(links.get(port) in ("up", None) for port in end) for end in both))
+        least = max(1, *(sum(links.get(port) == "up" for port in end) for end in both))
+        found[bundle] = Cables(min(least, most), most)
+    return found
+
+
+def cables_of(wiring: Wiring, members: Members) -> tuple[np.ndarray, np.ndarray]:
+    """`Cables.least` and `Cables.most`, for each link."""
+    least, most = np.ones_like(wiring.cables), wiring.cables.copy()
+    for bundle, cables in members.items():
+        if (link := wiring.link(bundle.switch, str(bundle.peer))) is not None:
+            least[link], most[link] = np.minimum(cables, wiring.cables[link])
+    return least, most
+
+
+def _bundles_near(wiring: Wiring, drained: Iterable[Place]) -> list[int]:
+    number, found = wiring.fabric.number, dict[int, None]()
+    ends = [number[end] for place in drained for end in place if end and end in number]
+    for tiers in tiers_of(wiring):
+        below = np.flatnonzero(tiers.below(ends)).tolist()
+        is_on_a_path = spread(len(wiring.fabric), below, tiers.layers[::-1], tiers.lower, tiers.upper)
+        for links in tiers.layers[::-1]:
+            found |= dict.fromkeys(links[is_on_a_path[tiers.lower[links]] & (wiring.cables[links] > 1)].tolist())
+    return [*found][:MOST_BUNDLES]

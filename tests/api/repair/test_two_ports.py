@@ -1,0 +1,51 @@
+"""A server has two NICs on one ToR, each with its own address. Each of its ports is a part by itself."""
+
+from dataclasses import replace
+
+import pytest
+
+from hopsight.api.repair import happenings
+from hopsight.api.repair.held_back import is_held_back
+from hopsight.api.repair.verify_plan import plan
+from hopsight.api.repair.verify_schema import VerifyRequest
+from hopsight.api.repair.wiring import Wiring
+from hopsight.base.config import Probing, Promise
+from hopsight.base.repairs import Work
+from tests.api.repair.test_drains import check, works
+
+HOST = "host-0-0-0"
+
+
+@pytest.fixture
+def ports(scene) -> list[str]:
+    scene.fabric = replace(scene.fabric, nic_host=[HOST if it == "host-0-0-1" else it for it in scene.fabric.nic_host])
+    scene.wiring = Wiring(scene.fabric)
+    return scene.wiring.interfaces("tor-0-0", HOST)
+
+
+def test_the_maintenance_of_one_holds_back_no_page_for_the_other(scene, ports):
+    scene.alert("tor-0-0", at=2e9, peer=HOST, interface=ports[0])
+    cases = [works(scene, f"tor-0-0:{name.replace(' ', '?')}") for name in (*ports, HOST)]
+    cases.append([Work(switch="tor-0-0", peer=HOST, by="0.2.0", at=0)])
+    assert [is_held_back(scene.alerts.last["tor-0-0"], scene.wiring, it) for it in cases] == [True, False, True, True]
+
+
+def test_one_may_be_drained_unless_the_other_is_faulty(scene, ports):
+    one, other = (f"tor-0-0:{port.replace(' ', '?')}" for port in ports)
+    assert [check(scene, part).verdict for part in (one, f"tor-0-0:{HOST}")] == ["safe", "unsafe"]
+    assert (found := check(scene, one, beside=other)).verdict == "unsafe" and found.already
+    scene.alert("tor-0-0", peer=HOST, interface=ports[0])
+    assert [check(scene, part).verdict for part in (one, other)] == ["safe", "unsafe"]
+
+
+def test_each_is_verified_by_itself(scene, ports):
+    def tested(name: str) -> list[str]:
+        asked = VerifyRequest(part=f"tor-0-0:{name}", by="ada")
+        return [leg.name for leg in plan(asked, scene.wiring, scene.alerts, Promise(), Probing(), 0).legs if leg.name]
+
+    assert tested(ports[0]) + tested(ports[1]) == tested(HOST) == [f"tor-0-0:{port}" for port in ports]
+
+
+def test_the_timeline_has_its_maintenance_under_the_host(scene, ports):
+    (found,) = happenings.of_picture(scene.picture, [Work(switch="tor-0-0", peer=ports[1], by="ada", at=0)], 0, 1)
+    assert found.places[0][:2] == ("tor-0-0", HOST)
