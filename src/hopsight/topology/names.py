@@ -1,10 +1,13 @@
 """How people know a port or a NIC: by its interface, its address and its host."""
 
+import re
 import socket
 
 import numpy as np
 
 from hopsight.topology.fabric import TO_NIC, Fabric
+
+BOND_NAME = re.compile(r" or |^(port-?channel|po|bond|ae|lag)[ -]?\d", re.IGNORECASE)
 
 
 def dotted(address: int | np.uint32) -> str:
@@ -21,6 +24,11 @@ def interface_of_nic(fabric: Fabric, nic: int) -> str:
     ports = fabric.ports(tor := int(fabric.nic_switch[nic]))
     is_its = (fabric.port_kind[ports] == TO_NIC) & (fabric.port_peer[ports] == nic)
     return interface_of(fabric, tor, ports.start + int(is_its.argmax()))
+
+
+def is_bonded(fabric: Fabric, nic: int) -> bool:
+    """A bond to one ToR is one port, so only its name shows it: that of a port channel, or those of its members."""
+    return bool(fabric.bond_mate[nic] != nic or BOND_NAME.search(interface_of_nic(fabric, nic)))
 
 
 def number_hosts(fabric: Fabric) -> tuple[dict[str, int], np.ndarray]:

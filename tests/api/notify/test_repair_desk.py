@@ -29,6 +29,7 @@ from hopsight.cli.main import app
 from hopsight.ledger import keys
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import get_under
+from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import change_works, read_works
 from hopsight_lab.answers.traffic import with_traffic
@@ -246,6 +247,15 @@ def test_a_links_page_waits_for_the_end_of_its_maintenance_and_says_when_it_is_m
     desk.view = with_traffic(replace(desk.view, notices=[shut]), Wiring(desk.fabric))
     desk.until(lambda: "mitigated" in receivers.peer.alerts()["tor-0-4"]["annotations"], LONG_S)
     desk.until(lambda: "the link leaf-0-1:tor-0-4 is shut" in run("alerts")[1], LONG_S)
+
+
+def test_a_verification_that_has_counted_probes_answers_no_later_question(desk, run, nodes):
+    begun = nodes[0].verify(asked := VerifyRequest(part="leaf-1-1:tor-1-2", by="ada"))
+    desk.ledger.exchange_verifications("prober-0/a", {begun.id: np.array([[[96_000, 0, 0]]] * 2)})
+    later = nodes[1].verify(asked)
+    for each in (begun, later):
+        verifications.conclude(desk.ledger.etcd, each.id, b"")
+    assert (later.id != begun.id, later.of) == (True, 0)
 
 
 def test_a_verification_adds_up_the_probers_counts_and_outlasts_the_node_that_began_it(desk, run, nodes):

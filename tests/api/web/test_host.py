@@ -60,3 +60,8 @@ def test_another_hosts_trouble_is_not_this_ones():
 
 def test_slow_replies_that_a_queue_could_cause_are_not_put_on_the_hosts():
     assert page("gpu4", Notice(kind="slow_replies", switch="rail2", text="")).verdict == "unknown"
+
+
+def test_a_server_that_is_seen_under_another_tor_is_not_clear():
+    found = page("gpu4", Notice(kind="host_moved", switch=FABRIC.names[0], peer="gpu4", text=""))
+    assert (found.verdict, [notice.kind for notice in found.notices]) == ("unknown", ["host_moved"])

@@ -201,6 +201,13 @@ class _Drain:
         with_hosts = {*self._fabric.with_unprobed_hosts, *self._fabric.upper_switches}
         if own := [place.switch for place in self._asked if not place.peer and place.switch in with_hosts]:
             return f"{listed(own)} has hosts on its own ports, which are not counted here"
+        touched = {
+            *self._host_names(self._hosts),
+            *(p.switch for p in self._asked if p.peer not in self._fabric.number),
+        }
+        for host, tor in self._parts.moved.items():
+            if touched & {host, tor}:
+                return f"{host} is seen under {tor}, which is not where the topology has it"
         if len(bonded := self._nics[self._fabric.bond_mate[self._nics] != self._nics]):
             return f"no probe shows that the other leg of each bond is up, as of {self._fabric.nic_host[bonded[0]]}"
         if not self._parts.carrying(self._since).any():

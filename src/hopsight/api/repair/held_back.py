@@ -15,13 +15,16 @@ UNSEEN_S = 20.0  # derived: loss that came back since the last look would keep i
 
 
 def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
-    """Whether it names only links that were in maintenance as it fired, and still are."""
+    """Whether it names only links that were in maintenance as it fired, and still are.
+
+    A link that has left the topology has no upper end, so the ends are compared in either order.
+    """
     switch = alert.fired.switch
     near = (work for work in works if work.peer and switch in (work.switch, work.peer))
     begun = (Place(work.switch, work.peer) for work in near if _began_before(work, alert))
-    worked_on = {port for place in begun for port in wiring.ports_in(place)}
+    worked_on = {frozenset(port) for place in begun for port in wiring.ports_in(place)}
     return bool(worked_on) and all(
-        worked_on.issuperset(wiring.ports_in(it)) for it in faulty_places(alert.claim, wiring)
+        worked_on.issuperset(map(frozenset, wiring.ports_in(it))) for it in faulty_places(alert.claim, wiring)
     )
 
 

@@ -82,6 +82,11 @@ class Parts:
         return set(filter(self._is_still_out, said | {*map(Place, picture.off)}))
 
     @cached_property
+    def moved(self) -> dict[str, str]:
+        """The servers that are seen under another ToR than the topology's, each with that ToR."""
+        return {n.peer: n.switch for n in self.picture.notices if n.kind == "host_moved" and n.peer}
+
+    @cached_property
     def dead(self) -> set[Place]:
         """The switches that are seen to pass nothing."""
         claims = (self.alerts.last[switch].claim for switch in self.alerts.open)

@@ -52,6 +52,10 @@ def doubts_about(
         elif notice.kind not in SHUT and place.switch in ends:
             void = f"{place} does not end IP-in-IP, so no probe can be pinned to its links"
     parts, legs = Parts(picture, wiring, alerts), [leg for leg in asked.legs if leg.kind == "link"]
+    for host, tor in parts.moved.items():
+        nics = np.flatnonzero(wiring.host_of_nic == wiring.host_number.get(host)).tolist()
+        if asked.part == tor or any(str(wiring.place_of_nic(nic)) in names for nic in nics):
+            void = f"{host} is seen under {tor}, which is not where the topology has it"
     is_dark = (seen.switches["reasons"] & _BLINDING != 0) | ~parts.is_in_sight
     links = {leg.name: link for leg in legs if (link := wiring.link(leg.switch, leg.peer)) is not None}
     if ends and seconds_within(seen.recorded, asked.at, until) < asked.seconds:

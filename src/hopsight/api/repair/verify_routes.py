@@ -24,7 +24,7 @@ router = APIRouter(tags=["repair"])
 def verify(node: Node, asked: VerifyRequest, caller: Caller) -> VerifyReport:
     """Is it mended? Has the probers test one part hard, within the caps. Ask by its `id` until it is not `running`.
 
-    While the same test of that part is under way, the answer is that one.
+    If the same test of that part has just begun, and has counted no probe yet, the answer is that one.
     """
     picture, alerts = node.tracker.confirmed_picture()
     asked.by, config = caller.name if caller else asked.by, node.config
@@ -35,8 +35,10 @@ def verify(node: Node, asked: VerifyRequest, caller: Caller) -> VerifyReport:
         )
     while True:
         running, revision = verifications.under_way(node.ledger.etcd)
-        if same := [old for old in running if (old.part, old.seconds, old.under) == (new.part, new.seconds, new.under)]:
-            return verification(node, same[0].id)
+        for old in running:
+            is_same = (old.part, old.seconds, old.under) == (new.part, new.seconds, new.under)
+            if is_same and (so_far := verification(node, old.id)).verdict == "running" and not so_far.of:
+                return so_far
         if len(running) >= MOST_AT_ONCE:
             raise HTTPException(
                 409, f"wait for one of those that are being verified: {listed([old.part for old in running])}"

@@ -27,10 +27,14 @@ UNTESTED = [  # besides all that `healthy` says nothing about
 ]
 
 
-def notices_about(picture: Picture, nics: list[Nic]) -> list[Notice]:
-    """Those of its ToRs, but for the ones that are only about other servers."""
+def notices_about(picture: Picture, host: str, nics: list[Nic]) -> list[Notice]:
+    """Those that name it; and those of its ToRs, but for the ones that are only about other servers."""
     tors, addresses = {nic.switch for nic in nics}, {nic.address for nic in nics}
-    return [n for n in picture.notices if n.switch in tors and (not n.ports or addresses & n.ports.keys())]
+    return [
+        n
+        for n in picture.notices
+        if n.peer == host or (n.switch in tors and (not n.ports or addresses & n.ports.keys()))
+    ]
 
 
 def measured(picture: Picture, tor: int, nic: Nic, notices: list[Notice], is_alerted: bool) -> Nic:

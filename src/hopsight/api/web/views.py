@@ -137,7 +137,7 @@ class Views:
         above = [self.alerts.last[names[switch]] for switch in over if names[switch] in self.alerts.open]
         # A fault on another server's port is not this one's.
         alerts = [a for a in above if any(p.peer in (None, host) or p.peer in numbers for p in a.claim.all_parts)]
-        notices, alerted = host_page.notices_about(self.picture, nics), {alert.claim.switch for alert in alerts}
+        notices, alerted = host_page.notices_about(self.picture, host, nics), {alert.claim.switch for alert in alerts}
         nics = [host_page.measured(self.picture, numbers[n.switch], n, notices, n.switch in alerted) for n in nics]
         if (restricted := self.picture.restricted) and restricted.is_held_back(host):
             nics = [nic.model_copy(update={"floor": 1}) for nic in nics]  # that bound is for an equal share of probes
