@@ -1,8 +1,8 @@
 # CORE3: A ToR without egress copies that drops nearly everything is not paged
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_nearly_dead.py`; what is left: `tests/lab/sim/test_heavy_loss_still_missed.py::test_a_tor_that_lets_one_packet_in_ten_thousand_through_is_paged`
+- **Test:** `tests/lab/sim/test_nearly_dead.py`, `tests/lab/sim/test_stopped_tors.py::test_a_tor_that_lets_one_packet_in_ten_thousand_through_is_paged`
 
 **How it showed.** In `production:9100009` a ToR with ERSPAN I and no egress copies drops 99% as packets leave. It is paged neither before nor after [the changes for scarce probes](../scarce-probes.md).
 
@@ -20,4 +20,9 @@ Two counts were wrong as well. A run with one reply counted as a whole run that 
 | 99.95% | 0.6 | 1.2; not in 10 s by the loopbacks alone |
 | 99.99% | 7.1, as a ToR from which nothing leaves | 7.6; on other draws not in 10 s |
 
-One run each. A loopback that gets through by chance begins the 6 s that total loss must last again.
+One run each.
+
+**At 99.99%** such a ToR is found because its loopbacks and its replies stopped together. One stray loopback that got through moved the first of those times, and one stray reply moved the second.
+Now a link's trouble is dated from its start, across stray loopbacks, once it has been blocked for 3 s in all (`evidence/troubled_spells.py`). And a lone reply to a follow-up probe counts only if it was seen to leave the ToR.
+
+With sprayed runs and policed hosts, the first change got seeds 1 to 12 paged after 3.3 to 9.2 s, but for seed 8. The second got that one paged after 7.6 s.

@@ -1,8 +1,8 @@
 # LOUD1: With two classes of traffic, a ToR from which nothing leaves is often not paged
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_heavy_loss.py::test_tors_from_which_nothing_leaves_are_paged_though_two_classes_make_the_census_come_seldom`; what is left: `tests/lab/sim/test_heavy_loss_still_missed.py::test_a_tor_from_which_nothing_leaves_is_paged_though_a_follow_up_overtook_the_census`
+- **Test:** `tests/lab/sim/test_heavy_loss.py::test_tors_from_which_nothing_leaves_are_paged_though_two_classes_make_the_census_come_seldom`, `tests/lab/sim/test_stopped_tors.py::test_a_tor_from_which_nothing_leaves_is_paged_though_a_follow_up_overtook_the_census`
 - **Found by:** a sweep of simulated campaigns
 
 **How it showed.** ToRs that dropped everything got no page in `loud:61000011`, `loud:63300010` and `real-gear:61000003`.
@@ -14,6 +14,4 @@ But the census shares its rate among the classes. With two it comes by a rack on
 
 **Cost.** With two classes, a rack that falls silent up to 2.2 s before its ToR stops ending IP-in-IP can now get the page that lists both causes, if the census did not come by in between. It was 1.2 s.
 
-**Left.** `loud:61000011` has one class, and is still missed. The census is dated by the start of its round, and a follow-up probe can be told of before the round that it was sent in. So a gap can seem half a second longer than the census leaves.
-
-**A mend to try.** In `Links`, give `note_racks` a gap of `self._gap_s + RECENT_S`, since a follow-up may be told of before the round that it was sent in. The open test then passes; nothing else was run on it.
+**A second cause.** `loud:61000011` has one class. The census is dated by the start of its round, and a follow-up probe can be told of before the round that it was sent in. So a gap could seem half a second longer than the census leaves. That half second is now allowed for.

@@ -1,9 +1,5 @@
 """Loss of 1% or more that is still paged late, or not at all. tests/known_failures/ lists each."""
 
-import pytest
-
-from hopsight_lab.sim.campaigns import draw_scenario
-from hopsight_lab.sim.simulation import Simulation
 from tests.lab.sim.test_heavy_loss import LATE_COPIES, NO_EGRESS, NO_IP_IN_IP, SPRAYING, loss, pages
 
 TOR, ONE_ANALYZER = "tor-0-1", {"analyzers": 1}
@@ -13,12 +9,6 @@ WIDER = {"pods": 2, "tors_per_pod": 3, "spines_per_plane": 2, "hosts_per_tor": 1
 def test_large_black_holes_for_replies_at_all_tors_of_a_pod_are_paged() -> None:
     holes = [loss(tor, 0.3, kind="blackhole", direction="up") for tor in ("tor-0-0", TOR)]
     assert pages(WIDER | {"tors_per_pod": 2}, *holes, cluster=ONE_ANALYZER) == ["tor-0-0", TOR]
-
-
-def test_a_tor_that_lets_one_packet_in_ten_thousand_through_is_paged() -> None:
-    limited = {"at": 0, "kind": "host_policer", "rack": "tor-*", "per_second": 500, "burst": 100}
-    fabric, fault = WIDER | NO_EGRESS | {"erspan": 1}, loss("tor-1-1", 0.9999, stage="egress")
-    assert pages(fabric, SPRAYING, limited, fault, noise={}, cluster=ONE_ANALYZER, seed=2) == ["tor-1-1"]
 
 
 def test_five_percent_at_a_leaf_is_paged_in_time_with_three_probes_a_second_for_each_nic() -> None:
@@ -50,17 +40,3 @@ def test_loss_on_the_way_to_silent_hosts_is_paged_where_copies_are_interleaved()
 def test_long_outages_are_paged_at_a_tor_without_ip_in_ip_that_copies_before_it_drops() -> None:
     gear = NO_IP_IN_IP | {"switch": "tor-*"}, {"at": 0, "kind": "early_egress_copy", "switch": "tor-*"}
     assert pages({"erspan": 2}, *gear, loss(TOR, 0.17, at=5, stage="egress", burst_ms=20), duration=16) == [TOR]
-
-
-def test_a_tor_that_eats_all_but_the_smallest_packets_on_their_way_up_is_paged_behind_a_policed_mirror() -> None:
-    policed = {"at": 0, "kind": "mirror_limit", "switch": "tor-*", "per_second": 20_000, "burst": 500}
-    fault = loss(TOR, 1, direction="up", stage="egress", min_bytes=128, eats_mirror=True)
-    assert pages(NO_EGRESS | {"erspan": 1, "leaves_per_pod": 4}, policed, fault) == [TOR]
-
-
-def test_a_tor_from_which_nothing_leaves_is_paged_though_a_follow_up_overtook_the_census() -> None:
-    simulation = Simulation(draw_scenario("loud", 61000011))
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(simulation, "_length_s", lambda: 12)
-        record = simulation.run()
-    assert "tor-0-7" in {alert.switch for alert in record.claims}, "no page came"

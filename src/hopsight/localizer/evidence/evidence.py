@@ -23,6 +23,7 @@ from hopsight.localizer.evidence.pods import Pods
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
 from hopsight.localizer.evidence.starved import StarvedRacks
+from hopsight.localizer.evidence.stragglers import Stragglers
 from hopsight.localizer.evidence.twins import Twins
 from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
@@ -63,7 +64,7 @@ class Evidence:
         # for its hosts. Their silence is then evidence. Or a switch above that is dead where no loopback gets.
         self.is_missed = np.zeros(site.nodes, bool)
         self._short_since = np.full(site.nodes, -np.inf)  # each ToR's first such probe since its last copy
-        self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
+        self.starved, self._stragglers = StarvedRacks(self.mirrors, self.links.reached_at), Stragglers(site)
         self._nearly_dead = NearlyDead(site, self.mirrors, self.places, self.known.is_nearly_dead, now)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
@@ -97,7 +98,8 @@ class Evidence:
             then = self.mirrors.shares_when(sent_at, sent_by, nodes)
             since = self.mirrors.shares_with_gaps(sent_at, nodes)  # a slow host's reply may have passed at any time
             rows = observe(site.graph, site.fabric.egress, since, then, losses, now, sent_by, are_policed)
-        self.links.note_racks(look.tallies, rows, sent_at)
+        self.links.steady.add(look, sent_at)
+        self.links.note_racks(look, rows, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         self.pods.add(rows, look.tallies, came_up, midway, now)
         if len(rows):
@@ -122,7 +124,8 @@ class Evidence:
         return rows
 
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
-        self.mirrors.hear(copies, now)
+        unlooped = [tor for tor in self.starved.unreached() if not self.can_loop[tor]]
+        self.mirrors.hear(self._stragglers.left_out(analyzer, copies, unlooped, now), now)
         self.policers.hear(analyzer, copies)
         self.baselines.lapses.hear_analyzer(analyzer, bool(copies.any()), now)
 

@@ -11,6 +11,7 @@ import math
 
 import numpy as np
 
+from hopsight.cluster import messages
 from hopsight.cluster.messages import PINNED, REPLIED, ROUTED, SORTS
 from hopsight.localizer.evidence.crossed import CrossedUplinks
 from hopsight.localizer.evidence.link_counts import (
@@ -31,6 +32,8 @@ from hopsight.localizer.evidence.link_counts import (
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.other_ways import dying_elsewhere
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, WAY, Places
+from hopsight.localizer.evidence.steady_links import SteadyLinks
+from hopsight.localizer.evidence.troubled_spells import TroubledSpells
 from hopsight.localizer.evidence.ways_home import WaysHome
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -69,7 +72,8 @@ class Links:
         self._lost_by_port = np.zeros(len(self.table))  # the same, for links that pass others too
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
-        self._crossed = CrossedUplinks(places)
+        self._crossed, self.steady = CrossedUplinks(places), SteadyLinks(site)
+        self._spells = TroubledSpells(len(self.table), now)
         self._dead_since: dict[int, float] = {}
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
         # For each node: no host is below it, so no routed probe can show whether a link to it is dead or shut.
@@ -94,13 +98,14 @@ class Links:
         self._inherited: set[int] = set()  # the links to them that have been taken for shut
         self._retried_until: dict[int, float] = {}  # of those, the ones that may yet show that they came back dead
 
-    def note_racks(self, tallies: np.ndarray, rows: np.ndarray, sent_at: float) -> None:
+    def note_racks(self, look: messages.Evidence, rows: np.ndarray, sent_at: float) -> None:
         """A stray reply that its ToR swallows does not show that the rack's replies go on."""
         losses = rows["loss"][is_swallowed.py_func(rows["loss"])] if len(self.troubled) and len(rows) else ()
-        before = {(tor := loss["path"][loss["outward_hops"]]): self._replied_at[tor] for loss in losses}
-        note_racks(
-            tallies, self._replied_at, self.reached_at, self._reached_since, self._routed_at, sent_at, self._gap_s
-        )
+        tors = [loss["path"][loss["outward_hops"]] for loss in losses]
+        tors += self.steady.keep_lone_replies(look, self.table, sent_at) if len(self.troubled) else []
+        before, tallies = {tor: self._replied_at[tor] for tor in tors}, look.tallies
+        gap_s = self._gap_s + RECENT_S  # a follow-up may be told of before the census's round that it was sent in
+        note_racks(tallies, self._replied_at, self.reached_at, self._reached_since, self._routed_at, sent_at, gap_s)
         for tor, replied_at in before.items():
             self._replied_at[tor] = replied_at
 
@@ -164,6 +169,7 @@ class Links:
         links["deaths"][is_eaten], links["blocked_at"][is_eaten], links["is_eaten"][is_eaten] = 0, 0, True
         links["eaten"] *= (links["deaths"] > 0) | (links["is_eaten"] > 0)
         is_blocked = (links["deaths"] >= BLOCKING_DEATHS) & (now - links["died_at"] > SHUT_S)
+        self._spells.review(ports, links, is_blocked, now)
         links["odds"] = (links["odds"] + self._odds(ports, links, tallies, faults, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
         self._take_back_unseen(ports, links, now)
@@ -311,7 +317,12 @@ class Links:
         graph, died_at = self._site.graph, links["died_at"]
         upward = np.where(ports >= graph.sides[2 * graph.owner[ports] + 1], graph.far_port[ports], ports)
         tors = graph.owner[upward]
-        is_so = is_blocked & self._did_replies_stop(tors, died_at)
+        is_reached = self.reached_at[tors] > died_at  # and so it was not switched off then
+        began_at = self._spells.began_at(ports, SILENT_S)
+        died_at = np.where(
+            self._did_replies_stop(tors, began_at) & (self._replied_at[tors] <= began_at), began_at, died_at
+        )
+        is_so = is_blocked & is_reached & self._did_replies_stop(tors, died_at)
         is_so &= self._reached_since[tors] < died_at - SILENT_S
         is_so |= is_blocked & self.had_forwarded[tors] & np.isinf(self._replied_at[tors]) & (links["passed_at"] == 0)
         stopped_at = np.maximum(died_at, self._replied_at[tors])
@@ -433,6 +444,7 @@ class Links:
         """The switches for which routing goes round nearly all the links from above."""
         graph, links = self._site.graph, self.table[self.troubled]
         is_avoided = (links["odds"] < -DEAD_ODDS / 2) & (links["state"] != State.dead) | (links["state"] == State.shut)
+        is_avoided &= ~self.steady.are_steady(self.troubled) | (links["state"] != State.doubted)
         is_down = self.troubled >= graph.sides[2 * graph.owner[self.troubled] + 1]
         nodes, counts = np.unique(graph.peer[self.troubled[is_avoided & is_down]], return_counts=True)
         return nodes[counts > LARGE_SHARE * (graph.sides[2 * nodes + 1] - graph.sides[2 * nodes])]

@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import Mirrors
-from hopsight.localizer.tuning import ENOUGH, LEAST_EVENTS, SILENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import ENOUGH, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
 
 
 class StarvedRacks:
@@ -33,6 +33,12 @@ class StarvedRacks:
                 self._watched.add(tor)
                 self._since[tor], self._runs[tor] = sent_at, 0
             self._until[tor], self._runs[tor] = max(self._until[tor], sent_at), self._runs[tor] + runs
+
+    def unreached(self) -> list[int]:
+        """The ToRs that have copied no routed probe in time for a whole round, while those ended just above them."""
+        return [
+            tor for tor in self._watched if self._reached_at[tor] < self._since[tor] < self._until[tor] - RECENT_S / 2
+        ]
 
     def review(self, now: float) -> None:
         """One that was found stays so until it copies such a probe again."""

@@ -22,7 +22,12 @@ from hopsight.localizer.inference.last_uplink import (
     spares_routed_probes,
     spares_way_down,
 )
-from hopsight.localizer.inference.own_links import weigh_as_chip, weigh_as_one_link
+from hopsight.localizer.inference.own_links import (
+    weigh_as_chip,
+    weigh_as_one_link,
+    weigh_as_rivals_link,
+    weigh_as_whole_side,
+)
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.uncopied import copied_rows, short_of_probers
 from hopsight.localizer.inference.weigh import Weighing, floors_of, weigh
@@ -110,6 +115,8 @@ def best_weighing(
         found = weigh(known, part[0], rows, work)
         if found and found.margin > RIVAL_ODDS:
             return first._replace(margin=found.margin)
+    if found := weigh_as_rivals_link(known, first, rows, work) or weigh_as_whole_side(known, first, rows, work):
+        return found
     if link := _worst_link(known, weighing):
         found = weigh(known, link[0], rows, work)
         return found if found and found.margin > RIVAL_ODDS else weighing

@@ -24,6 +24,7 @@ from hopsight.localizer.inference.last_uplink import (
 from hopsight.localizer.inference.look_alikes import may_be_hosts
 from hopsight.localizer.inference.neighbours import do_top_switches_lose_alike, has_twins
 from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.inference.own_links import lose_alike
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.inference.policed import may_be_policers
 from hopsight.localizer.inference.rivals import is_on_link
@@ -82,6 +83,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     likelier = rows["loss"]["events"] * (2 * weighing.shares - 1).clip(0) * (weighing.shares > least)
     by_neighbour = np.sort(np.bincount(beside["node"] + 1, likelier * is_shared, 3)[1:])
     is_spread = by_neighbour[:-1].sum() > max(LEAST_EVENTS / 2, by_neighbour[-1] / WIDE_MARGIN)
+    # A chip's few links may be probed very unevenly.
+    is_spread |= BY_CHIP <= fault["slot"] < BY_PORT and fault["rate"] > LOUD and lose_alike(known, weighing)
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
         is_spread &= _are_far_ends_probed(evidence, weighing, events * (is_shared & ~unnamed), step)
@@ -239,7 +242,9 @@ def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, 
         return np.zeros(len(rows), bool)
     are_so &= ports == np.bincount(ports[are_so]).argmax()
     hop, since, logged = own[are_so][-1], rows["at"][are_so][0], evidence.log.since(0)
-    shares = evidence.mirrors.shares
+    shares, first = evidence.mirrors.shares, evidence.known.faults[fault["node"]]
+    if first["rate"] and NONE != first["port"] != hop["ports"][LEAVING]:  # some loopbacks came in by that bad link
+        logged = rows_elsewhere(evidence.places, first, logged[np.searchsorted(logged["at"], since - RECENT_S) :])
     return are_so & is_link_clear(evidence.known, shares, fault, hop, events[are_so].sum(), logged, since)
 
 

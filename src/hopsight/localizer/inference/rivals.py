@@ -35,7 +35,7 @@ from hopsight.localizer.evidence.places import (
 )
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, POLICER, QUEUE, RANDOM, unit_of
 from hopsight.localizer.tuning import FAULT_COST, KNOWN_MARGIN, RARE_COST
-from hopsight.topology.graph import NONE, UPPER
+from hopsight.topology.graph import NONE, UPPER, width
 
 # A cause's key is its place times KINDS, plus SHOWN, EATEN or HOST, or one of these.
 FULL_QUEUE, DECAP_POLICER, SOME_LINK = range(3, KINDS := 6)  # the last is one of a side's links, at its far end
@@ -145,7 +145,10 @@ def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
     is_lead_link = is_on_link(places.graph, fault) and behind["node"] == fault["node"] and fault["slot"] & 1 == LEAVING
     by_link = weight / probed_at(row, at - 1, BY_PORT + LEAVING, fault)
     if behind["node"] == fault["node"] and fault["slot"] < BY_CHIP:  # one link can lose no more than it carries
-        by_link /= max(fault["rate"] * row["choices"] / KNOWN_MARGIN, 1.0)
+        links = signed(row["choices"])  # which are counted only at the last copy
+        if at - 1 > row["seen_at"] and fault["mode"] == EATEN:
+            links = signed(width(places.graph, signed(behind["node"]), signed(behind["way"]) & 1))
+        by_link /= max(fault["rate"] * links / KNOWN_MARGIN, 1.0)
     side = place_at(places, behind, BY_SIDE + LEAVING) if heaviest(behind) >= NEGLIGIBLE and not is_lead_link else NONE
     return _put(entries, filled, side, SOME_LINK, NONE, number, NONE, by_link, cost)
 

@@ -37,6 +37,9 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     if fault["pattern"] != OUTAGE:
         return False
     ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops - (fault["mode"] == EATEN), LEAVING]
+    were_up = evidence.links.steady.were_up(ports, rows["sent_by"]) & (ports != NONE)
+    if np.average(were_up, weights=rows["loss"]["events"] * weighing.shares) > 1 / 2:
+        return False
     by_port = np.bincount(ports + 1, rows["loss"]["events"] * weighing.shares)
     is_on_one = by_port.max() > LARGE_SHARE * by_port.sum()
     ports = np.flatnonzero(by_port > by_port.max() / (2 if is_on_one else LEAST_EVENTS**2)) - 1
@@ -109,8 +112,10 @@ def is_switched_off(evidence: Evidence, fault: np.void) -> bool:
     """Routing goes round nearly all the links from above to the switch, or to the far end of its link. Those carry
     many routed probes. Each of its other links carries few, and beside a loud fault some seem dead by chance. Or
     it may be the one that is off, of two that stopped at once."""
-    ends = _ends_of(evidence, fault)
-    is_avoided = np.isin(ends, [*evidence.links.avoided(), *evidence.twins.nodes()]).any()
+    ends, links = _ends_of(evidence, fault), evidence.links
+    # Below switches that end no IP-in-IP every link looks shut.
+    avoided = [end for end in np.intersect1d(ends, links.avoided()).tolist() if not links.steady.lead_down_to(end)]
+    is_avoided = np.isin(ends, [*avoided, *evidence.twins.nodes()]).any()
     return bool(is_avoided) or any(_do_replies_go_round(evidence, end) for end in ends if end in evidence.lifeless)
 
 

@@ -97,7 +97,11 @@ def needs_far_end(evidence: Evidence, trial: Trial) -> bool:
     if lead is None or trial.wait is not Wait.rival:
         return lead is not None and trial.wait is Wait.far_end
     is_rivals = NONE != lead["port"] == port and evidence.site.graph.peer[port] == trial.rival
-    return bool(is_rivals and trial.is_doubted and is_last_way_down(evidence.known, port))
+    if not (is_rivals and trial.is_doubted):
+        return False
+    # Without loopbacks the screen hears nothing of a switch that eats whole runs, since no copy shows their way.
+    is_unscreened = lead["rate"] > SURE and not evidence.can_loop[trial.rival]
+    return bool(is_unscreened or is_last_way_down(evidence.known, port))
 
 
 def may_be_worse_for_large(evidence: Evidence, weighing: Weighing) -> bool:

@@ -333,7 +333,8 @@ class Streams:
         elif rival not in (NONE, node) and rival < switches:
             is_below = graph.level[rival] > graph.level[node]
             streams += self._through(rival, Aim(BOUNCE if is_below else ACROSS, aim.cell | PINNED), rate / 2, run)
-        if rival == switches == self._site.nodes - 1:  # the only prober: by way of the other top switches too
+        is_far_end = aim.port != NONE and graph.peer[aim.port] == rival
+        if rival >= switches and (is_far_end or switches == self._site.nodes - 1):  # by the other top switches too
             streams.append(self._aimed(rival, Aim(BOUNCE, aim.cell | PINNED), rate, run))
         if aim.side != NONE and aim.port == NONE:
             lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
