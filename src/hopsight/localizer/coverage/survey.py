@@ -240,7 +240,7 @@ class Surveyor:
             (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._probed_since() < SILENT_S))),
             (Reason.loss_not_located, is_doubted),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
-            (Reason.loss_not_located, beside + self.far_ends),
+            (Reason.loss_not_located, [*beside, *self.far_ends, *evidence.full_size.in_doubt(now)]),
             (Reason.masked, self._with_chips_beside(loud)),
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),

@@ -8,6 +8,7 @@ from hopsight.cluster.messages import LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.cuts import Cuts
 from hopsight.localizer.evidence.flows import Flows
+from hopsight.localizer.evidence.full_size import FullSizeLosses
 from hopsight.localizer.evidence.gaps import Gaps
 from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.known import ANY, Known, explain
@@ -67,6 +68,7 @@ class Evidence:
         self.starved, self._stragglers = StarvedRacks(self.mirrors, self.links.reached_at), Stragglers(site)
         self._nearly_dead = NearlyDead(site, self.mirrors, self.places, self.known.is_nearly_dead, now)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
+        self.full_size = FullSizeLosses(self.known, self.mirrors.in_view, len(site.fabric), now)
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.members = Members(site, self.places, self.mirrors.in_view, self.links)
         self.upper_hosts = UpperHosts(site, self.places)
@@ -88,7 +90,7 @@ class Evidence:
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by, are_policed = self.mirrors.shares, sent_at + look.seconds, self.policers.limit_any_mirror
         losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
-        losses = self.members.name(losses, now)
+        losses = self.members.name(self.full_size.name(losses, now), now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by, are_policed)
         if site.fabric.has_bonds and (moved := put_on_partners(site, self.links.table, rows["loss"])) is not None:
             losses = moved  # the rows have the leaves that only the wiring shows
@@ -297,6 +299,7 @@ class Evidence:
         if not self.can_loop[: self.site.fabric.first_tor].all():
             self.can_loop[:] = self._ways_home.left(np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))
         self.is_missed = self._has_vanished & ~self.can_loop & (self._has_stayed_away(now) | self._answer_by_partner())
+        self.full_size.review(now)
         self.starved.review(now)
         self.gaps.review(self.can_loop, now)
         self.cuts.review(self.would_show_death, self.baselines.late_reply_at, now)

@@ -12,6 +12,7 @@ from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
 from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_PORT, ENTERING, LEAVING, SIDE, Places
 from hopsight.localizer.inference.even_uplinks import is_on_every_uplink
 from hopsight.localizer.inference.fit import best_fault, probed_at_port, probed_by
+from hopsight.localizer.inference.full_size import weigh_as_full_size
 from hopsight.localizer.inference.last_uplink import (
     are_out_of_use,
     last_uplink,
@@ -81,6 +82,8 @@ def best_weighing(
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
     if not is_congestion and (found := _on_way_back_up(known, node, rows, work)) and found.margin > 0:
+        return found
+    if not is_congestion and (found := weigh_as_full_size(known, node, rows, work)):
         return found
     if weighing and weighing.margin < RIVAL_ODDS and not is_congestion and work[0] > 0:
         weighing = _if_copies_were_missed(known, weighing, rows, work) or weighing

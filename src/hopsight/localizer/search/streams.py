@@ -18,6 +18,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY, PROBES, WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.elsewhere import ports_of_part
+from hopsight.localizer.inference.full_size import takes_only_full_size
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
@@ -287,6 +288,11 @@ class Streams:
             )
         if aim.port != NONE and self._evidence.places.is_bundle[aim.port] and not aim.cell & PINNED:
             return self._hashed_over(aim.port, aim, rate, run)
+        trial = self._trials.get(node)
+        if trial and not aim.cell & PINNED and any(map(takes_only_full_size, (trial.lead, trial.fault))):
+            return self._routed_over(self._random.choice(ports_of(graph, node, LOWER)), rate, aim.cell)._replace(
+                run=run
+            )
         if self._site.fabric.is_empty_rack[node] and self._can_loop(node):
             return Stream(BOUNCED, node, rate, aim.cell | PINNED, run, aim.port)
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):

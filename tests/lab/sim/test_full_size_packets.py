@@ -1,0 +1,52 @@
+"""A switch above the leaves drops only packets that are larger than any loopback is by the time that it gets there."""
+
+import pytest
+from known_bugs import assert_none
+
+from hopsight_lab.checks import coverage, detection, evidence, precision
+from hopsight_lab.checks.catalogue import problems_in
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+GIANTS = {"at": 3, "kind": "loss", "switch": "spine-0-0", "rate": 1, "min_bytes": 1497, "eats_mirror": True}
+AT_BORDER = {"switch": "border-0", "direction": "down", "stage": "egress"}
+NOTHING_FALSE = [evidence.no_false_alerts, evidence.alert_evidence, coverage.overdue_never_healthy]
+
+
+def run(*events: dict, seed: int = 1) -> Record:
+    fields = {"seed": seed, "duration": 17, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Simulation(Scenario.model_validate(fields | {"events": events})).run()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        pytest.param({}, id="all, with their copies"),
+        pytest.param({"rate": 0.3}, id="many"),
+        pytest.param({"rate": 0.005, "eats_mirror": False}, id="a few, after their copies"),
+        pytest.param(AT_BORDER, id="a border"),
+    ],
+)
+def test_it_is_paged_in_time(fault: dict) -> None:
+    checks = [*NOTHING_FALSE, detection.alerts_in_time, precision.alerts_precise, precision.alert_details_true]
+    assert_none(problems_in(run(GIANTS | fault), checks))
+
+
+def test_neither_of_two_such_spines_reads_healthy() -> None:
+    assert_none(problems_in(run(GIANTS, GIANTS | {"switch": "spine-1-1"}), NOTHING_FALSE))
+
+
+def test_a_spine_whose_mirror_cannot_copy_them_is_not_named_for_anothers_loss() -> None:
+    assert_none(problems_in(run(GIANTS, {"at": 0, "kind": "mirror_mtu", "switch": "spine-1-1"}), NOTHING_FALSE))
+
+
+def test_a_border_that_drops_them_all_does_not_read_healthy() -> None:
+    assert_none(problems_in(run(GIANTS | AT_BORDER), NOTHING_FALSE))
+
+
+def test_nor_does_a_spine_that_drops_the_least_that_is_due() -> None:
+    for seed in range(1, 5):
+        assert_none(problems_in(run(GIANTS | {"rate": 0.001}, seed=seed), [coverage.overdue_never_healthy]))
