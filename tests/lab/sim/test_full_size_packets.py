@@ -27,6 +27,7 @@ def run(*events: dict, seed: int = 1) -> Record:
         pytest.param({}, id="all, with their copies"),
         pytest.param({"rate": 0.3}, id="many"),
         pytest.param({"rate": 0.005, "eats_mirror": False}, id="a few, after their copies"),
+        pytest.param({"peer": "border-0"}, id="all on one link"),
         pytest.param(AT_BORDER, id="a border"),
     ],
 )

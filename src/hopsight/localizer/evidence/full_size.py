@@ -2,87 +2,105 @@
 
 Loopbacks have shrunk by then, and may pass a switch whose MTU is a few bytes short. Routing spreads probes over the
 switches that could come next. If one of those copies small probes and no full-size one, while about one switch's share
-of those is being lost, then they were sent its way.
+of those is being lost, then they were sent its way. The same holds for one link, which still carries replies.
 """
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
 
 import numpy as np
 
 from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SORTS, UNMARKED
 from hopsight.localizer.evidence.known import Known
-from hopsight.localizer.evidence.places import RUNS, WAY
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, WAY, Places
 from hopsight.localizer.evidence.uplinks import count_at
-from hopsight.localizer.tuning import ALERT_ODDS, ENOUGH, RECENT_S, SILENT_S, TINY_SHARE
+from hopsight.localizer.tuning import ALERT_ODDS, ENOUGH, RECENT_S, SILENT_S, SMALL_SHARE, TINY_SHARE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ports_of
 
-LOST, BY_OTHERS, SMALL, SMALL_BY_OTHERS = range(4)
+LOST, BY_OTHERS, SMALL, SMALL_BY_OTHERS = COLUMNS = range(4)
+NAMED_MARGIN = 1.1  # derived: counts are faded in steps, and so are up to a sixteenth out
 
 
-@dataclass
 class Spell:
     """Of such losses, with no long gap between them."""
 
-    peers: np.ndarray  # the switches that could come next
-    since: float
-    lost_at: float
-    runs: np.ndarray  # by the columns above and peer: the marked runs since that one last copied a full-size probe
-    recent: np.ndarray  # by size and peer: the routed runs that it had lately copied, at the last review
-    unexplained: float = 0.0  # rows, by any known fault, or by one that takes small probes too
-    taker: int = NONE
-    named: float = 0.0  # the runs that have been counted at that one since the last review, though it copied none
+    def __init__(self, places: Places, peers: np.ndarray, counted: np.ndarray, now: float) -> None:
+        """For each of the `peers` that could come next, `counted` has the places of its small and full-size probes."""
+        self._places, self.peers, self._counted = places, peers, counted
+        self.since = self.lost_at = self._reviewed_at = now
+        self.runs = np.zeros((len(COLUMNS), len(peers)))  # marked, since each last passed a full-size probe
+        self._recent = self._count(now)
+        self.unexplained = 0.0  # rows, by any known fault, or by one that takes small probes too
+        self.taker = NONE
+        self.named = np.zeros(len(peers))  # the runs that were counted there since the last review, though never copied
+
+    def _count(self, now: float) -> np.ndarray:
+        runs = RECENT_S * self._places.rates(self._counted, now)[..., RUNS]
+        return np.array([runs[size, :, size::SORTS].sum(axis=1) for size in (0, LARGE)])
+
+    def idle_peers(self, now: float) -> list[int]:
+        """Counts what has passed since the last call. Returns those that lack as many as have been lost."""
+        before = self._recent * math.exp((self._reviewed_at - now) / RECENT_S)
+        self._recent, self._reviewed_at = self._count(now), now
+        small, large = (self._recent - before).clip(0)
+        large, self.named[:] = (large - NAMED_MARGIN * self.named).clip(0), 0
+        self.runs[BY_OTHERS:] += large.sum() - large, small, small.sum() - small
+        self.runs[:, large > SMALL_SHARE] = 0
+        lost, by_others, small, small_by_others = self.runs
+        due = by_others * small / (small_by_others + 1)
+        return list(self.peers[(np.minimum(due, small) > ALERT_ODDS) & (due / 2 < lost) & (lost < 2 * due)].tolist())
 
 
 class FullSizeLosses:
-    def __init__(self, known: Known, in_view: np.ndarray, switches: int, now: float) -> None:
+    def __init__(self, known: Known, in_view: np.ndarray, switches: int) -> None:
         self._known, self._places, self._in_view, self._switches = known, known.places, in_view, switches
-        self._spells, self._reviewed_at = dict[int, Spell](), now  # by the layer of links that they were to cross
+        # By the layer of links that they were to cross, counted at each switch, as the census is; and by the node that
+        # they had left, counted at each of its ports.
+        self._of_layers, self._of_nodes = dict[int, Spell](), dict[int, Spell]()
 
     def name(self, losses: np.ndarray, now: float) -> np.ndarray:
         """The same losses, with that switch as their next hop."""
-        known, graph = self._known, self._places.graph
-        which, nodes = _find_vanished(losses, self._switches)
+        known, (which, nodes) = self._known, _find_vanished(losses, self._switches)
         for node in {*nodes.tolist()}:
-            layer, those = int(self._places.of_layer[node, LOWER, 1]), which[nodes == node]
-            if not (spell := self._spells.get(layer)):
-                peers = np.unique(graph.peer[ports_of(graph, node, LOWER)])
-                runs = np.zeros((SMALL_BY_OTHERS + 1, len(peers)))
-                spell = self._spells[layer] = Spell(peers, now, now, runs, self._recent(peers, self._reviewed_at))
-            is_large = losses["large"][those] > 0
-            those, of_any_size = those[is_large], np.count_nonzero(~is_large) / TINY_SHARE
+            is_large = losses["large"][which] > 0
+            those, of_any_size = which[(nodes == node) & is_large], np.count_nonzero((nodes == node) & ~is_large)
             marked = losses[those[losses["flags"][those] & UNMARKED == 0]]
-            spell.runs[LOST] += marked["runs"].sum()
-            is_explained = known.faults["rate"][node] or known.faults["rate"][spell.peers].any()
-            is_explained = is_explained or known.beside[spell.peers, LOWER].any()
-            spell.lost_at = now
-            spell.unexplained = 0 if is_explained else max(spell.unexplained + len(those) - of_any_size, 0)
-            if spell.taker in graph.peer[ports_of(graph, node, LOWER)]:
-                losses, spell.named = losses.copy(), spell.named + float(marked["runs"].sum())
-                losses["path"][those, (losses["last"][those] >> 1) + 1] = spell.taker
-                count_at(self._places, self._in_view, spell.taker, UPPER, marked, now)
+            of_layer, own = spells = self._spells(node, now)
+            for spell in spells:
+                spell.runs[LOST], spell.lost_at = spell.runs[LOST] + marked["runs"].sum(), now
+            is_explained = known.faults["rate"][[node, *own.peers]].any() or known.beside[own.peers, LOWER].any()
+            of_layer.unexplained += len(those) - of_any_size / TINY_SHARE
+            of_layer.unexplained = 0 if is_explained else max(of_layer.unexplained, 0)
+            if (taker := own.taker if of_layer.taker == NONE else of_layer.taker) in own.peers:
+                losses = losses.copy()
+                losses["path"][those, (losses["last"][those] >> 1) + 1] = taker
+                count_at(self._places, self._in_view, taker, UPPER, marked, now)
+                of_layer.named[of_layer.peers == taker] += marked["runs"].sum()
         return losses
 
-    def _recent(self, peers: np.ndarray, now: float) -> np.ndarray:
-        runs = RECENT_S * self._places.rates(self._places.first[peers] + WAY + DOWN, now)[..., RUNS]
-        return np.array([runs[:, size::SORTS].sum(axis=1) for size in (0, LARGE)])
+    def _spells(self, node: int, now: float) -> tuple[Spell, Spell]:
+        places, ports = self._places, ports_of(self._places.graph, node, LOWER)
+        layer, peers = int(places.of_layer[node, LOWER, 1]), places.graph.peer[ports]
+        if layer not in self._of_layers:
+            self._of_layers[layer] = Spell(places, peers, np.tile(places.first[peers] + WAY + DOWN, (2, 1)), now)
+        if node not in self._of_nodes:
+            self._of_nodes[node] = Spell(places, peers, places.of_port[ports, 0] + [[ENTERING], [LEAVING]], now)
+        return self._of_layers[layer], self._of_nodes[node]
 
     def review(self, now: float) -> None:
-        fade, self._reviewed_at = math.exp((self._reviewed_at - now) / RECENT_S), now
-        self._spells = {layer: spell for layer, spell in self._spells.items() if now - spell.lost_at < SILENT_S}
-        for spell in self._spells.values():
-            before, spell.recent = spell.recent, self._recent(spell.peers, now)
-            small, large = (spell.recent - fade * before).clip(0)
-            large -= (spell.peers == spell.taker) * spell.named
-            spell.named = 0
-            spell.runs[BY_OTHERS:] += large.sum() - large, small, small.sum() - small
-            spell.runs[:, large > 1 / 4] = 0
-            lost, by_others, small, small_by_others = spell.runs
-            due = by_others * small / (small_by_others + 1)
-            found = spell.peers[(np.minimum(due, small) > ALERT_ODDS) & (due / 2 < lost) & (lost < 2 * due)]
-            spell.taker = int(found[0]) if len(found) == 1 and self._passes_loopbacks(found[0], spell.since) else NONE
+        """One link is judged only if its far end copies the full-size probes that come by others."""
+        for spells in (self._of_layers, self._of_nodes):
+            for key, spell in list(spells.items()):
+                if now - spell.lost_at > SILENT_S:
+                    del spells[key]
+                    continue
+                found, *others = spell.idle_peers(now) or [NONE]
+                is_shown = found != NONE and not others and self._passes_loopbacks(found, spell.since)
+                if is_shown and spells is self._of_nodes:
+                    of_layer = self._spells(key, now)[0]
+                    is_shown = of_layer.runs[LOST, of_layer.peers == found].sum() < spell.runs[LOST].max() / 2
+                spell.taker = found if is_shown else NONE
 
     def _passes_loopbacks(self, node: int, since: float) -> bool:
         """Where they die too, they show the switch without any count."""
@@ -92,7 +110,7 @@ class FullSizeLosses:
 
     def in_doubt(self, now: float) -> Iterator[int]:
         """The switches that may be taking many, for all that is known."""
-        for spell in self._spells.values():
+        for spell in self._of_layers.values():
             if now - spell.since > SILENT_S and spell.unexplained > ENOUGH:
                 yield from spell.peers.tolist() if spell.taker == NONE else [spell.taker]
 
