@@ -1,8 +1,8 @@
 # CLI7: A localizer's wrong clock moves its alerts on the timeline
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_clocks.py::test_an_alert_is_kept_at_the_time_it_came_whatever_its_writers_clock`
+- **Test:** `tests/api/repair/test_clocks.py::test_an_alert_is_kept_at_the_time_it_came_whatever_its_writers_clock`, `tests/api/repair/test_clocks.py::test_a_node_that_restarts_does_not_file_an_ended_alert_again`
 
 **How it showed.** An independent record of clients' requests found it, on real processes. With the analyzers' machines 120 s ahead, the timeline lacked an open alert, and `between --since 15s` knew of no fault.
 
@@ -10,4 +10,5 @@
 
 **Fix.** An event whose time is over 5 s outside that in which the api node learnt of it gets the node's time.
 
-**Left.** A node that has just started, or was blind, cannot bound how old an event is. If the writer's clock is behind, the alert then begins too early by as much. If it is ahead, an ended alert is filed a second time, later: an independent attempt to break this fix showed that twice, on real processes.
+That left out a node that had just started, or was blind: it began an open alert too early, or filed an ended one a second time. Each stretch of the timeline now says how far the alert feed had come.
+Such a node takes an open alert's start from there, files no alert again that had ended, and bounds later events by that time.

@@ -59,7 +59,9 @@ class Desk(Simulation):
     def drain(self, parts: list[str], asked_at: float) -> DrainReport | None:
         """None while it waits for evidence."""
         known, places = Parts(self._picture, self._wiring, self._alerts), self._wiring.named(parts)
-        check = partial(drains.check_drain, self._labels, known, absences(known, self.works), places, 0.5)
+        check = partial(
+            drains.check_drain, self._labels, known, absences(known, self.works), places, 0.5, works=self.works
+        )
         return drains.settled(check, ZERO + asked_at, self._now)
 
     def reserve(self, links: list[str]) -> None:

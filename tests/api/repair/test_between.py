@@ -220,3 +220,19 @@ def test_the_past_is_not_clear_over_a_part_on_which_no_traffic_was_seen(scene, p
     scene.ages_s[part] = 14
     watch(recorder, scene, 21, 40)
     assert [past(store, scene, ONE_POD, 1, end).verdict for end in (15, 35)] == ["clear", "unknown"]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_the_time_in_which_an_alert_was_mitigated_stays_so_and_has_its_acknowledgement(scene, restarts):
+    watch(recorder := Recorder(store := Store()), scene, 0, 5)
+    scene.alert("tor-0-0", peer="leaf-0-0", at=ZERO + 6)
+    watch(recorder, scene, 6, 20)
+    scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+    scene.alert("tor-0-0", "acknowledged", peer="leaf-0-0", at=ZERO + 21, by="ada", note="NET-1")
+    watch(recorder, scene, 21, 80)
+    assert any(b"NET-1" in row for stored in store.records.values() for row in Stretch.decode(stored).packed.rows)
+    scene.notices = []
+    watch(recorder, scene, 81, 90)
+    watch(Recorder(store) if restarts else recorder, scene, 90, 110)
+    said = [past(store, scene, "tor-0-[0-1]", *span).verdict == "network" for span in ((10, 15), (65, 75), (95, 99))]
+    assert said == [True, False, True]

@@ -41,3 +41,23 @@ def test_nothing_is_clear_that_was_recorded_by_a_clock_which_few_others_share(sc
     node.recorder.save()
     said = past(store, scene, ONE_RACK, 5, 25)
     assert (said.verdict, "The clock of api-1 differs" in said.answer) == (verdict, verdict == "unknown")
+
+
+@pytest.mark.parametrize("ahead_s", [-40, 0, 60, 600])
+def test_a_node_that_restarts_does_not_file_an_ended_alert_again(scene, ahead_s):
+    watch(recorder := Recorder(store := Store()), scene, 0, 55)
+    scene.alert("tor-0-0", at=ZERO + 56 + ahead_s)
+    watch(recorder, scene, 56, 70)
+    scene.alert("tor-0-0", "resolved", at=ZERO + 71 + ahead_s)
+    watch(recorder, scene, 71, 140)
+    watch(Recorder(store), scene, 139, 200)
+    said = [past(store, scene, ONE_RACK, *span).verdict for span in ((15, 30), (60, 65), (110, 190))]
+    assert said == ["clear", "network", "clear"]
+
+
+def test_it_does_file_one_that_came_and_went_while_no_node_ran(scene):
+    watch(Recorder(store := Store()), scene, 0, 15)
+    scene.alert("tor-0-0", at=ZERO + 30)
+    scene.alert("tor-0-0", "resolved", at=ZERO + 70)
+    watch(Recorder(store), scene, 80, 100)
+    assert past(store, scene, ONE_RACK, 62, 66).verdict == "network"

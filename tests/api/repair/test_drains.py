@@ -26,8 +26,8 @@ def works(scene, parts: str, at: float = 0) -> list[Work]:
 
 
 def check(scene, parts: str, beside: str = "", least: float = 0.5, since: float = -np.inf) -> DrainReport:
-    absent = absences(known := Parts(scene.picture, scene.wiring, scene.alerts), works(scene, beside))
-    return check_drain(scene.labels, known, absent, scene.wiring.named(parts.split()), least, since)
+    absent = absences(known := Parts(scene.picture, scene.wiring, scene.alerts), reserved := works(scene, beside))
+    return check_drain(scene.labels, known, absent, scene.wiring.named(parts.split()), least, since, works=reserved)
 
 
 def test_a_link_has_one_name_from_either_end_and_by_its_interface(scene):
@@ -199,3 +199,11 @@ def test_the_servers_on_a_probers_own_tor_keep_their_uplinks_too(scene_of, tmp_p
     assert check(scene, "svc1:spine1").answer.startswith(
         "Unsafe: svc1, which has servers, would keep 0 sound links of 2"
     )
+
+
+@pytest.mark.parametrize("shut", ["1", "01"], ids=["the other is only reserved", "and shut"])
+def test_a_link_that_is_down_just_now_is_not_reserved_beside_its_racks_other_uplink(scene, shut):
+    for leaf in shut:
+        scene.notice("link_shut", f"leaf-0-{leaf}", "tor-0-1")
+    assert check(scene, "leaf-0-1:tor-0-1", beside="leaf-0-0:tor-0-1").verdict == "unsafe"
+    assert shut != "1" or check(scene, "leaf-0-1:tor-0-1", beside="spine-0-0:leaf-1-0").verdict == "safe"

@@ -1,4 +1,4 @@
-"""A server has two NICs on one ToR, each with its own address. Each of its ports is a part by itself."""
+"""A server has two NICs, each with its own address. Each of its ports is a part by itself."""
 
 from dataclasses import replace
 
@@ -10,6 +10,7 @@ from hopsight.api.repair.verify_plan import plan
 from hopsight.api.repair.verify_schema import VerifyRequest
 from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import Probing, Promise
+from hopsight.base.records import Reason
 from hopsight.base.repairs import Work
 from tests.api.repair.test_drains import check, works
 
@@ -49,3 +50,14 @@ def test_each_is_verified_by_itself(scene, ports):
 def test_the_timeline_has_its_maintenance_under_the_host(scene, ports):
     (found,) = happenings.of_picture(scene.picture, [Work(switch="tor-0-0", peer=ports[1], by="ada", at=0)], 0, 1)
     assert found.places[0][:2] == ("tor-0-0", HOST)
+
+
+def test_a_servers_other_tor_is_relied_on_only_if_it_serves_its_hosts(scene):
+    scene.fabric = replace(scene.fabric, nic_host=[HOST if it == "host-0-1-0" else it for it in scene.fabric.nic_host])
+    scene.wiring, scene.reasons["tor-0-1"] = Wiring(scene.fabric), Reason.last_hop_loss
+    scene.notice("last_hop_loss", "tor-0-1", host="host-0-1-2")
+    assert check(scene, f"tor-0-0:{HOST}").verdict == "safe"
+    scene.notice("last_hop_loss", "tor-0-1")
+    assert check(scene, f"tor-0-0:{HOST}").verdict == "unknown"
+    scene.notices, scene.reasons["tor-0-1"] = [], Reason.loss_not_located
+    assert check(scene, f"tor-0-0:{HOST}").verdict == "unknown"

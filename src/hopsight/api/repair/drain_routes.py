@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Iterable
+from collections.abc import Collection
 from functools import partial
 from typing import Annotated
 
@@ -78,14 +78,14 @@ def _named(node: ApiNode, parts: list[str]) -> list[Place]:
 
 
 def _check(
-    node: ApiNode, places: list[Place], works: Iterable[Work], since: float = -math.inf, members: Members = UNKNOWN
+    node: ApiNode, places: list[Place], works: Collection[Work], since: float = -math.inf, members: Members = UNKNOWN
 ) -> DrainReport:
     picture, alerts = node.tracker.confirmed_picture()
     if gone := [place.switch for place in places if place.switch not in picture.fabric.number]:
         raise NotFound(f"{gone[0]} has just left the topology")
     known = node.repairs.labels(picture.fabric)
     parts, least = Parts(picture, known.wiring, alerts), node.config.repair.least_paths
-    return check_drain(known, parts, absences(parts, works), dict.fromkeys(places), least, since, members)
+    return check_drain(known, parts, absences(parts, works), dict.fromkeys(places), least, since, members, works)
 
 
 @router.get("/maintenance", responses=problems(503), dependencies=LISTS.for_route, response_model_exclude_none=True)

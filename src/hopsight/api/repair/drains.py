@@ -16,6 +16,7 @@ from hopsight.api.repair.reliance import relied_on
 from hopsight.api.repair.remains import Remains
 from hopsight.api.repair.wiring import Place, by_its_host
 from hopsight.api.wording import counted, listed, percent
+from hopsight.base.repairs import Work
 from hopsight.topology.tiers import Tiers, tiers_of
 
 MOST_RACKS, MOST_NAMES = 20, 200
@@ -39,9 +40,10 @@ def check_drain(
     least: float,
     since: float = -np.inf,
     members: Members = UNKNOWN,
+    works: Collection[Work] = (),
 ) -> DrainReport:
     """With `since`, by the monotonic clock, it relies only on what later probes have shown."""
-    given = absent, asked, least, since, members
+    given = absent, asked, least, since, members, {Place(work.switch, work.peer) for work in works}
     reports = (_Drain(labels, parts, tiers, *given).report() for tiers in tiers_of(labels.wiring))
     return min(reports, key=lambda report: (VERDICTS.index(report.verdict), not report.racks))
 
@@ -76,11 +78,12 @@ class _Drain:
         least: float,
         since: float,
         members: Members,
+        reserved: set[Place],
     ) -> None:
         self._labels, self._parts, self._asked, self._least, self._since = labels, parts, asked, least, since
         wiring = self._wiring = labels.wiring
         fabric = self._fabric = wiring.fabric
-        self._cables = cables_of(wiring, members)
+        self._cables, self._reserved = cables_of(wiring, members), reserved.difference(asked)
         self._absent = {place: why for place, why in absent.items() if place not in asked}
         # Each of these lacks more than the one before. A part in maintenance may still be in use, as may a silent
         # server, so neither hides whom this drain touches.
@@ -192,6 +195,23 @@ class _Drain:
             return f"{counted(len(hosts), 'server')} would keep under {percent(self._least)} of their ports"
         if pair := self._sound.parted(self._before, self._racks, self._racks_with_paths()):
             return "{} and {} would have no sound path to each other".format(*self._parts_at(np.array(pair)))
+        return self._clash()
+
+    def _clash(self) -> str | None:
+        """With the other maintenance, by the topology alone: a part that is out just now may soon be back."""
+        if not self._reserved:
+            return None
+        unreserved, whole = self._without(np.ones_like(self._parts.is_out), self._reserved), self._whole
+        before, after = (Remains(self._wiring, self._tiers, self._without(unreserved, it)) for it in ((), self._asked))
+        for what, names, matters in (
+            ("paths", self._fabric.names, self._wiring.has_hosts),
+            ("ports", self._wiring.hosts, True),
+        ):
+            of, had, kept = (getattr(each, what) for each in (whole, before, after))
+            for at in np.flatnonzero(matters & (kept < had) & (had < of) & (kept < self._least * of)):
+                return (
+                    f"beside the other maintenance, {names[at]} would keep {kept[at]:,.0f} of its {of[at]:,.0f} {what}"
+                )
         return None
 
     def _doubt(self, unseen: list[str]) -> str | None:

@@ -70,10 +70,14 @@ def of_alert(alert: Alert, wiring: Wiring, now: float, with_past: bool = False) 
     span, text = [alert.fired.at, max(end, alert.fired.at)], describe_harm(claims[0])
     if claims[0] is not alert.claim:
         text = f"At its worst, {text}. It last said: {describe_harm(alert.claim)}"
-    for taken in (event for event in alert.events if with_past and event.state == "acknowledged"):
-        text += f". Acknowledged by {taken.by}" + (f": {taken.note}" if taken.note else "")
+    text += acknowledgements(alert) * with_past
     named = "alert", alert.fired.switch, str(alert.fired.seq)
     return Happening(*named, claims[0].severity, text, [span], list(dict.fromkeys(places)))
+
+
+def acknowledgements(alert: Alert) -> str:
+    taken = (event for event in alert.events if event.state == "acknowledged")
+    return "".join(f". Acknowledged by {it.by}" + (f": {it.note}" if it.note else "") for it in taken)
 
 
 def as_mitigated(alert: Happening, why: str, since: float, now: float) -> Happening:

@@ -4,23 +4,26 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
+from itertools import filterfalse, islice
 
 import numpy as np
 
 from hopsight.api.coverage import STALE_AFTER_S, Picture
 from hopsight.api.repair import happenings
 from hopsight.api.repair.absences import mitigations
-from hopsight.api.repair.clocks import AlertTimes
+from hopsight.api.repair.clocks import AlertTimes, Before
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.alerts.state import Alert, AlertState
+from hopsight.ledger.etcd.calls import LedgerUnavailable
+from hopsight.ledger.lineage import Generation
 from hopsight.ledger.repairs.happening import Happening, Spans, add_happenings, joined
-from hopsight.ledger.repairs.stretch import FLOORS, LINK_UNSEEN, SWITCH, Stretch
+from hopsight.ledger.repairs.stretch import FLOORS, LINK_UNSEEN, SWITCH, Filed, Stretch
 from hopsight.ledger.repairs.timeline import WIDTHS, TimelineStore
 from hopsight.topology.fabric import addresses_of
 
 MINUTE = WIDTHS[-1]
+LOOK_BACK_S = 2 * MINUTE, 3600, 7 * 86_400  # chosen: the nearest first, since a large fleet's hour takes a megabyte
 MOST_UNSAVED = 30  # chosen: minutes. Without the ledger a node soon sees nothing anyway
 ADDED_AT_ONCE = 24  # chosen: after each call of numpy a thread waits for the interpreter, if others are busy
 
@@ -33,6 +36,7 @@ class Recorder:
         self._unsaved: dict[int, tuple[Stretch, Wiring]] = {}  # by its start
         self._alerts: dict[tuple[str, int], int] = {}  # of each alert that has ended, the last `seq` that was noted
         self._times, self._is_in_step = AlertTimes(), False  # the last: the alerts were noted at `noted_at`
+        self._mitigated: dict[str, tuple[str, float]] = {}  # by switch: its alert's tag, and when that last was
         self.noted_at = 0.0
 
     def note(
@@ -45,6 +49,12 @@ class Recorder:
     ) -> None:
         """`others` gives what has held from some time until now. A picture stands for the time since the last one, if
         that is no longer than a view may be old."""
+        loss, before = alerts.lineage.last_loss, Before(Filed(), {})
+        if not self._is_in_step and not picture.stale and alerts.last:
+            try:
+                before = self._last_filed(loss, now)
+            except LedgerUnavailable:
+                return
         with self._lock:
             if picture.stale or now - self.noted_at > STALE_AFTER_S or now < self.noted_at - STALE_AFTER_S:
                 self.noted_at, self._is_in_step = 0.0 if picture.stale else now, False
@@ -52,18 +62,23 @@ class Recorder:
             since, self.noted_at = self.noted_at, max(now, self.noted_at)
             if since >= now:
                 return
-            timed = partial(self._times.of, since=since if self._is_in_step else None, now=now)
+            before = Before(Filed(since), {}) if self._is_in_step else before
+            timed, ended = (
+                partial(self._times.of, before=before, now=now),
+                filterfalse(before.has_all_of, self._ended(alerts)),
+            )
             found = [
                 *others(since),
-                *(happenings.of_alert(timed(alert), wiring, now, with_past=True) for alert in self._ended(alerts)),
+                *(happenings.of_alert(timed(alert), wiring, now, with_past=True) for alert in ended),
                 *_open_alerts(picture, wiring, alerts, since, now, timed),
             ]
-            self._is_in_step = True
+            found, self._is_in_step = [*map(self._since_mitigated, found)], True
             parts = Parts(picture, wiring, alerts)
             for start in range(int(since // MINUTE) * MINUTE, int(now) + 1, MINUTE):
                 seen = Stretch(start, MINUTE, picture.fabric.fingerprint, np.zeros(0), untested=picture.untested)
                 seen.switches = _coverage_by_switch(parts, seen.slots_of(since, now))
                 seen.seen = [[max(since, start), min(now, start + MINUTE)]]
+                seen.filed = Filed(now, alerts.cursor, loss.id if loss else 0)
                 seen.happenings = {happening.key: happening for happening in found}
                 if start in self._unsaved:
                     minute, then = self._unsaved[start]
@@ -75,6 +90,26 @@ class Recorder:
                 self._unsaved[start] = seen, wiring
             for old in sorted(self._unsaved)[:-MOST_UNSAVED]:
                 del self._unsaved[old]
+
+    def _since_mitigated(self, found: Happening) -> Happening:
+        """An alert's span goes back no further than to when it was last mitigated. What came before is filed."""
+        if found.kind == happenings.MITIGATED:
+            self._mitigated[found.switch] = found.tag.partition("/")[0], found.spans[-1][1]
+        elif found.source == "alert" and (last := self._mitigated.get(found.switch)) and last[0] == found.tag:
+            return found._replace(spans=[[last[1], max(last[1], found.spans[-1][1])]])
+        return found
+
+    def _last_filed(self, loss: Generation | None, now: float) -> Before:
+        """For a node that has just started, or was blind. Raises LedgerUnavailable."""
+        for back_s in LOOK_BACK_S:
+            if stretches := [*self._store.stretches(now - back_s, now, now, WIDTHS[0])]:
+                last = max(stretches, key=lambda stretch: stretch.filed)
+                if not last.filed.at:  # 0.2.0 wrote them
+                    break
+                if loss and loss.id != last.filed.loss:
+                    last.filed = last.filed._replace(cursor=min(last.filed.cursor, loss.alerts))
+                return Before.of(last)
+        return Before(Filed(), {})
 
     def _ended(self, alerts: AlertState) -> Iterator[Alert]:
         ended = {
@@ -132,7 +167,9 @@ def _open_alerts(
     mitigated = mitigations(picture, wiring, alerts)
     for alert in alerts.worst_first():
         found = happenings.of_alert(timed(alert), wiring, now, with_past=since < now)
-        yield happenings.as_mitigated(found, why, since, now) if (why := mitigated.get(found.switch)) else found
+        if why := mitigated.get(found.switch):
+            found = happenings.as_mitigated(found, why + happenings.acknowledgements(alert) * (since < now), since, now)
+        yield found
 
 
 @dataclass

@@ -26,7 +26,7 @@ def relied_on(
     picture, wiring, first_tor = parts.picture, parts.wiring, parts.wiring.fabric.first_tor
     is_fit = np.isin(picture.reasons, [*HEALTHY_ON_LINKS, Reason.alert_open])
     is_fit &= np.isin(picture.own_reasons, HEALTHY_ON_LINKS)
-    is_fit[first_tor:] = picture.floors()[1][first_tor:] < 1
+    is_fit[first_tor:] = ((picture.floors()[1] < 1) & _serve_their_hosts(parts))[first_tor:]
     is_so = is_sound & parts.carrying(since, unmirrored_too=~loses_uplinks)
     is_so[: len(is_fit)] &= is_fit & parts.is_in_sight
     if picture.restricted:  # a ToR's measure leaves out the ports that are probed less
@@ -49,6 +49,13 @@ def _best_uplinks(parts: Parts, tiers: Tiers, is_there: np.ndarray, is_in_doubt:
     paths = Remains(wiring, tiers, is_there).paths[upper] * wiring.cables[links] * is_there[upper]
     links = links[np.argsort(-paths, kind="stable")]
     return links[np.unique(wiring.lower[links], return_index=True)[1]]
+
+
+def _serve_their_hosts(parts: Parts) -> np.ndarray:
+    """For each ToR: it is healthy, but for the ports that its notices name."""
+    reasons, losing = parts.picture.own_reasons, [it for it in parts.picture.notices if it.kind == "last_hop_loss"]
+    at_ports, as_a_whole = (_among(parts, [it.switch for it in losing if bool(it.ports) == has]) for has in (1, 0))
+    return np.asarray((np.isin(reasons, CLEAN_UPLINKS) | ((reasons == Reason.last_hop_loss) & at_ports)) & ~as_a_whole)
 
 
 def _are_alerted_for_an_uplink(parts: Parts) -> np.ndarray:

@@ -6,6 +6,7 @@ and a time that none of them saw stays unrecorded. Merging only ever makes a swi
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,6 +23,14 @@ LINK_UNSEEN = np.uint64(1 << 62)  # among the `reasons`: an uplink was seen neit
 REWIRED = np.uint64(1 << 63)  # among a switch's `reasons`: the topology then lacked it, or wired it otherwise
 
 
+class Filed(NamedTuple):
+    """How far the alert feed had come when a node last noted its alerts."""
+
+    at: float = 0.0
+    cursor: int = 0
+    loss: int = 0  # the ledger's last generation that began with lost writes, after which positions are used again
+
+
 @dataclass
 class Stretch:
     start: int
@@ -32,6 +41,7 @@ class Stretch:
     happenings: dict[tuple[str, str, str], Happening] = field(default_factory=dict)
     untested: Sequence[str] = ()
     packed: Packed | None = None  # in place of `happenings`, in one that was read from the ledger
+    filed: Filed = field(default_factory=Filed)
 
     def slots_of(self, since: float, until: float) -> np.uint64:
         """The bits of the slots that the time touches."""
@@ -71,7 +81,7 @@ class Stretch:
             self.switches[name] |= other.switches[name]
         for name in FLOORS:
             self.switches[name] = np.maximum(self.switches[name], other.switches[name])
-        self.seen = joined([*self.seen, *other.seen])
+        self.seen, self.filed = joined([*self.seen, *other.seen]), max(self.filed, other.filed)
         self.untested = sorted({*self.untested, *other.untested})
         add_happenings(self.happenings, other.happenings.values())
         if other.packed:
@@ -80,7 +90,7 @@ class Stretch:
     def encode(self) -> bytes:
         columns = {name: self.switches[name].tobytes() for name in BITS}
         columns |= {name: _steps_below_one(self.switches[name]).tobytes() for name in FLOORS}
-        plain = {name: getattr(self, name) for name in ("start", "width", "topology", "seen", "untested")}
+        plain = {name: getattr(self, name) for name in ("start", "width", "topology", "seen", "untested", "filed")}
         rows, table, places = self.packed or Packed.of(self.happenings.values())
         return codec.pack(**columns, **plain, rows=rows, table=table.tobytes(), places=places.tobytes())
 
@@ -94,7 +104,7 @@ class Stretch:
             switches[name] = _FLOOR_OF_STEP[np.frombuffer(fields[name], np.uint8)]
         packed = Packed(fields["rows"], np.frombuffer(fields["table"], ROW), np.frombuffer(fields["places"], PLACE))
         head = fields["start"], fields["width"], fields["topology"]
-        return cls(*head, switches, fields["seen"], {}, fields["untested"], packed)
+        return cls(*head, switches, fields["seen"], {}, fields["untested"], packed, Filed(*fields.get("filed", ())))
 
 
 _FLOOR_OF_STEP = np.append(10 ** (-np.arange(255) / STEPS_PER_DECADE), 0)
