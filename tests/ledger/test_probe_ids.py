@@ -6,10 +6,11 @@ from contextlib import closing
 
 import pytest
 
-from hopsight.base.records import LONG_EPOCHS, MAX_BATCH, Intent, batch_id, epoch_of
+from hopsight.base.records import LONG_EPOCHS, MAX_BATCH, Intent, LostWrites, batch_id, epoch_of
 from hopsight.ledger import epochs, keys
 from hopsight.ledger.client import Ledger
-from hopsight.ledger.etcd.calls import delete, put
+from hopsight.ledger.etcd.calls import delete, delete_under, put
+from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.store.founding import allow_first_start
 
 pytestmark = pytest.mark.cluster
@@ -79,3 +80,16 @@ def test_ids_run_on_without_a_gap_or_an_overlap_and_the_calendar_has_room_for_fi
         assert (epoch_of(batch_id(epoch, 0)), epoch_of(batch_id(epoch, 0) - 1)) == (epoch, epoch - 1)
     assert epochs.LAST_BY_CALENDAR > 50 * 366 * 86_400
     assert batch_id(epochs.LAST_BY_CALENDAR + 100_000_000, 0) + MAX_BATCH < 2**63
+
+
+@pytest.mark.parametrize("ahead_s", [epochs.CLOCKS_DIFFER_S - 5, 100, 5000])
+def test_probers_that_restart_after_a_restore_go_past_the_epochs_of_a_clock_that_was_ahead(start_stores, ahead_s):
+    def take(name: str, ahead_s: int = 0) -> int:
+        with closing(Ledger(stores.config, lambda: epochs.by_calendar() + ahead_s, name)) as ledger:
+            return ledger.new_epoch(name)
+
+    stores = start_stores(how_many=1)
+    lost = [take("prober-0", ahead_s), *(take(f"another-{number}") for number in range(20))]
+    stores.ledger.etcd.write(delete_under(keys.ROOT))
+    note_loss(stores.ledger.etcd, LostWrites(text="restored"))
+    assert take("prober-0") > max(lost)

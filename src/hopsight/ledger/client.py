@@ -88,7 +88,8 @@ class Ledger:
         self.rollbacks = Rollbacks(self.etcd)
         self.controls = controls.ControlStore(self.etcd, controls.Witness.of(config, node))
         self._archive = config.archive
-        self._least_epoch, self._last_epoch = least_epoch, 0  # the last that was given to this client
+        self._least_epoch = least_epoch
+        self._own_epoch = epochs.OwnEpoch(config.state_dir / node / "last-epoch" if node in config.probers else None)
         self._room = Room(0, 0, 0, None)
         self._room_checked_at = -math.inf
         self._latest = _Latest()  # replaced whole, so any thread's is good
@@ -107,9 +108,14 @@ class Ledger:
         self.rollbacks.check()
         prober_key, deadline = keys.named(keys.PROBER, prober), self.etcd.deadline()
         while True:
-            own_last, last = self._last_epoch, epochs.LastEpoch.read(self.etcd)
+            own_last, last = self._own_epoch.number, epochs.LastEpoch.read(self.etcd)
             held = [int(epoch) for epoch in keys.value_held(*self.etcd.read(get(prober_key))).split()]
-            known = last.number if last.number >= own_last else epochs.past_any_lost(own_last)
+            # If the ledger has lost its epoch and is not well past it, those of other probers may lie just ahead.
+            is_near = own_last and last.number < own_last + epochs.WELL_PAST
+            is_lost = own_last > last.number or (
+                is_near and self.is_fenced(own_last) and own_last > max(held, default=0)
+            )
+            known = epochs.far_past(own_last) if is_lost else last.number
             epoch = max(known + 1, self._least_epoch())
             take = [
                 epochs.raising_to(epoch),
@@ -119,7 +125,7 @@ class Ledger:
                 deadline,
             ]
             if self.etcd.txn([last.unchanged], take).succeeded:
-                self._last_epoch = max(self._last_epoch, epoch)
+                self._own_epoch.note(epoch)
                 return epoch
 
     def commit_intent(self, intent: Intent, stamp: str = "") -> bool | Controls:

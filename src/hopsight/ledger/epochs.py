@@ -7,17 +7,32 @@ A recovery goes a minute further, for clocks that differ. If the record is far a
 
 import random
 import time
+from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from hopsight.base.records import EPOCHS, INDEX_BITS, LONG_EPOCHS, LONG_NUMBER_BITS, epoch_of
 from hopsight.ledger import keys
-from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, get, holds, put, times_written, written
+from hopsight.ledger.etcd.calls import (
+    Etcd,
+    LedgerUnavailable,
+    Message,
+    get,
+    holds,
+    put,
+    times_written,
+    with_checksum,
+    without_checksum,
+    written,
+)
+from hopsight.security.files import PRIVATE, write_whole
 
 FIRST_SECOND = 1_767_225_600  # 1 January 2026
 LAST_BY_CALENDAR = EPOCHS * 9 // 10  # in 2079. A later clock is wrong, and must not use up what is left
 # The last that an operator may name, and that a restore may have gone on from. Years of epochs are left after each.
 LAST_NAMED, LAST_NOTED = EPOCHS * 93 // 100, EPOCHS * 96 // 100
 CLOCKS_DIFFER_S = 64  # chosen
+WELL_PAST = CLOCKS_DIFFER_S // 2  # derived: with clocks that agree, a recovery goes further past every epoch
 SKIPPED, SKIPPED_AT_MOST = 1024, 4096  # chosen: far more than all probers take at a start
 
 
@@ -31,6 +46,10 @@ def past_any_lost(last: int) -> int:
     by_any_clock = by_calendar() + CLOCKS_DIFFER_S
     if last <= by_any_clock + CLOCKS_DIFFER_S and by_any_clock > LONG_EPOCHS:
         return max(last, by_any_clock)
+    return far_past(last)
+
+
+def far_past(last: int) -> int:
     return last + random.SystemRandom().randint(SKIPPED, SKIPPED_AT_MOST)  # it may go back to the same `last` again
 
 
@@ -54,3 +73,19 @@ class LastEpoch(NamedTuple):
 
 def raising_to(epoch: int) -> Message:
     return put(keys.LAST_EPOCH, keys.checked_digits(epoch))
+
+
+class OwnEpoch:
+    """The last that one prober was given. It is kept in a file, since it may be beyond all that a restore knows of."""
+
+    def __init__(self, file: Path | None) -> None:
+        self._file, self.number = file, 0
+        with suppress(OSError, ValueError):  # the calendar is still there
+            stored = file.read_bytes() if file else b""
+            self.number = int(without_checksum(stored)) * (stored == with_checksum(without_checksum(stored)))
+
+    def note(self, epoch: int) -> None:
+        self.number = max(self.number, epoch)
+        if self._file:
+            with suppress(OSError):
+                write_whole(self._file, keys.checked_digits(self.number), PRIVATE)

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 from hopsight.ledger.etcd.calls import ABSENT_KEY, CHECKED, GENERATION_KEY, Message, with_checksum, without_checksum
 
+ROOT = b"hopsight/"  # of all of them
 LAST_EPOCH = CHECKED + b"last-epoch"  # that was given or skipped
 EPOCH_COUNTER = b"hopsight/epochs"  # this and the next are only read: their sum was the last while all were long
 EPOCHS_SKIPPED = b"hopsight/epochs-skipped"

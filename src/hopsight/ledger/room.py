@@ -5,12 +5,13 @@ Then intents are refused, long before etcd is full, so that seals and alerts alw
 import contextlib
 import random
 import time
+from collections import deque
 from dataclasses import dataclass
 
 from hopsight.base.config import Archive
 from hopsight.ledger import keys
 from hopsight.ledger.alerts.packed import EVENTS_PER_PACK
-from hopsight.ledger.etcd.calls import Etcd, get, rpc, times_written
+from hopsight.ledger.etcd.calls import Etcd, end_of, found, get, rpc, times_written
 from hopsight.ledger.etcd.channels import CallFailed
 
 MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
@@ -21,6 +22,8 @@ PAGE_BYTES = 4096
 ENTRY_BYTES = 100  # that etcd adds to a value: its key, revisions and place in a page
 HISTORY_S, COMPACT_S = 10.0, 1.0  # our own stores keep old revisions for as long
 COMPACT_FROM_BYTES = 256 * 2**20  # chosen: an eighth of etcd's default quota
+SHARED_FULL = 0.75  # chosen: leaves a large fleet over a minute in which to compact far enough
+MOST_MARKS = 360  # chosen: an hour, which takes under ten halvings
 
 
 @dataclass(frozen=True)
@@ -68,19 +71,27 @@ def measure_room(etcd: Etcd, limits: Archive) -> Room:
 
 
 class Compactor:
-    """For an etcd that someone else runs, which by default keeps every old revision. If it compacts, this need not."""
+    """For an etcd that someone else runs, which by default keeps every old revision. If it compacts, this need not.
+
+    A compaction takes the old revisions of all keys. So if some are not hopsight's, it is done only once probing is
+    about to be cut back. Each one takes the older half of the history.
+    """
 
     def __init__(self, etcd: Etcd, limits: Archive) -> None:
         self._etcd, self._limits = etcd, limits
-        self._revision, self._due_at = 0, 0.0
+        self._revisions, self._due_at = deque[int](maxlen=MOST_MARKS), 0.0  # one for each HISTORY_S
 
     def step(self) -> None:
         """Raises LedgerUnavailable."""
         if time.monotonic() < self._due_at:
             return
-        old, self._revision = self._revision, self._etcd.txn((), ()).header.revision
-        self._due_at, most = time.monotonic() + HISTORY_S, min(COMPACT_FROM_BYTES, (self._limits.backlog_mb << 20) / 4)
-        if old and measure_room(self._etcd, self._limits).backlog_bytes > most:
+        outside = (b"\0", keys.ROOT), (end_of(keys.ROOT), b"\0")
+        reply = self._etcd.txn((), [get(first, range_end=end, limit=1, keys_only=True) for first, end in outside])
+        self._revisions.append(reply.header.revision)
+        self._due_at, limit = time.monotonic() + HISTORY_S, self._limits.backlog_mb << 20
+        most = min(FULL_RATE_BYTES, limit) * SHARED_FULL if any(found(reply)) else min(COMPACT_FROM_BYTES, limit / 4)
+        if len(self._revisions) > 1 and measure_room(self._etcd, self._limits).backlog_bytes > most:
+            *_, old = (self._revisions.popleft() for _ in range(len(self._revisions) // 2))
             for member in self._etcd.members:
                 with contextlib.suppress(CallFailed):  # also if another has compacted further
                     member.call("KV/Compact", rpc.CompactionRequest(revision=old), COMPACT_S)

@@ -20,7 +20,7 @@ import numpy as np
 
 from hopsight.base.controls import Applied
 from hopsight.ledger import codec, differences, keys
-from hopsight.ledger.archive.files import DAMAGE, Archive, ArchiveUnavailable
+from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex, as_read
 from hopsight.ledger.differences import Columns
 from hopsight.ledger.etcd.calls import (
@@ -151,12 +151,7 @@ def _columns_of(whole: int, read: Callable[[int], bytes | None]) -> Columns | No
 
 def _read_file(archive: Archive, fingerprint: int) -> bytes | None:
     """None also if it is damaged, so that only the probes of its time go without."""
-    try:
-        stored = archive.read_file(_file_of(fingerprint))
-    except ArchiveUnavailable as trouble:
-        if getattr(trouble.__cause__, "errno", None) not in DAMAGE:
-            raise
-        return None
+    stored = archive.read_file(_file_of(fingerprint))
     return stored if stored and codec.is_intact(stored) else None
 
 
@@ -206,18 +201,23 @@ class TopologyArchiver:
                     raise
             if whole is not None:
                 self._copied[copy] = whole
-        if failed:
-            raise failed.popitem()[1]
         needed = {last.fingerprint, *last.steps} if last else set()  # by nodes that start
         needed.update(self._copied.values())
         for entry in (entry for entry in listed if (identity, entry.create_revision) not in self._copied):
             needed.update(_against(own.value) for own in self._etcd.read(get(entry.key))[0])
         copied = {0, *(keys.number_in(it.key) for it in listed if (identity, it.create_revision) in self._copied)}
         for entry in sorted(listed, key=lambda entry: -entry.mod_revision)[KEPT_IN_LEDGER:]:
-            if (fingerprint := keys.number_in(entry.key)) not in needed and self._copy(identity, fingerprint) in copied:
-                retired = keys.numbered(keys.TOPOLOGY_RETIRED, fingerprint), keys.checked_digits(times_written(seals))
-                drop = [delete(entry.key), delete_under(_parts_of(fingerprint)), put(*retired)]
-                self._etcd.txn([as_read(entry.key, [entry])], drop)
+            if (fingerprint := keys.number_in(entry.key)) in needed or fingerprint in failed:
+                continue
+            with suppress(ArchiveUnavailable):  # the next reading of all files reports that
+                if self._copy(identity, fingerprint, failed) in {*copied, *failed}:
+                    retired = put(
+                        keys.numbered(keys.TOPOLOGY_RETIRED, fingerprint), keys.checked_digits(times_written(seals))
+                    )
+                    drop = [delete(entry.key), delete_under(_parts_of(fingerprint)), retired]
+                    self._etcd.txn([as_read(entry.key, [entry])], drop)
+        if failed:
+            raise failed.popitem()[1]
 
     def _copy(self, identity: str, fingerprint: int, unfiled: Container[int] = ()) -> int | None:
         """As `_against`; None if it failed. A whole file is never replaced by a difference: others may need it.
@@ -226,7 +226,9 @@ class TopologyArchiver:
         if not (stored and codec.is_intact(stored)):
             return None
         filed, whole = _read_file(archive, fingerprint), _against(stored)
-        if whole in unfiled and (fabric := from_ledger(self._etcd, fingerprint)):
+        if whole in unfiled:
+            if not (fabric := from_ledger(self._etcd, fingerprint)):
+                return None
             stored = encode(fabric)
         if filed == stored or (whole and filed and not _against(filed)):
             return whole

@@ -9,6 +9,7 @@ import yaml
 
 from hopsight.base.config import load_config
 from hopsight.cluster.supervisor import ProcessGroup
+from hopsight.ledger import room
 from hopsight.ledger.archive import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.etcd.calls import put
@@ -35,3 +36,18 @@ def test_its_old_revisions_do_not_stop_probing_for_good(start_stores, tmp_path):
         stores.eventually(lambda: ledger.room().refusal)
         stack.callback(archiver.start(config, ledger).stop)
         stores.eventually(lambda: ledger.etcd.write(put(b"one key")) or not ledger.room().refusal)
+
+
+@pytest.mark.parametrize("megabytes", [4, 9], ids=["while there is room", "when it is nearly full"])
+def test_the_old_revisions_of_others_who_use_it_are_left_alone(start_stores, monkeypatch, megabytes):
+    monkeypatch.setattr(room, "HISTORY_S", 0)
+    stores = start_stores(how_many=1, backlog_mb=10)
+    etcd, used = stores.ledger.etcd, room.Room(megabytes << 20, megabytes << 20, 0, None)
+    monkeypatch.setattr(room, "measure_room", lambda *_: used)
+    etcd.write(put(b"/registry/theirs"))
+    methods, call = [], etcd.members[0].call
+    monkeypatch.setattr(etcd.members[0], "call", lambda method, *more: methods.append(method) or call(method, *more))
+    compactor = room.Compactor(etcd, stores.config.archive)
+    for _ in range(3):
+        compactor.step()
+    assert "KV/Compact" not in methods, "it was compacted for all"

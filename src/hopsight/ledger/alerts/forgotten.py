@@ -22,7 +22,7 @@ def unlisted_events(config: Config, damaged: list[str]) -> Iterator[AlertEvent]:
     """
     if (listed := _listed(config)) is None:
         return
-    archive = Archive(config.archive)
+    archive = Archive(config.archive, lambda folder: damaged.append(f"{folder}/*"))
     names, read = (
         TimedReads(alert_files.names_in, 0)(archive),
         TimedReads(partial(alert_files.intact_lines, archive), 0),

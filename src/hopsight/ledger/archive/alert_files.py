@@ -48,7 +48,7 @@ class AlertFiles:
         return self._cached(name)
 
     def is_intact(self, name: str) -> bool:
-        with suppress(ArchiveUnavailable):  # as for a bad sector
+        with suppress(ArchiveUnavailable):
             return bool(self._intact(name))
         return False
 

@@ -199,16 +199,15 @@ class Archiver:
             self._etcd.txn([as_read(entry.key, [entry])], _unlisting(segment))
         if abs(now - self._swept_at) > SWEEP_S:
             self._swept_at = now
-            self._drop_unlisted(now)
-            self._topologies.expire()
+            if now - self._unlisted_since() >= self._settings.retention_days * SECONDS_PER_DAY:
+                self._drop_unlisted(now)
+                self._topologies.expire()  # one that a backup has as retired may have been used again since
 
     def _drop_unlisted(self, now: float) -> None:
         """A ledger that was restored from a backup does not list the files that were written after that.
 
         Their names have only their writers' wall clocks, so all of them stay for a whole retention from the restore.
         """
-        if now - self._unlisted_since() < self._settings.retention_days * SECONDS_PER_DAY:
-            return
         (oldest,) = self._etcd.read(get_under(keys.SEGMENT, limit=1))
         listed_since = codec.from_json(Segment, oldest[0].value).archived_at if oldest else now
         present, (newest,) = self._index.archive.segments(), self._etcd.read(get(keys.LAST_SEGMENT))

@@ -5,7 +5,7 @@
     topologies/FINGERPRINT                  a topology under which some were planned: see topologies.py
     identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
     identity/ID/clock.MILLISECONDS          empty: the archive's clock, when a file was last dropped for its age
-    spare/outcomes/...                      as the first, where the file system has damaged the usual place
+    spare/...                               as the first three, where the file system has damaged the usual place
     spare-identity-ID/...                   as `identity`, where it has damaged the folder `identity`
 
 POSITION tells the archive from a bare mount point, from another machine's own folder and from an old copy.
@@ -21,7 +21,7 @@ import os
 import re
 import time
 import uuid
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -109,6 +109,15 @@ def _raise_unless_missing(error: OSError) -> None:
         raise error
 
 
+@contextlib.contextmanager
+def _unless_missing_or_damaged() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if not (isinstance(error, FileNotFoundError) or error.errno in _BAD_PLACE):
+            raise
+
+
 def _folder_of(identity: str) -> str:
     return identity if identity.startswith(_SPARE_IDENTITY) else f"identity/{identity}"
 
@@ -158,12 +167,7 @@ class Archive:
         """Returns once the whole file is durable and has been read back. No reader ever sees a part of it."""
         positions = range(segment.first, segment.last + 1)
         data = parquet.encode(segment.file, positions, segment.archived_at, seals)
-        try:
-            self._put(identity, segment.file, data)
-        except OSError as error:
-            if error.errno not in _BAD_PLACE:
-                raise
-            self._put(identity, _SPARE + segment.file, data)  # its name is agreed, so no later file could be written
+        self.write_file(identity, segment.file, data)
         try:
             self.read(segment)
         except Hole as hole:
@@ -199,32 +203,37 @@ class Archive:
 
     @_as_archive_trouble
     def write_file(self, identity: str, name: str, data: bytes) -> None:
-        self._put(identity, name, data)
+        """Its name is fixed, so if the file system has damaged that place, it goes to a spare one."""
+        try:
+            self._put(identity, name, data)
+        except OSError as error:
+            if error.errno not in _BAD_PLACE:
+                raise
+            self._put(identity, _SPARE + name, data)
 
     @_as_archive_trouble
     def read_file(self, name: str) -> bytes | None:
+        """None if it is missing, or its disk cannot read it."""
         files, root = self._store
-        with contextlib.suppress(FileNotFoundError), files.open_input_file(f"{root}/{name}") as file:
-            return file.read()
+        for place in (name, _SPARE + name):
+            with _unless_missing_or_damaged(), files.open_input_file(f"{root}/{place}") as file:
+                return file.read()
         return None
 
     @_as_archive_trouble
     def files_in(self, folder: str) -> list[str]:
-        return [f"{folder}/{path.name}" for path in self._list(folder)]
+        """`on_damaged_folder` hears of one that cannot be listed."""
+        return [*dict.fromkeys(f"{folder}/{path.name}" for path in self._list_with_spares(folder))]
 
     @_as_archive_trouble
     def remove_file(self, name: str) -> None:
-        self._delete(name)
-
-    @_as_archive_trouble
-    def remove(self, segment: Segment) -> None:
         """One that the file system has damaged cannot be deleted, and must not keep all later ones too."""
-        for name in (segment.file, _SPARE + segment.file):
-            try:
-                self._delete(name)
-            except OSError as error:
-                if error.errno not in _BAD_PLACE:  # if that passes, the sweep for unlisted files drops it
-                    raise
+        for place in (name, _SPARE + name):
+            with _unless_missing_or_damaged():
+                self._delete(place)
+
+    def remove(self, segment: Segment) -> None:
+        self.remove_file(segment.file)
 
     @_as_archive_trouble
     def note_clock(self, identity: str, now: float) -> None:
@@ -246,19 +255,21 @@ class Archive:
     @_as_archive_trouble
     def segments(self) -> list[Segment]:
         """The files that are there, as far as their names describe them. `on_damaged_folder` hears of the rest."""
+        paths = self._list_with_spares("outcomes")
+        names = dict.fromkeys(name.groups() for path in paths if (name := _FILE_NAME.search(path.as_posix())))
+        return [
+            Segment(first=int(first), last=int(last), archived_at=calendar.timegm(time.strptime(moment, _FILE_TIME)))
+            for moment, first, last in names
+        ]
 
+    def _list_with_spares(self, folder: str) -> list[Path]:
         def pass_over(error: OSError) -> None:
             if error.errno in DAMAGE:
                 self._on_damaged_folder(Path(error.filename).relative_to(self._store[1]).as_posix())
             else:
                 _raise_unless_missing(error)
 
-        paths = [*self._list("outcomes", pass_over), *self._list(_SPARE + "outcomes", pass_over)]
-        names = dict.fromkeys(name.groups() for path in paths if (name := _FILE_NAME.search(path.as_posix())))
-        return [
-            Segment(first=int(first), last=int(last), archived_at=calendar.timegm(time.strptime(moment, _FILE_TIME)))
-            for moment, first, last in names
-        ]
+        return [*self._list(folder, pass_over), *self._list(_SPARE + folder, pass_over)]
 
     def _marks(self, identity: str) -> list[int]:
         return [int(path.name) for path in self._list(_folder_of(identity)) if path.name.isdigit()]
