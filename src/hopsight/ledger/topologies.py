@@ -20,7 +20,7 @@ import numpy as np
 
 from hopsight.base.controls import Applied
 from hopsight.ledger import codec, differences, keys
-from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
+from hopsight.ledger.archive.files import DAMAGE, Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex, as_read
 from hopsight.ledger.differences import Columns
 from hopsight.ledger.etcd.calls import (
@@ -151,7 +151,12 @@ def _columns_of(whole: int, read: Callable[[int], bytes | None]) -> Columns | No
 
 def _read_file(archive: Archive, fingerprint: int) -> bytes | None:
     """None also if it is damaged, so that only the probes of its time go without."""
-    stored = archive.read_file(_file_of(fingerprint))
+    try:
+        stored = archive.read_file(_file_of(fingerprint))
+    except ArchiveUnavailable as trouble:
+        if getattr(trouble.__cause__, "errno", None) not in DAMAGE:
+            raise
+        return None
     return stored if stored and codec.is_intact(stored) else None
 
 
