@@ -21,6 +21,7 @@ from hopsight.analyzer.verdict import Round, doubt_at_pairs, doubt_in_gaps, judg
 from hopsight.base.config import Probing, Promise
 from hopsight.cluster import messages
 from hopsight.cluster.messages import COPY, CROSSING, LOSS, LOST, SCATTERED
+from hopsight.cluster.shadows import LONE, SENT, SHADOW, Shadowed
 from hopsight.cluster.translation import segments_in
 from hopsight.ledger.differences import columns_of, fabric_from
 from hopsight.localizer.evidence.evidence import Evidence
@@ -29,9 +30,12 @@ from hopsight.localizer.evidence.losses import ROW
 from hopsight.localizer.evidence.merging import Merger
 from hopsight.localizer.inference import controls, echoes, neighbours, uncopied
 from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.shadows import sightings, vouched
+from hopsight.localizer.inference.shadows.causes import CAUSE
 from hopsight.localizer.search import doubt
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.true_paths import TruePaths
+from hopsight.localizer.tuning import ENOUGH
 from hopsight.localizer.watch import Watch
 from hopsight.plan.rounds import NICS, Avoided, Plan, segment
 from hopsight.plan.site import Site
@@ -46,6 +50,7 @@ from hopsight.prober.losses import HOST_COLUMNS, LossDetector
 from hopsight.prober.outlet import Outlet, Slice
 from hopsight.prober.repeats import RepeatCounts
 from hopsight.prober.rows import unanswered
+from hopsight.prober.shadows import shadows_of
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.topology.folding import Folding
@@ -108,6 +113,7 @@ def warm_up_prober() -> None:
     writer.take_back([sent], [], flights.ring.rows)
     losses.look_over(sent)
     losses.warm_up()
+    shadows_of(site, PLAN, sent.states(PROBES))
     flights.warm_up()
     unanswered(sent.rows)
     Delays(site, 0, flights).time(sent, np.zeros(0, int), np.zeros(0))
@@ -178,9 +184,21 @@ def warm_up_localizer() -> None:
     warm_up_controls(watch.evidence)
     watch.evidence.flows.is_black_hole(watch.evidence.known.faults[TOR], False, 1.0)
     watch.dispatcher.orders([], 1.0)
+    warm_up_sightings(watch)
     divided = _site_of_two_cells()
     TruePaths(Folding.of(divided.fabric, divided.graph, divided.cells, 0), divided.promise.loss).fold(losses)
     watch.surveyor.report([], [], {}, Avoided(), 1.0)
+
+
+def warm_up_sightings(watch: Watch) -> None:
+    """The ToR loses shadows, and those that turn above it get through."""
+    rows = np.zeros(ENOUGH, SHADOW)
+    rows["runs"], rows["run"], rows["fate"] = 1, 1, LONE
+    rows[["nic", "hops", "runs", "fate"]][:2] = [(0, 0, 1000, SENT), (-1, 1, 1000, SENT)]
+    watch.read("prober", Shadowed(rows), 1.0)
+    watch.trials.sighted.review(1.0)
+    sightings.warm_up()
+    vouched.could_lose(watch.evidence.places, np.zeros(0, CAUSE), np.zeros(0, ROW))
 
 
 def warm_up_controls(evidence: Evidence) -> None:

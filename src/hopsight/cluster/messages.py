@@ -245,6 +245,7 @@ class Orders(NamedTuple):
     probers: tuple[str, ...] = ()  # all that get these, though they may not reach each other
     few_repeats: bool = False  # they are overrunning a mirror that a loud fault's trial needs
     total: float = 0.0  # the probes a second that this cell has ordered from all probers together
+    shadows: np.ndarray = np.zeros(0, SEGMENT)  # like `streams`: see shadows.py
 
 
 class Watching(NamedTuple):

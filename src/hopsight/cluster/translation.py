@@ -24,6 +24,7 @@ from hopsight.cluster.messages import (
     Orders,
 )
 from hopsight.cluster.new_hops import losses_in
+from hopsight.cluster.shadows import Shadowed
 from hopsight.cluster.shared import Shared
 from hopsight.plan.rounds import NICS, RACKS, SEGMENT, Avoided, join, pick
 from hopsight.topology.graph import NONE, WAYS
@@ -59,7 +60,10 @@ def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int
             return message._replace(crossings=_counts(message.crossings, cell, cell.nodes, WAYS * sorts))
         case Orders():
             streams, boosts = segments_in(fleet, message.streams), segments_in(fleet, message.boosts)
-            return _with_rules(message._replace(streams=streams, boosts=boosts), fleet)
+            shadows = segments_in(fleet, message.shadows)
+            return _with_rules(message._replace(streams=streams, boosts=boosts, shadows=shadows), fleet)
+        case Shadowed() if not fleet.keeps_all:
+            return message._replace(rows=message.rows[:0])
         case Shared():
             return _shared(message, fleet)
         case BondShares():

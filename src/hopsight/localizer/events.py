@@ -385,7 +385,7 @@ class Events:
             is_shown = lost >= LEAST_EVENTS / 2 and proof.extent.is_one_way
             is_shown = is_shown and odds_against(lost, BACKGROUND * max(fault["probed"], 1), lost) > CLEAR_ODDS
             return "any" if not is_shown else "down" if is_down else "up"
-        is_told_apart = proof.extent.is_across or way != ACROSS
+        is_told_apart = (proof.extent.is_across or way != ACROSS) and not proof.has_few_losses
         return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"
 
     def kind(self, proof: Proof, silent_since: float, now: float) -> Kind:

@@ -3,6 +3,7 @@
 import numpy as np
 
 from hopsight.cluster import messages
+from hopsight.cluster.shadows import Shadowed
 from hopsight.localizer.coverage.healthy import LossBounds
 from hopsight.localizer.coverage.survey import Surveyor
 from hopsight.localizer.evidence.evidence import Evidence
@@ -39,6 +40,9 @@ class Watch:
                 self.surveyor.lossy_links.add(rows)
             case messages.Boosted(crossings):
                 evidence.baselines.note_boosts(crossings, self.screen.tables.probes)
+            case Shadowed() if sender in fabric.prober_names and evidence.shadows.fit(message.rows):
+                evidence.policers.add_shadows(message.rows)
+                evidence.shadows.hear(len(fabric) + fabric.prober_names.index(sender), message, now)
             case messages.MirrorHealth() if len(message.copies) == len(fabric):
                 evidence.hear_mirrors(sender, message.copies, now)
                 evidence.unnumbered[sender] = message.unnumbered

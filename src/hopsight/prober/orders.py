@@ -43,7 +43,7 @@ class OrderBook:
         is_news = before is None or before.has_lapsed or _differ(before.orders, orders)
         marked_first = np.argsort(orders.boosts["marked"] == 0, kind="stable")  # as in any plan
         orders = orders._replace(boosts=pick(orders.boosts, marked_first))
-        plans = Plan(0, orders.streams, avoided=orders.avoided), Plan(0, orders.boosts)
+        plans = Plan(0, orders.streams, avoided=orders.avoided), Plan(0, orders.boosts), Plan(0, orders.shadows)
         if is_news and not all(plan.fits(self._site.fabric, self._site.graph) for plan in plans):
             return False
         self._standing[cell] = Standing(orders, now)
@@ -67,7 +67,7 @@ class OrderBook:
         boosts, self._boosts = join([NO_SEGMENTS, *self._boosts]), []
         lists = zip(*(orders.avoided for orders in every), strict=True)
         return Orders(
-            join([NO_SEGMENTS, *(self._cut_to(most, orders) for orders in fresh)]),
+            join([NO_SEGMENTS, *(self._cut_to(most, orders) for orders in fresh), *(it.shadows for it in fresh)]),
             self._reach.avoiding_others(Avoided(*(tuple(sorted(set().union(*numbers))) for numbers in lists))),
             tuple(limit for orders in every for limit in orders.limited_racks),
             deaf=bool(fresh) and all(orders.deaf for orders in fresh),
@@ -87,7 +87,10 @@ class OrderBook:
 def _differ(old: Orders, new: Orders) -> bool:
     """Most cells' orders have no probes for this prober, and only repeat what to avoid."""
     rules = [(orders.avoided, orders.limited_racks, orders.deaf, orders.few_repeats) for orders in (old, new)]
-    return bool(len(old.streams) or len(new.streams) or len(new.boosts)) or rules[0] != rules[1]
+    return (
+        bool(len(old.streams) or len(new.streams) or len(new.boosts) or len(old.shadows) + len(new.shadows))
+        or rules[0] != rules[1]
+    )
 
 
 def _fair_share(totals: list[float], allowance: float) -> float:

@@ -44,6 +44,7 @@ class Evidence:
         self.baselines, self.mirrors = Baselines(site, now), Mirrors(site)
         self.links = Links(site, self.baselines.multipath, self.places, self.mirrors.shares, now)
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
+        self.shadows = self.policers.shadows
         self._started_at = now
         self.known = Known.of(site, self.places, self.links, self.mirrors.shares)
         self.flows, self.history = Flows(self.known), History(self.places, self.mirrors.tallies)

@@ -24,10 +24,12 @@ from hopsight.cluster.messages import (
     TAIL,
     UNMARKED,
 )
+from hopsight.cluster.shadows import END, LONE
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY, RUN_END, Mirrors
 from hopsight.localizer.evidence.places import PROBES, RUNS, WAY, Places
+from hopsight.localizer.evidence.shadows import Shadows
 from hopsight.localizer.tuning import (
     LEAST_EVENTS,
     LEAST_LIMITS,
@@ -60,6 +62,7 @@ class Policers:
             places,
             now,
         )
+        self.shadows = Shadows(site, places)  # they take a policer's room too
         self.limits, self.policed_at = np.full((3, site.nodes), np.inf), np.full((3, site.nodes), -np.inf)
         self._lost, self._growth = np.zeros((3, site.nodes, 2)), np.ones((3, site.nodes))
         self._most = np.zeros((3, site.nodes))  # that has been seen to pass, fading
@@ -83,6 +86,16 @@ class Policers:
 
     def add(self, rows: np.ndarray) -> None:
         _count(self._lost, self._mirrors.shares, rows)
+
+    def add_shadows(self, rows: np.ndarray) -> None:
+        """Shadows may overrun a policer that no marked probe meets. No copy shows where, so it is taken to be at their
+        rack or where they turn for home: whichever switch polices them then gets fewer."""
+        rows = rows.compress((rows["fate"] == END) | (rows["fate"] == LONE))
+        turns, is_routed = rows["path"][np.arange(len(rows)), rows["hops"] // 2], rows["nic"] >= 0
+        is_once = rows["hops"] == 2 * self._site.graph.level[turns] + 1
+        nodes = np.where(is_routed, self._site.fabric.nic_switch[rows["nic"] * is_routed], turns)
+        where = np.where(is_routed, REPLIES, LOOPBACKS), nodes, np.where(rows["fate"] == END, TAILS, OTHERS)
+        np.add.at(self._lost, where, is_routed | is_once)
 
     def hear(self, analyzer: str, copies: np.ndarray) -> None:
         self._copies[analyzer] = copies
@@ -145,7 +158,7 @@ class Policers:
         self._takes_whole &= ~is_policing
         self.are_any_known = bool((np.isfinite(self.limits) & np.isfinite(self.dropping_at))[:REPLIES].any())
         self.limit_any_mirror |= bool(np.isfinite(self.limits[COPIES]).any())
-        self._bound_loopbacks(np.flatnonzero(is_cutting[LOOPBACKS]), max(seconds, RECENT_S / WIDE_MARGIN))
+        self._bound_loopbacks(np.flatnonzero(is_cutting[LOOPBACKS]), max(seconds, RECENT_S / WIDE_MARGIN), now)
         # It is first met long before the analyzers next report their copies, and is overrun until new orders are sent.
         copied, is_new = (due - missed) / max(seconds, RECENT_S / WIDE_MARGIN), now - self.met_at[COPIES] < RECENT_S
         self.limits[COPIES, is_new] = np.maximum(self.limits[COPIES], LIMIT_SHARE * copied)[is_new]
@@ -159,9 +172,10 @@ class Policers:
         tallies[:, LOOPED] *= math.exp(-seconds / RECENT_S)
         self._tails_before[:], self._looped_before[:] = lost[..., TAILS], tallies[:, LOOPED]
 
-    def _bound_loopbacks(self, overrun: np.ndarray, seconds: float) -> None:
+    def _bound_loopbacks(self, overrun: np.ndarray, seconds: float, now: float) -> None:
         """Those switches pass no more than the marked loopbacks that they just did, and all of the baseline's."""
         marked = (self._mirrors.tallies[overrun, LOOPED] - self._looped_before[overrun]) / seconds
+        marked += self.shadows.passing(now)[0, overrun]
         most = np.maximum(marked + self._baselines.looped[overrun], LEAST_LIMITS[LOOPBACKS] / LIMIT_SHARE)
         self._most[LOOPBACKS, overrun] = np.minimum(self._most[LOOPBACKS, overrun], most)
         self.limits[LOOPBACKS, overrun] = np.minimum(self.limits[LOOPBACKS, overrun], LIMIT_SHARE * most)
@@ -195,6 +209,7 @@ class Policers:
         passing[REPLIES] = places.rates(places.first[nodes] + WAY + UP, now)[:, ~is_pinned, PROBES].sum(axis=1)
         is_tor = is_switch & (nodes >= site.fabric.first_tor)
         passing[REPLIES, is_tor] += self._baselines.replies()[nodes[is_tor] - site.fabric.first_tor]
+        passing[[LOOPBACKS, REPLIES]] += self.shadows.passing(now)[:, nodes]
         return passing
 
 

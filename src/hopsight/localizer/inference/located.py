@@ -69,6 +69,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
             return is_located & ~is_shared
         if is_count_misled(known, fault):
             return np.zeros(len(rows), bool)
+        if weighing.sighting and not weighing.sighting.is_routed:  # shadows have crossed the far end's other links
+            return is_located
         # Links to other switches with a proved fault accuse the far end, so it may also be cleared by the rest alone.
         for hidden_from in (max(LOUD, WIDE_MARGIN * fault["rate"]), fault["rate"] / WIDE_MARGIN):
             share, in_view = _other_links_in_view(evidence, fault, rows["at"][0], now, hidden_from)
@@ -88,6 +90,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
         is_spread &= _are_far_ends_probed(evidence, weighing, events * (is_shared & ~unnamed), step)
+    is_wide = bool(weighing.sighting and weighing.sighting.is_wide)
+    is_spread |= is_wide
     at_prober = beside["node"] >= len(evidence.site.fabric)
     if is_spread and own_events @ at_prober > own_events.sum() / 2:
         is_spread = not do_top_switches_lose_alike(evidence, fault, now)
@@ -117,7 +121,7 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
         shares = evidence.mirrors.shares_with_gaps(
             since - RECENT_S, peers[known.beside[peers, side] > LOUD / WIDE_MARGIN]
         )
-        is_even = side == UPPER and is_on_every_uplink(known, weighing)
+        is_even = is_wide or (side == UPPER and is_on_every_uplink(known, weighing))
         is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since, is_even)
         # Loopbacks that have only just begun to pass a neighbour do not clear it of what was lost before.
         far_ports = evidence.site.graph.far_port[ports_of(evidence.site.graph, int(hop["node"]), side)]

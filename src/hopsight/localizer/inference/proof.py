@@ -64,6 +64,7 @@ from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ALERT_ODDS,
+    CLEAR_ODDS,
     CRITICAL_ODDS,
     LEAST_EVENTS,
     LOUD,
@@ -90,6 +91,7 @@ class Proof:
     extent: Extent
     has_damage: bool  # it has changed some probes, even if those are not among `rows`
     takes_all_flows: bool  # in the moments in which it takes any, which a black hole does not
+    has_few_losses: bool = False  # marked ones, since the shadows did the rest. They may all be on one way by chance
 
     @property
     def is_critical(self) -> bool:
@@ -100,9 +102,12 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     site, fault, rows = evidence.site, weighing.fault, weighing.rows
     rate, events, is_congestion = float(fault["rate"]), float(fault["events"]), fault["pattern"] == QUEUE
     times = rows["at"][weighing.shares > 0.5]
-    if events < LEAST_EVENTS or len(times) < LEAST_EVENTS - 1 or now - times[-1] > SILENT_S:
+    is_sighted = weighing.sighting is not None
+    least_events = SURE * (LEAST_EVENTS - 1) if is_sighted else LEAST_EVENTS
+    if events < least_events or len(times) < LEAST_EVENTS - 1 or now - times[-1] > SILENT_S:
         return Wait.losses
-    if odds_of_own(weighing) < ALERT_ODDS + math.log(site.scope.fleet_nodes) or rate < site.alerting.warning / 2:
+    least_odds = ALERT_ODDS + math.log(site.scope.fleet_nodes) - (RIVAL_ODDS + CLEAR_ODDS) * is_sighted
+    if odds_of_own(weighing) < least_odds or rate < site.alerting.warning / 2:
         return Wait.losses
     if is_congestion and (
         odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < WIDE_MARGIN
@@ -128,7 +133,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= ~may_be_of_ended_fault(evidence, weighing) & (rows["loss"]["flags"] & BY_NEW_SWITCH == 0)
     is_sure &= ~evidence.members.may_have_taken(rows["loss"], now) & ~may_be_its_queues(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, for_neighbours(evidence, weighing, now), now)
-    if rows["loss"]["events"][is_sure].sum() < max(LEAST_EVENTS, events / WIDE_MARGIN**2):
+    if rows["loss"]["events"][is_sure].sum() < max(least_events, events / WIDE_MARGIN**2):
         return Wait.rival
     if not is_dead and lacks_witnesses(evidence, weighing, is_sure):
         return Wait.rival
@@ -165,6 +170,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if np.isfinite(evidence.policers.limits[COPIES]).any():  # then many runs lack their last copies
         rate *= weighing.unseen
     critical_odds = -math.inf if is_congestion else odds_of_critical(site.alerting.critical, rate, events)
+    critical_odds += max(weighing.sighting.critical_odds, 0.0) if weighing.sighting else 0.0
     is_covered = had_a_mirror(evidence, int(fault["node"]), fault["mode"] == SHOWN, now)
     return Proof(
         widened(evidence, weighing, now),
@@ -178,4 +184,5 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         extent_of(evidence, weighing),
         bool(weighing.shares @ (rows["loss"]["flags"] & CORRUPTED > 0) > 0.5),
         spares_no_flow(weighing),
+        is_sighted and events < 2 * LEAST_EVENTS,
     )

@@ -1,6 +1,7 @@
 """Sets a supposed fault beside its rivals, and shares out the losses among them."""
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, is_on_link, list_rivals, probed_at
+from hopsight.localizer.inference.shadows.sightings import Sighting
 from hopsight.localizer.inference.uncopied import set_aside, share_of_unseen
 from hopsight.localizer.inference.work import MOST_ROWS, PER_ENTRY, PER_ROW, PER_WEIGHING, allowance
 from hopsight.localizer.tuning import (
@@ -63,6 +65,7 @@ class Weighing(NamedTuple):
     is_queueing: bool  # whether its switch's full queues are part of either explanation
     has_queue_too: bool  # and whether they are needed even beside the fault
     unseen: float  # its rate would be this many times higher, were no loud fault far ahead supposed for missing copies
+    sighting: Sighting | None = None  # if the shadows have shown this fault too
 
 
 def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:
@@ -83,9 +86,11 @@ def weigh(
     work: np.ndarray | None = None,
     cleared: int | np.ndarray = NONE,
     may_police: bool = True,
+    costs: Callable[[np.ndarray], np.ndarray] | None = None,
 ) -> Weighing | None:
     """None if it could have lost none of the rows. A control may have ruled out some rivals: those at the `cleared`
-    places, and with `may_police` false, a policer of IP-in-IP at the fault's own switch."""
+    places, and with `may_police` false, a policer of IP-in-IP at the fault's own switch. Given the rivals, `costs`
+    says what other evidence adds to the cost of the fault, and then of each."""
     fault, work = np.array([supposed])[0], allowance() if work is None else work
     work -= PER_WEIGHING + PER_ROW * len(rows)
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
@@ -104,6 +109,8 @@ def weigh(
     if not may_police:
         rivals = rivals[(rivals["key"] % KINDS != DECAP_POLICER) | (rivals["node"] != fault["node"])]
     mixture, causes = _mix(known, fault, rows, hops, chances, rivals, work)
+    if costs:
+        mixture = mixture._replace(costs=(mixture.costs + costs(causes)).clip(0))
     work -= PER_ENTRY * len(mixture.rows)
     margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]

@@ -13,14 +13,16 @@ import numpy as np
 
 from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE, SORTS, WHOLE_RUN
+from hopsight.cluster.shadows import SHADOW_KEYS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.search.faulty_links import FaultyLinks
-from hopsight.localizer.search.room import LEAST_LOOPED, Room
+from hopsight.localizer.search.room import LEAST_LOOPED, NO_MIRROR, Room
 from hopsight.localizer.search.screen import Screen
+from hopsight.localizer.search.shadows import ShadowStreams
 from hopsight.localizer.search.streams import (
     CROSSING,
     DETOUR,
@@ -65,6 +67,7 @@ MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
 class Dispatcher:
     def __init__(self, evidence: Evidence, screen: Screen, trials: Trials, top_ups: TopUps) -> None:
         self._top_ups, self._faulty_links = top_ups, FaultyLinks(evidence)
+        self._shadows = ShadowStreams(evidence, screen, trials)
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
         self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
         self.avoided, self._ordered_at = Avoided(), -math.inf
@@ -87,6 +90,10 @@ class Dispatcher:
         self.needing_copies = [node for node in suspects if math.isfinite(self._evidence.policers.limits[COPIES, node])]
         self._room.reset(suspects, self.tried_elsewhere)
         self._rows, self._left = list[tuple](), site.rates.marked
+        sighted = [stream for node in urgent for stream in streams.of_sighting(self._trials[node])]
+        for stream, rate in zip(sighted, self._room.share_first(sighted).tolist(), strict=True):
+            self._rows.append(self._segment(stream, rate := min(rate, self._left / SEARCH_STEP)))
+            self._left -= rate
         overdue, link_tests = streams.of_overdue(now), streams.of_links()
         if self._trials.is_crowded:
             new_pages = {node: urgent.pop(node) for node in [*urgent] if self._trials[node].may_page}
@@ -111,6 +118,7 @@ class Dispatcher:
         self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
         rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
         self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
+        shadows = self._give_shadows(now)
         if not needs_copies:
             self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         beside = self._faulty_links.streams(self.avoided.switches + self.avoided.spared, now)
@@ -123,11 +131,33 @@ class Dispatcher:
         boosts = join([self.boosts(), self._repeats(now)])
         few = now - self._evidence.policers.overrun_at < SILENT_S
         rows = join([pick(rows, rows["runs"] > 0), self._top_ups.streams(now)])
-        return messages.Orders(rows, self._avoided(now), limited, boosts=boosts, few_repeats=few)
+        return messages.Orders(
+            rows,
+            self._avoided(now),
+            limited,
+            boosts=boosts,
+            few_repeats=few,
+            shadows=shadows,
+        )
+
+    def _give_shadows(self, now: float) -> np.ndarray:
+        """They get most of what is left of the allowance, and of the other policers' room."""
+        rows = []
+        for wanted, share in zip(self._shadows.wanted(now), (1 - STEADY_SHARE, FOCUS), strict=False):
+            scale = min(1.0, share * max(self._left, 0) / (sum(stream.rate for stream in wanted) + 1e-9))
+            streams = [stream._replace(rate=scale * stream.rate) for stream in wanted]
+            for stream, rate in zip(streams, self._room.share(streams, FOCUS, heeded=NO_MIRROR).tolist(), strict=True):
+                rows.append(self._segment(stream, rate))
+                self._left -= rate
+        shadows = np.array(rows, SEGMENT)
+        shadows["key"] = SHADOW_KEYS
+        return pick(shadows, shadows["runs"] > 0)
 
     def _needs_its_mirror(self, trial: Trial, now: float) -> bool:
         """Every probe crosses a top switch, so to keep within its limit holds back every other trial. That is done only
         for loud loss, which is soon proved once the runs that it spoils are copied whole."""
+        if trial.is_sighted and self._site.graph.level[trial.node] > 0:
+            return True
         if trial.lead is None or not trial.is_promising or self._site.graph.level[trial.node] > 0:
             return trial.is_promising
         is_loud = trial.lead["rate"] > LOUD / WIDE_MARGIN and not trial.is_congested

@@ -9,13 +9,15 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.search.streams import CROSSING, ROUTED, ZIGZAG, ZIGZAG_VISITS, Stream
-from hopsight.localizer.tuning import LIMIT_SHARE, WATCH_RATE
+from hopsight.localizer.tuning import LIMIT_SHARE, SMALL_SHARE, WATCH_RATE
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.topology.graph import LOWER, UPPER, ports_of
 
 LEAST_LOOPED = WATCH_RATE / 2  # chosen: loopbacks go round a switch that lets fewer through, and leave its limit alone
 GUEST_SHARE = 0.15  # chosen: few cells have trials that cross one switch at a time
 ROUNDS = 3  # in each, what one stream cannot use goes to the others
+# The mirrors whose limits a stream heeds: none; those next to its switch; and the suspects' too.
+NO_MIRROR, NEAR_MIRRORS, SUSPECTS_MIRRORS = range(3)
 
 Visits = tuple[np.ndarray, np.ndarray]  # switches, and how often a probe crosses each on average
 
@@ -30,7 +32,7 @@ class Room:
         self._above = lru_cache(4096)(partial(Room._spread_up, own))
         self._visits = lru_cache(4096)(partial(Room._count_visits, own))
         self._left = np.zeros((0, 0))
-        self._known_loads: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}
+        self._known_loads: dict[tuple[int, int, int], tuple[np.ndarray, np.ndarray]] = {}
         self._loads_for: list[bytes] = []  # the limited switches by which those were worked out
 
     def reset(self, suspects: list[int], tried_elsewhere: Sequence[int] = ()) -> None:
@@ -49,14 +51,16 @@ class Room:
         if self._loads_for != (loads_for := [each.tobytes() for each in state]):
             self._loads_for, self._known_loads = loads_for, {}
 
-    def share(self, streams: list[Stream], most: float, later: list[Stream] | None = None) -> np.ndarray:
+    def share(
+        self, streams: list[Stream], most: float, later: list[Stream] | None = None, heeded: int = SUSPECTS_MIRRORS
+    ) -> np.ndarray:
         """The rate that each may have, taking at most that share of what is left at any switch. If it is known for
         which `later` streams the rest is kept, it is kept only where those need it."""
         wanted = np.array([stream.rate for stream in streams])
         if not streams or not self._is_limited.any():
             return wanted
-        keys, known = [(stream.kind, stream.node) for stream in streams], self._known_loads
-        later_keys = {(stream.kind, stream.node) for stream in later or ()}
+        keys, known = [(stream.kind, stream.node, heeded) for stream in streams], self._known_loads
+        later_keys = {(stream.kind, stream.node, heeded) for stream in later or ()}
         known |= {key: self._loads(*key) for key in {*keys, *later_keys} if key not in known}
         slots, loads = map(np.concatenate, zip(*map(known.__getitem__, keys), strict=True))
         if not len(slots):
@@ -74,7 +78,18 @@ class Room:
             wanted[owners[room[where] < 1]] = 0
         return given
 
-    def _loads(self, kind: int, node: int) -> tuple[np.ndarray, np.ndarray]:
+    def share_first(self, streams: list[Stream]) -> np.ndarray:
+        """For those that may fill their own mirrors. What is then still left there is the margin in those limits."""
+        if not streams:
+            return np.zeros(0)
+        before = self._left.copy()
+        self._left[[LOOPBACKS, REPLIES]] /= 2
+        given = self.share(streams, 1, heeded=NEAR_MIRRORS)
+        self._left[[LOOPBACKS, REPLIES]] += before[[LOOPBACKS, REPLIES]] / 2
+        self._left[COPIES] = np.maximum(self._left[COPIES], SMALL_SHARE * before[COPIES])
+        return given
+
+    def _loads(self, kind: int, node: int, heeded: int) -> tuple[np.ndarray, np.ndarray]:
         """The limits that a stream of that kind meets, and how much of each one of its probes takes."""
         nodes, visits = self._visits(kind, node)
         if kind != ROUTED and (is_out := self._is_avoided[nodes] & (nodes != node)).any():
@@ -86,6 +101,7 @@ class Room:
         levels = self._graph.level
         is_near = (abs(levels[nodes] - levels[node]) <= (kind != ROUTED)) & (levels[node] >= 0)
         matters, copies = is_near | self._is_suspect[nodes], visits + self._copies_to_hosts[nodes] * (kind == ROUTED)
+        matters &= (heeded == SUSPECTS_MIRRORS) | (is_near & (heeded == NEAR_MIRRORS))
         slots, loads = [COPIES * size + nodes[matters]], [copies[matters]]
         slots.append(np.array([REPLIES * size + node]) if kind == ROUTED else LOOPBACKS * size + nodes)
         loads.append(np.ones(1) if kind == ROUTED else visits)

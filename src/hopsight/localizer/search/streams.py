@@ -15,7 +15,7 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.members import has_bundle, is_on_bundle, way_over_link
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.places import BY_WAY, PROBES, WAY
+from hopsight.localizer.evidence.places import BY_WAY, PROBES, RUNS, WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.elsewhere import ports_of_part
 from hopsight.localizer.inference.full_size import takes_only_full_size
@@ -84,6 +84,13 @@ class Streams:
         )
         return self._of_lead(trial, now) + [stream for other in others for stream in self._following(other, now)]
 
+    def of_sighting(self, trial: Trial) -> list[Stream]:
+        """All that it lacks is a few marked losses. So its mirror's copies go to the probes that it loses most of."""
+        if trial.sighted is None or trial.was_critical or trial.node >= len(self._site.fabric):
+            return []
+        run = SHORT_RUN if self._trials.sighted[trial.node].unit == RUNS else RUN
+        return self.through(trial.node, trial.sighted, FULL_RATE / SEARCH_STEP, run)
+
     def of_overdue(self, now: float) -> list[Stream]:
         """More for each mended fault whose usual share, as at a policer, will not resolve its alert in time."""
         overdue = [trial for trial in self._trials.values() if trial.is_short_of_odds]
@@ -115,17 +122,17 @@ class Streams:
         aims = aims[-1:] if aim.cell & PINNED else aims  # what takes only its loopbacks has spared its small replies
         parts = product(aims, ((1 - short, RUN), (short, SHORT_RUN)))
         each = rate / len(aims)
-        streams = [stream for at, (share, run) in parts for stream in self._through(trial.node, at, share * each, run)]
+        streams = [stream for at, (share, run) in parts for stream in self.through(trial.node, at, share * each, run)]
         run = SHORT_RUN if is_whole else RUN
         if self._may_be_at_top(trial):
-            streams += self._through(trial.node, Aim(BOUNCE, aim.cell | PINNED), rate, run)
+            streams += self.through(trial.node, Aim(BOUNCE, aim.cell | PINNED), rate, run)
         if trial.stage is not Stage.quiet or not trial.is_promising:  # other probes show whether it spares them
             cell = self._random.randrange(self._site.classes) * SORTS + (not is_large)
             if trial.is_promising and lead is not None and lead["traffic"] == cell // SORTS:
                 cell = (cell // SORTS + 1) % self._site.classes * SORTS + LARGE  # is it really in that class alone?
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
-            streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
+            streams += self.through(trial.node, other, (1 - FOCUS) * rate, run)
         if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
             controlled = replace(controlled, cell=aim.cell) if self._is_policed(trial.node) else controlled
             streams += self._controls(trial, controlled, rate / 2, run)
@@ -175,7 +182,7 @@ class Streams:
         links = [port, self._random.choice(others)] if others else []
         lower_ends = [each if side_of(graph, each) == UPPER else int(graph.far_port[each]) for each in links]
         aims = [(int(graph.owner[end]), Aim(BOUNCE, aim.cell | PINNED, end)) for end in lower_ends]
-        return [self._aimed(node, each, rate / 2, run) for node, each in aims]
+        return [self.aimed(node, each, rate / 2, run) for node, each in aims]
 
     def _is_policed(self, node: int) -> bool:
         return bool(self._evidence.policers.limits[COPIES, node] < 2 * FULL_RATE)
@@ -221,7 +228,7 @@ class Streams:
         aim = trial.fault_aim or trial.aim
         if self._evidence.only_looks_shut(trial.fault):
             return [self._routed_over(int(trial.fault["port"]), rate * RUN / run, aim.cell & ~PINNED)]
-        stream = self._aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
+        stream = self.aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
         if is_on_bundle(self._evidence.places, trial.fault):
             aim = Aim(way_over_link(self._site.graph, trial.fault), aim.cell, int(trial.fault["port"]))
         return [stream, *self._over_members(trial.node, aim, rate, run)][: 1 + (stream.kind not in HASHED)]
@@ -267,7 +274,7 @@ class Streams:
             return []
         if self._is_tor(trial.node) and aim.way == DOWN and self._site.fabric.egress[trial.node] == EGRESS_NONE:
             aim = aim if fault["mode"] == EATEN else Aim(BOUNCE, aim.cell)  # a routed flow might be dying at its host
-        return [self._aimed(trial.node, aim, min(WATCH_RATE, 2 / fault["rate"]), 1)._replace(marked=False)]
+        return [self.aimed(trial.node, aim, min(WATCH_RATE, 2 / fault["rate"]), 1)._replace(marked=False)]
 
     def _is_tor(self, node: int) -> bool:
         return self._site.fabric.first_tor <= node < len(self._site.fabric)
@@ -275,7 +282,7 @@ class Streams:
     def _can_loop(self, node: int) -> bool:
         return bool(self._evidence.can_loop[node])
 
-    def _aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
+    def aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
         graph = self._site.graph
         if node >= len(self._site.fabric):  # only probes over all of its links tell it from one border
             is_looped = np.isinf(
@@ -304,12 +311,12 @@ class Streams:
         port = aim.port if aim.port != NONE and (not is_above or side_of(graph, aim.port) == UPPER) else NONE
         return Stream(BOUNCED if is_above else CROSSING, node, rate, aim.cell, run, port)
 
-    def _through(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
+    def through(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
         """If one port is suspected, then half go by the others. Pinned ones that cross a bundle get company."""
         aims = [aim] if aim.port == NONE else [aim, Aim(aim.way, aim.cell)]
         streams = list[Stream]()
         for each in aims if rate else ():
-            streams.append(self._aimed(node, each, rate / len(aims), run))
+            streams.append(self.aimed(node, each, rate / len(aims), run))
             if streams[-1].kind not in HASHED:
                 streams += self._over_members(node, each, rate / len(aims) / 2, run)
         return streams
@@ -334,14 +341,14 @@ class Streams:
             port = self._random.choice([port for port in others if port != far_port] or [NONE])
             if peer < switches:
                 way = BOUNCE if self._may_die_as_they_turn(trial, peer) else ACROSS
-                streams.append(self._aimed(peer, Aim(way, aim.cell | PINNED, port), rate, run))
+                streams.append(self.aimed(peer, Aim(way, aim.cell | PINNED, port), rate, run))
                 streams += self._hashed_control(trial.lead, port, aim.cell, rate, run)
         elif rival not in (NONE, node) and rival < switches:
             is_below = graph.level[rival] > graph.level[node]
-            streams += self._through(rival, Aim(BOUNCE if is_below else ACROSS, aim.cell | PINNED), rate / 2, run)
+            streams += self.through(rival, Aim(BOUNCE if is_below else ACROSS, aim.cell | PINNED), rate / 2, run)
         is_far_end = aim.port != NONE and graph.peer[aim.port] == rival
         if rival >= switches and (is_far_end or switches == self._site.nodes - 1):  # by the other top switches too
-            streams.append(self._aimed(rival, Aim(BOUNCE, aim.cell | PINNED), rate, run))
+            streams.append(self.aimed(rival, Aim(BOUNCE, aim.cell | PINNED), rate, run))
         if aim.side != NONE and aim.port == NONE:
             lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
             # Once it has lost enough, only controls add to its odds. A zigzag is as good as several of these.
@@ -361,7 +368,7 @@ class Streams:
             leaf = int(graph.peer[port])
             other = self._random.choice([at for at in ports_of(graph, leaf, LOWER) if graph.peer[at] != node] or [NONE])
             streams.append(Stream(ROUTED, node, rate, aim.cell & ~PINNED, SHORT_RUN))
-            streams.append(self._aimed(leaf, Aim(ACROSS, aim.cell | PINNED, other), rate, run))
+            streams.append(self.aimed(leaf, Aim(ACROSS, aim.cell | PINNED, other), rate, run))
         if self._evidence.is_missed[node]:  # no loopback can show that its leaves still reach their other ToRs
             leaf = int(self._random.choice(graph.peer[ports_of(graph, node, UPPER)]))
             streams.append(Stream(ROUTED, self._tor_below(leaf), rate, aim.cell, run))
@@ -421,7 +428,7 @@ class Streams:
         rate = WATCH_RATE / (max(self._evidence.baselines.passing, SMALL_SHARE) if is_routed and not is_mute else 1)
         if not (is_routed or self._can_loop(node)):
             return []
-        stream = self._aimed(node, aim, rate, RUN if is_mute else 1)
+        stream = self.aimed(node, aim, rate, RUN if is_mute else 1)
         if is_routed or not self._site.is_bundled_upwards[node]:
             return [stream]
         return [Stream(HOMEWARD, node, rate, aim.cell & ~PINNED, 1)] + [stream] * (not self._is_tor(node))

@@ -75,6 +75,7 @@ class Trial:
     is_screened: bool = True  # whether the screen still suspects it
     was_screened: bool = False  # and whether it ever did: a trial may be opened for a dead link instead
     is_strong: bool = False  # in a large fleet: whether it does so far past its bar
+    sighted: Aim | None = None  # where the shadows show a loss at its switch that may be due a page
     was_recounted: bool = False  # it has seemed clear once, against the signs
     aimed_until: float = -math.inf  # its aim is not the screen's to change
     surest: tuple[int, float] = (NONE, 0.0)  # a lead's place, and the most that it has surely lost: see `has_fallen`
@@ -139,6 +140,11 @@ class Trial:
             assert stage in NEXT_STAGES[self.stage]
             self.stage, self.staged_at = stage, now
 
+    def note_sighting(self, aim: Aim | None, now: float) -> None:
+        self.sighted = aim
+        if aim and self.fault is None and not self.is_promising:
+            self.aim, self.aimed_until = aim, now + RECENT_S
+
     def has_fallen(self, lead: np.void) -> bool:
         """Whether its count spans the end of a louder loss. The mean would pass for a quiet fault that goes on."""
         place, least = self.surest if self.surest[0] == lead["place"] else (int(lead["place"]), 0.0)
@@ -154,6 +160,10 @@ class Trial:
         if self._judged[0] is not self.lead:  # a pass asks a dozen times
             self._judged = self.lead, self.lead is not None and is_promising(self.lead)
         return self._judged[1]
+
+    @property
+    def is_sighted(self) -> bool:
+        return self.sighted is not None
 
     @property
     def is_likely(self) -> bool:

@@ -29,6 +29,7 @@ from hopsight.localizer.inference.policed import takes_only_some_flows
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import loses_beside, one_link_of
+from hopsight.localizer.inference.shadows.vouched import weigh_as_sighted
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.inference.worse_leaf import weigh_as_worse_leaf
@@ -49,6 +50,7 @@ from hopsight.localizer.search.leads import (
     second_fault,
 )
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
+from hopsight.localizer.search.sighted import Sighted
 from hopsight.localizer.search.stopping import (
     count_telling,
     has_counted_a_gap,
@@ -127,6 +129,7 @@ class Trials(dict[int, Trial]):
         self.area_of, self.is_crowded = _areas(evidence), self._site.scope.fleet_nodes > LARGE_FLEET
         self._layer_of = list(zip(self.area_of, self._site.graph.level.tolist(), strict=True))
         self.in_turn = InTurn()
+        self.sighted = Sighted(evidence)
         self.changes = 0  # of what is known
         self.opens_weak = True  # a large fleet's standbys leave those suspects, and quiet ones, to the owner
         self.in_maintenance: Container[str] = ()
@@ -137,6 +140,8 @@ class Trials(dict[int, Trial]):
         """Once a pass has run out of work, the next begins with those that have the best claim."""
         self._behind_at = now if BEHIND_S < now - self._passed_at < math.inf else self._behind_at
         self._work_left, self._passed_at = min(self._work_left + WORK_SHARE * (now - self._passed_at), PASS_WORK), now
+        if self.sighted.review(now):
+            self._follow_sightings(now)
         is_crowded, by_news = self.is_crowded, self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
@@ -188,6 +193,13 @@ class Trials(dict[int, Trial]):
             if (self._evidence.policers.met_at[[LOOPBACKS, REPLIES]] == now).any():
                 self._drop_bystanders(NONE)
         self._open_new(now)
+
+    def _follow_sightings(self, now: float) -> None:
+        for node in {*self, *self.sighted}:
+            if (aim := self.sighted.aim_of(node)) and not (node in self and self[node].was_critical):
+                self._suspect(node, aim, now)
+            if trial := self.get(node):
+                trial.note_sighting(aim, now)
 
     def _forget_blocked_links(self) -> None:
         """A leaf that is switched off takes loopbacks at a hundred neighbours, in the second before it is known."""
@@ -364,8 +376,10 @@ class Trials(dict[int, Trial]):
             weighing = weighing or self._fault_or_congestion(trial, rows, work)
             if weighing:
                 weighing = weigh_as_outages(evidence, weighing, rows, work, now) or weighing
-            if not weighing or weighing.margin <= 0:
+            if not weighing or weighing.margin <= -RIVAL_ODDS * (node in self.sighted):
                 break
+        if weighing and node in self.sighted:
+            weighing = weigh_as_sighted(evidence, self.sighted[node], weighing, rows, work) or weighing
         if weighing and self._shows_policer(weighing):
             evidence.policers.note_policing(weighing.rival)
         if weighing and trial.fault is None and (is_past_burst(weighing, now) or trial.has_fallen(weighing.fault)):
@@ -667,11 +681,14 @@ class Trials(dict[int, Trial]):
         cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         bar = CLEAR_ODDS * (1 + (trial.is_strong and tier == LOUDER))  # once cleared, its loss is taken for noise
-        is_clear = (odds := odds_of_loss(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier])) < -bar
+        odds = odds_of_loss(trial, cells[:, (unit := RUNS if by_runs else PROBES)].sum(), SOUGHT[tier])
+        if tier == LOUDER and not trial.is_doubted:
+            odds += self.sighted.window.odds_of_loss(node, trial.aim.way, trial.aim.cell, unit, trial.began_at)
+        is_clear = odds < -bar and not trial.is_sighted
         # However many runs are sent, it takes time to show that outages have stopped: there may be only a few a second.
         is_clear &= tier == QUIETER or now - trial.outage_at > SILENT_S / 2
         is_clear &= tier == QUIETER or not self._loses_unmarked_bursts(trial, now)
-        is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
+        is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * (trial.is_promising or trial.is_sighted)))
         if self._screen.are_probes_scarce and has_stopped(self._evidence, trial):
             self.count_afresh(trial, now)
             return
@@ -742,7 +759,7 @@ class Trials(dict[int, Trial]):
         """A link that is shut makes suspects of a dozen switches, until it is known. Where probes are scarce they
         would keep others waiting for seconds. None is cleared by this, so the screen may suspect it again at once."""
         is_idle = trial.stage is Stage.suspect and not trial.is_promising and not trial.is_screened
-        is_idle &= trial.aim.port == NONE and not self._evidence.is_missed[trial.node]
+        is_idle &= trial.aim.port == NONE and not trial.is_sighted and not self._evidence.is_missed[trial.node]
         if not self.is_crowded:  # behind a policer, the losses that it has counted would take seconds to find again
             has_lost = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] == RANDOM
             is_idle &= self._screen.are_probes_scarce and not has_lost

@@ -1,0 +1,1 @@
+"""What the shadows show: the unmarked probes that stand in where mirrors are policed (`cluster/shadows.py`)."""

@@ -1,0 +1,91 @@
+"""Weighs a suspect's marked losses again, with what the shadows have shown of its switch (`sightings.py`).
+
+Those are other probes, so their odds add to the marked ones'. They count against each rival that they have ruled out,
+and against no other: never against a rack's hosts, and against the switch's own links, queues and policer only as far
+as the sighting says. The marked losses must be like the shadows' in their place, their pattern and about their rate.
+"""
+
+import numpy as np
+
+from hopsight.base.jit import kernel
+from hopsight.cluster.messages import SORTS
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.losses import place_at, take
+from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, LEAVING, OWN, SIDE, SLOTS, Places
+from hopsight.localizer.inference.controls import lost_at_hosts
+from hopsight.localizer.inference.patterns import QUEUE, unit_of
+from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, SOME_LINK
+from hopsight.localizer.inference.shadows.causes import are_at
+from hopsight.localizer.inference.shadows.sightings import Sighting
+from hopsight.localizer.inference.weigh import Weighing, weigh
+from hopsight.localizer.tuning import FAULT_COST, LOUD, RARE_COST, RIVAL_ODDS, WIDE_MARGIN
+from hopsight.topology.graph import NONE, side_of
+
+
+def weigh_as_sighted(
+    evidence: Evidence, sighting: Sighting, weighing: Weighing, rows: np.ndarray, work: np.ndarray
+) -> Weighing | None:
+    """None unless the marked losses are like the shadows'."""
+    places, fault = evidence.places, _as_sighted(evidence.places, sighting, weighing.fault)
+    if fault is None or fault["pattern"] == QUEUE or weighing.supposed_rate > LOUD or work[0] <= 0:
+        return None
+    rows, fault["rate"] = take(rows, np.arange(len(rows))), weighing.supposed_rate
+    rows["beyond"] *= LOUD  # nothing far ahead takes all that gets to it, or it would take the shadows too
+    found = weigh(evidence.known, fault, rows, work, costs=lambda rivals: _costs(places, sighting, fault, rivals))
+    if not found or found.margin < min(weighing.margin, RIVAL_ODDS):
+        found = weighing if weighing.fault["place"] == fault["place"] else None
+    if not found or not _are_alike(places, sighting, found):
+        return None
+    at_hosts = sighting.is_routed and lost_at_hosts(fault, evidence.log.since(0), float(found.rows["at"][0]))
+    if at_hosts > 2 * found.fault["events"]:  # then the shadows' rate may be mostly its hosts'
+        sighting = sighting._replace(critical_odds=0.0)
+    return found._replace(sighting=sighting)
+
+
+def _as_sighted(places: Places, sighting: Sighting, supposed: np.void) -> np.void | None:
+    """The supposed fault, if it is about as wide as the sighting. A few marked losses may lie on one link or chip by
+    chance, so it is widened if need be; but never narrowed."""
+    graph, fault, sighted = places.graph, np.array([supposed])[0], sighting.causes[0]["place"]
+    first, port = places.first[fault["node"]], int(fault["port"])
+    if not first <= sighted < first + OWN:
+        ends = [end for end in (port, graph.far_port[port]) if NONE not in (port, end)]
+        is_same = sighted in (fault["place"], *(places.of_port[ends, 0] + LEAVING))
+        is_chip = not np.isin(sighted - np.arange(2), places.of_port[:, 0]).any()
+        return fault if is_same or (is_chip and port == NONE) else None
+    if fault["slot"] < BY_CHIP:
+        return fault
+    stage = fault["slot"] & 1
+    fault["place"] = first if port == NONE else first + SIDE + 2 * stage + side_of(graph, port)
+    fault["slot"], fault["port"], fault["precise"] = BY_ALL if port == NONE else BY_SIDE + stage, NONE, 0.0
+    return fault if sighting.is_wide else None
+
+
+def _are_alike(places: Places, sighting: Sighting, weighing: Weighing) -> bool:
+    fault, is_routed = weighing.fault, weighing.rows["loss"]["nic"] != NONE
+    units = np.where(is_routed, *(unit_of.py_func(fault["pattern"], is_pinned) for is_pinned in (False, True)))
+    is_like = could_lose(places, sighting.causes, weighing.rows) & (units == sighting.unit)
+    return bool(2 * weighing.shares @ is_like > weighing.shares.sum() and 2 * WIDE_MARGIN * fault["rate"] > sighting.rate)
+
+
+def _costs(places: Places, sighting: Sighting, fault: np.void, rivals: np.ndarray) -> np.ndarray:
+    """What to add to the fault's cost, and then to each rival's. All that is left at its switch gets as much cheaper."""
+    place, kind = np.divmod(rivals["key"], KINDS)
+    is_inside, is_link = are_at(places, int(fault["node"]), place)
+    is_link |= is_inside & (kind == SOME_LINK)
+    is_out = ((kind == FULL_QUEUE) & sighting.is_no_queue) | ((kind == DECAP_POLICER) & sighting.is_no_policer)
+    is_left = np.where(is_link, not sighting.is_wide, is_inside) & ~is_out
+    return np.append(0, RIVAL_ODDS * ~is_left) - (FAULT_COST - RARE_COST)
+
+
+@kernel
+def could_lose(places, causes, rows):
+    """For each row: whether its probe crossed the place of one of those causes, at any hop."""
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        for hop in row["path"][: row["hops"]]:
+            for cause in causes[: len(causes) * (hop["node"] != NONE)]:
+                is_hit = cause["traffic"] in (ANY, hop["cell"] // SORTS) and row["loss"]["large"] >= cause["large"]
+                for slot in range(SLOTS * is_hit):
+                    is_so[number] |= place_at(places, hop, slot) == cause["place"]
+    return is_so

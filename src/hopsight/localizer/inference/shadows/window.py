@@ -1,0 +1,61 @@
+"""The shadows of the last few seconds in one piece, and the odds that they give of loss on a way through a switch."""
+
+import numpy as np
+
+from hopsight.cluster.messages import LARGE, SORTS
+from hopsight.cluster.shadows import SHADOW, WHOLE
+from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.places import PROBES, WAY, Places
+from hopsight.localizer.evidence.shadows import SPANS, VISIT, Span
+from hopsight.localizer.inference.shadows.causes import FLOOR
+from hopsight.localizer.tuning import RECENT_S, SOUGHT
+from hopsight.plan.rounds import join
+from hopsight.topology.graph import WAYS
+
+
+class Window:
+    def __init__(self, by_number: dict[int, Span], places: Places) -> None:
+        self.places, self._numbers = places, sorted(by_number)
+        spans, classes = [by_number[number] for number in self._numbers], places.total.shape[1] // SORTS
+        shape = len(spans), len(places.total), classes, 2, 2
+        self.crossed = np.array([span.crossed for span in spans], np.float32).reshape(shape)  # by span, and as in one
+        self.losses = join([np.zeros(0, SHADOW), *(losses for span in spans for losses in span.losses)])
+        self.span_of = np.repeat(np.arange(len(spans)), counts := [span.count for span in spans])  # for each loss
+        self.others = np.full(len(self.losses), FLOOR)  # each one's rate by background and by what has been sighted
+        visits = [join(span.visits) for span in spans]
+        for each, before in zip(visits, np.cumsum([0, *counts]).tolist(), strict=False):
+            each["loss"] += before
+        every = join([np.zeros(0, VISIT), *visits])
+        self.visits = every.take(np.argsort(every["place"], kind="stable"))  # place p has `starts[p]:starts[p + 1]`
+        self.starts = np.searchsorted(self.visits["place"], np.arange(len(places.total) * bool(spans) + 1))
+
+    def weights_at(self, place: int, traffic: int, large: int, first: int, last: int = SPANS) -> np.ndarray:
+        """For each loss: how often it crossed the place, if of that class and those spans, and that large."""
+        visits = self.visits[self.starts[place] : self.starts[place + 1]]
+        spans, classes = self.span_of[visits["loss"]], self.losses["traffic"][visits["loss"]]
+        is_like = ((classes == traffic) | (traffic == ANY)) & (visits["large"] >= large)
+        is_like &= (first <= spans) & (spans <= last)
+        return np.bincount(visits["loss"], visits["weight"] * is_like, len(self.losses))
+
+    def odds_of_loss(self, node: int, way: int, cell: int, unit: int, since: float) -> float:
+        """The odds of the loss that is sought against none, by those that have taken that way since then."""
+        if (first := self._first_span(since)) == len(self.crossed):
+            return 0.0
+        place, traffic, large = self.places.first[node] + WAY + way, cell // SORTS, cell & LARGE
+        gains = np.log1p(SOUGHT[0] * self.weights_at(place, traffic, large, first) / self.others)
+        probed = self.crossed[first:, place, traffic, large:, unit].sum()
+        return float(gains @ (self.losses["fate"] <= WHOLE) - SOUGHT[0] * probed)
+
+    def odds_by_way(self, since: float) -> np.ndarray:
+        """About the same odds, for every node, way and class."""
+        ways, first = self.places.first[:-1, None] + WAY + np.arange(WAYS), self._first_span(since)
+        visits, losses, (_, places, classes, *_) = self.visits, self.visits["loss"], self.crossed.shape
+        gains = np.log1p(SOUGHT[0] * visits["weight"] / self.others[losses])
+        gains *= ((self.losses["fate"] <= WHOLE) & (self.span_of >= first))[losses]
+        gains = np.bincount(visits["place"] * classes + self.losses["traffic"][losses], gains, places * classes)
+        probed = self.crossed[first:, ways][..., PROBES].sum(axis=(0, -1))
+        return np.asarray(gains.reshape(places, classes)[ways] - SOUGHT[0] * probed)
+
+    def _first_span(self, since: float) -> int:
+        """The first that lies mostly after that time."""
+        return int(np.searchsorted(self._numbers, since / RECENT_S - 0.5))

@@ -1,0 +1,88 @@
+"""The shadows (`cluster/shadows.py`) that the search calls for, and what it takes from their sightings."""
+
+import math
+from random import Random
+
+import numpy as np
+
+from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.places import RUNS
+from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.search.screen import LOUDER, Screen
+from hopsight.localizer.search.sighted import aim_at_way
+from hopsight.localizer.search.streams import BOUNCED, HOMEWARD, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
+from hopsight.localizer.search.trial import Aim, Stage
+from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.tuning import CLEAR_ODDS, CRITICAL_ODDS, FULL_RATE, LOUD, SEARCH_STEP, SOUGHT
+from hopsight.plan.rounds import RUN
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of
+
+SHADOW_RATE = FULL_RATE / 2  # derived: through one switch; it is cleared in half a second, or sighted in one
+MOST_HUNCHES = 8  # derived: together they take less than suspicions of quiet loss may
+HUNCH_S = 2.0  # chosen: for so long, shadows that got through count against a hunch
+
+
+class ShadowStreams:
+    def __init__(self, evidence: Evidence, screen: Screen, trials: Trials) -> None:
+        self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
+        self._streams, self._random = Streams(evidence, trials), Random(0)
+        is_plain = not (self._site.fabric.has_bonds or evidence.places.is_bundle.any())
+        self._may_send = is_plain and not (trials.is_crowded or self._site.scope.folding)
+
+    def wanted(self, now: float) -> list[list[Stream]]:
+        """For the switches that seem to lose; and for the other suspects and the hunches."""
+        if not self._may_send or np.isinf(self._evidence.policers.limits[COPIES]).all():
+            return []
+        trials, losing, others = self._trials, list[Stream](), list[Stream]()
+        odds, aims = trials.sighted.window.odds_by_way(now - HUNCH_S), dict[int, Aim]()
+        for node, trial in trials.items():
+            is_loud = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > LOUD
+            if is_loud or (trial.was_critical and trial.is_active(now)):
+                odds[node] = -np.inf
+            elif trial.stage in (Stage.suspect, Stage.proved) and node < len(self._site.fabric):
+                aims[node] = trial.sighted or Aim(trial.aim.way, trial.aim.cell | LARGE, trial.aim.port)
+        for node, aim in (self._hunches(odds, [*aims]) | aims).items():
+            is_losing = node in aims and (trials[node].is_promising or odds[node].max() > CLEAR_ODDS)
+            if not (is_losing or node in trials.sighted.likely):
+                others.append(self._streams.aimed(node, aim, SHADOW_RATE, SHORT_RUN))
+                continue
+            sighting = trials.sighted.get(node)
+            is_short = sighting.unit == RUNS if sighting else self._random.random() < 1 / 2
+            share = 1 / 2 if sighting and sighting.critical_odds > 2 * CRITICAL_ODDS else 1
+            streams = self._through_and_round(node, aim, SHORT_RUN if is_short else RUN)
+            losing += [stream._replace(rate=share * stream.rate) for stream in streams]
+        return [[it._replace(marked=False) for it in each if it.kind != HOMEWARD] for each in (losing, others)]
+
+    def _hunches(self, shadowed: np.ndarray, but: list[int]) -> dict[int, Aim]:
+        """The switches that are likeliest to lose, by the baseline and the shadows together, though none is a suspect
+        yet. Among many faults each of the baseline's losses says little, and it takes seconds to make one."""
+        tests, probes = self._screen.tables.tests, self._screen.tables.probes
+        since = (np.stack([probes.sum(axis=-1), probes[..., LARGE]], axis=-1) - tests["at_probes"]).clip(0)
+        screened = (tests["odds"][..., LOUDER] - SOUGHT[LOUDER] * since).max(axis=-1).clip(0, CLEAR_ODDS)
+        odds = screened + shadowed
+        odds[(screened == 0) & (shadowed < 1)] = odds[but] = odds[len(self._site.fabric) :] = -math.inf
+        best = odds.max(axis=(1, 2))
+        nodes = [node for node in np.argsort(-best)[:MOST_HUNCHES].tolist() if best[node] > -CLEAR_ODDS / 2]
+        return {node: aim_at_way(self._site, node, *divmod(int(odds[node].argmax()), odds.shape[2])) for node in nodes}
+
+    def _through_and_round(self, node: int, aim: Aim, run: int) -> list[Stream]:
+        """Those that it seems to lose; others through it; and some through its neighbours alone."""
+        graph, can_loop, rate = self._site.graph, self._evidence.can_loop, SHADOW_RATE / SEARCH_STEP
+        streams = self._streams.through(node, aim, SHADOW_RATE, run)
+        is_routed = streams[0].kind == ROUTED
+        other = Aim(DOWN, aim.cell) if aim.way == BOUNCE else Aim(BOUNCE, aim.cell | PINNED)
+        streams.append(self._streams.aimed(node, other, rate * (1 + is_routed), run))
+        above = int(self._random.choice(graph.peer[ports_of(graph, node, UPPER)]))
+        if aim.port != NONE and aim.port in ports_of(graph, node, UPPER):
+            above = int(graph.peer[aim.port])
+        if beside := [port for port in ports_of(graph, above, LOWER) if node != graph.peer[port] < self._site.nodes]:
+            port = int(graph.far_port[self._random.choice(beside)])
+            like = Aim(DOWN, aim.cell) if is_routed else Aim(BOUNCE, aim.cell, port if graph.level[node] else NONE)
+            streams.append(self._streams.aimed(int(graph.owner[port]), like, 2 * rate, run))
+        port = int(graph.far_port[self._random.choice(ports_of(graph, node, LOWER))])
+        if aim.port != NONE and aim.port in ports_of(graph, node, LOWER):
+            port = int(graph.far_port[aim.port])
+        if aim.way != BOUNCE and port != NONE and can_loop[node] and can_loop[below := int(graph.owner[port])]:
+            streams += [Stream(ZIGZAG, below, rate, aim.cell, run), Stream(BOUNCED, below, rate, aim.cell, run, port)]
+        return streams

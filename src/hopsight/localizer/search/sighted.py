@@ -1,0 +1,57 @@
+"""The switches that the shadows have lately sighted (`inference/shadows/`), and where their trials should aim."""
+
+import math
+
+import numpy as np
+
+from hopsight.cluster.messages import LARGE, PINNED, SORTS
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.inference.shadows.sightings import Sighting, sightings_in
+from hopsight.localizer.inference.shadows.window import Window
+from hopsight.localizer.search.screen import LOUDER
+from hopsight.localizer.search.trial import Aim
+from hopsight.localizer.tuning import QUIET_SHARE, SOUGHT
+from hopsight.plan.site import Site
+from hopsight.topology.graph import BOUNCE, NONE, UPPER, side_of
+
+READING_S = 0.3  # chosen: how often the shadows are explained
+KEPT_S = 2.0  # chosen: a sighting stands for so long. Near its bar it comes and goes, and marked losses are few
+
+
+class Sighted(dict[int, Sighting]):
+    """By node."""
+
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence, self._read_at, self._seen_at = evidence, -math.inf, dict[int, float]()
+        self.window = Window({}, evidence.places)  # as it was last explained
+        self.likely: set[int] = set()  # the nodes in that explanation, sighted or not
+
+    def review(self, now: float) -> bool:
+        """Whether there may be news."""
+        if now - self._read_at < READING_S or not (self._evidence.shadows.spans or self):
+            return False
+        evidence = self._evidence
+        evidence.shadows.forget_old(now)
+        self._read_at, self.window = now, Window(evidence.shadows.spans, evidence.places)
+        sightings, self.likely = sightings_in(self.window, QUIET_SHARE * evidence.site.alerting.critical)
+        self.update(sightings)
+        self._seen_at |= dict.fromkeys(sightings, now)
+        for node in [node for node in self if now - self._seen_at[node] > KEPT_S]:
+            del self[node], self._seen_at[node]
+        return True
+
+    def aim_of(self, node: int) -> Aim | None:
+        """At large probes like the shadows that it lost. None unless a few marked losses may make a new page of it."""
+        if not (sighting := self.get(node)) or sighting.rate < SOUGHT[LOUDER] / 2:
+            return None
+        site, places, way, port = self._evidence.site, self._evidence.places, sighting.way, NONE
+        for each in np.flatnonzero((sighting.causes[0]["place"] - places.of_port[:, 0]) >> 1 == 0).tolist():
+            port = each if site.graph.owner[each] == node else int(site.graph.far_port[each])
+            way, peer = BOUNCE if side_of(site.graph, port) == UPPER else way, site.graph.peer[port]
+            if peer < site.nodes and self._evidence.known.faults["rate"][peer]:
+                return None
+        return aim_at_way(site, node, way, sighting.traffic, port)
+
+
+def aim_at_way(site: Site, node: int, way: int, traffic: int, port: int = NONE) -> Aim:
+    return Aim(way, SORTS * traffic + LARGE + PINNED * (way == BOUNCE or node < site.fabric.first_tor), port)
