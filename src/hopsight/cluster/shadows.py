@@ -14,7 +14,8 @@ from hopsight.topology.routes import MAX_HOPS
 SHADOW_KEYS = 1 << 40
 # A row stands for runs that were SENT by that way, whatever became of them. Or it is one run that lost a LONE probe,
 # or was lost WHOLE, or lost SEVERAL as at a full queue, or its END as at a policer.
-SENT, LONE, WHOLE, SEVERAL, END = range(5)
+# Of a stream that lost far too many to show a quiet fault, only the ends are told, and the runs that PASSED.
+SENT, LONE, WHOLE, SEVERAL, END, PASSED = range(6)
 # Only a loopback has a `path`.
 SHADOW = np.dtype(
     [

@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CHANGED, LOST, PROMPT, QUEUED, UNSENT
-from hopsight.cluster.shadows import END, LONE, SENT, SEVERAL, SHADOW, SHADOW_KEYS, WHOLE, Shadowed
+from hopsight.cluster.shadows import END, LONE, PASSED, SENT, SEVERAL, SHADOW, SHADOW_KEYS, WHOLE, Shadowed
 from hopsight.plan.rounds import FOLLOW_UP, SWITCHES, Plan, aim, key_of
 from hopsight.plan.site import Site
 from hopsight.prober.rows import Round
@@ -15,6 +15,7 @@ from hopsight.topology.graph import NONE
 
 SETTLED_S = 0.06  # chosen: after a round, until a NIC's next replies have shown whether it was stalled
 LEAST_ENDS = 3  # chosen: of a segment's short runs in one round; the promised loss takes a quarter of one
+SPOILT_SHARE = 0.25  # chosen: a segment that loses more of its runs has met a shut link or a policer
 SAMPLED_RUNS = 24  # chosen: of a segment's in one round, those whose ways are told
 
 
@@ -74,7 +75,7 @@ def _sort_out_ends(fates, row):
 
 @kernel
 def _sum_up(graph, is_open, is_usable, segments, is_shadow, states):
-    """Every run that lost a probe, and an even sample of all. One outage takes many runs in a row, and counts once."""
+    """Every run that lost a probe, and a sample of all. One outage takes many runs in a row, and counts once."""
     found, filled, start = np.zeros(2 * segments["runs"][is_shadow].sum(), SHADOW), 0, 0
     for number, row in enumerate(segments):
         size, runs = signed(row["run"]), signed(row["runs"])
@@ -82,6 +83,9 @@ def _sum_up(graph, is_open, is_usable, segments, is_shadow, states):
         for run in range(len(fates)):
             fates[run] = _fate(states[start + run * size : start + (run + 1) * size])
         _sort_out_ends(fates, row)
+        is_spoilt = ((fates == WHOLE) | (fates == END)).sum() > max(SPOILT_SHARE * len(fates), 1.0)
+        if is_spoilt:
+            fates[(fates != SENT) & (fates != END)] = NONE
         told, start = np.flatnonzero(fates != NONE), start + runs * size
         first, sampled = len(told) - min(len(told), SAMPLED_RUNS), min(len(told), SAMPLED_RUNS)
         for turn in range(len(told)):
@@ -91,5 +95,7 @@ def _sum_up(graph, is_open, is_usable, segments, is_shadow, states):
                 shadow, filled = found[filled], filled + 1
                 shadow["nic"], shadow["hops"] = aim(graph, is_open, is_usable, row, key_of(row, run), shadow["path"])
                 shadow["run"], shadow["traffic"], shadow["large"] = size, row["traffic"], row["large"]
-                shadow["fate"], shadow["runs"] = (SENT, len(told) / sampled) if is_sample else (fates[run], 1.0)
+                shadow["fate"], shadow["runs"] = fates[run], 1.0
+                if is_sample:
+                    shadow["fate"], shadow["runs"] = PASSED if is_spoilt else SENT, len(told) / sampled
     return found[:filled].copy()

@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
-from hopsight.cluster.shadows import END, SENT, SHADOW, Shadowed
+from hopsight.cluster.shadows import PASSED, SENT, SHADOW, WHOLE, Shadowed
 from hopsight.localizer.evidence.places import (
     BY_LAYER,
     BY_PORT,
@@ -63,7 +63,7 @@ class Shadows:
         """Whether all their numbers are this fabric's. Compiled loops rely on it."""
         fabric, is_looped = self._site.fabric, rows["nic"] < 0
         is_known = (rows["nic"] < len(fabric.nic_switch)) & (rows["traffic"] < self._site.classes) & (rows["large"] < 2)
-        is_known &= (rows["fate"] <= END) & (rows["hops"] <= MAX_HOPS) & (is_looped == (rows["hops"] > 0))
+        is_known &= (rows["fate"] <= PASSED) & (rows["hops"] <= MAX_HOPS) & (is_looped == (rows["hops"] > 0))
         return bool(is_known.all() and ((rows["path"] >= 0) & (rows["path"] < len(fabric))).all())
 
     def forget_old(self, now: float) -> None:
@@ -137,7 +137,7 @@ def _add(places, prober, rows, first_loss, crossed, passed):
             filled = _visits_of_routed(places, prober, row, visits)
         else:
             filled = _visits_of_loopback(places, prober, row, visits)
-        through = probes * (1.0, 0.0, -1.0, 0.0, -0.5)[row["fate"]]
+        through = probes * (int(row["fate"] == SENT or row["fate"] == PASSED) - int(row["fate"] == WHOLE))
         if is_routed:
             passed[1, places.graph.owner[places.graph.nic_port[row["nic"]]]] += through
         for node in row["path"][: row["hops"]]:

@@ -6,6 +6,7 @@ import numpy as np
 
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.inference.shadows.sightings import Sighting, sightings_in
 from hopsight.localizer.inference.shadows.window import Window
 from hopsight.localizer.search.screen import LOUDER
@@ -48,7 +49,8 @@ class Sighted(dict[int, Sighting]):
         for each in np.flatnonzero((sighting.causes[0]["place"] - places.of_port[:, 0]) >> 1 == 0).tolist():
             port = each if site.graph.owner[each] == node else int(site.graph.far_port[each])
             way, peer = BOUNCE if side_of(site.graph, port) == UPPER else way, site.graph.peer[port]
-            if peer < site.nodes and self._evidence.known.faults["rate"][peer]:
+            states = self._evidence.links.table["state"][[port, site.graph.far_port[port]]]
+            if peer < site.nodes and (self._evidence.known.faults["rate"][peer] or states.max() >= State.blocked):
                 return None
         return aim_at_way(site, node, way, sighting.traffic, port)
 

@@ -65,11 +65,13 @@ def _are_alike(places: Places, sighting: Sighting, weighing: Weighing) -> bool:
     fault, is_routed = weighing.fault, weighing.rows["loss"]["nic"] != NONE
     units = np.where(is_routed, *(unit_of.py_func(fault["pattern"], is_pinned) for is_pinned in (False, True)))
     is_like = could_lose(places, sighting.causes, weighing.rows) & (units == sighting.unit)
-    return bool(2 * weighing.shares @ is_like > weighing.shares.sum() and 2 * WIDE_MARGIN * fault["rate"] > sighting.rate)
+    return bool(
+        2 * weighing.shares @ is_like > weighing.shares.sum() and 2 * WIDE_MARGIN * fault["rate"] > sighting.rate
+    )
 
 
 def _costs(places: Places, sighting: Sighting, fault: np.void, rivals: np.ndarray) -> np.ndarray:
-    """What to add to the fault's cost, and then to each rival's. All that is left at its switch gets as much cheaper."""
+    """What to add to the fault's cost, and then to each rival's. What is left at its switch gets as much cheaper."""
     place, kind = np.divmod(rivals["key"], KINDS)
     is_inside, is_link = are_at(places, int(fault["node"]), place)
     is_link |= is_inside & (kind == SOME_LINK)
