@@ -86,6 +86,7 @@ def _sum_up(graph, is_open, is_usable, segments, is_shadow, states):
         is_spoilt = ((fates == WHOLE) | (fates == END)).sum() > max(SPOILT_SHARE * len(fates), 1.0)
         if is_spoilt:
             fates[(fates != SENT) & (fates != END)] = NONE
+        fates[np.flatnonzero(fates == END)[2 * LEAST_ENDS :]] = NONE  # more would show no more
         told, start = np.flatnonzero(fates != NONE), start + runs * size
         first, sampled = len(told) - min(len(told), SAMPLED_RUNS), min(len(told), SAMPLED_RUNS)
         for turn in range(len(told)):

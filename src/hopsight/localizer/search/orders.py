@@ -141,12 +141,15 @@ class Dispatcher:
         )
 
     def _give_shadows(self, now: float) -> np.ndarray:
-        """They get most of what is left of the allowance, and of the other policers' room."""
+        """They get a part of what is left of the allowance, and of the other policers' room."""
         rows = []
-        for wanted, share in zip(self._shadows.wanted(now), (1 - STEADY_SHARE, FOCUS), strict=False):
+        shares = (1 - STEADY_SHARE, FOCUS), (FOCUS, STEADY_SHARE / 2)  # of those two, for each group
+        for wanted, (share, of_room) in zip(self._shadows.wanted(now), shares, strict=False):
             scale = min(1.0, share * max(self._left, 0) / (sum(stream.rate for stream in wanted) + 1e-9))
             streams = [stream._replace(rate=scale * stream.rate) for stream in wanted]
-            for stream, rate in zip(streams, self._room.share(streams, FOCUS, heeded=NO_MIRROR).tolist(), strict=True):
+            for stream, rate in zip(
+                streams, self._room.share(streams, of_room, heeded=NO_MIRROR).tolist(), strict=True
+            ):
                 rows.append(self._segment(stream, rate))
                 self._left -= rate
         shadows = np.array(rows, SEGMENT)

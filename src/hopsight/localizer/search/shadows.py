@@ -14,7 +14,7 @@ from hopsight.localizer.search.sighted import aim_at_way
 from hopsight.localizer.search.streams import BOUNCED, HOMEWARD, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Aim, Stage
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import CLEAR_ODDS, CRITICAL_ODDS, FULL_RATE, LOUD, SEARCH_STEP, SOUGHT
+from hopsight.localizer.tuning import CLEAR_ODDS, CRITICAL_ODDS, FULL_RATE, SEARCH_STEP, SOUGHT
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of
 
@@ -37,8 +37,7 @@ class ShadowStreams:
         trials, losing, others = self._trials, list[Stream](), list[Stream]()
         odds, aims = trials.sighted.window.odds_by_way(now - HUNCH_S), dict[int, Aim]()
         for node, trial in trials.items():
-            is_loud = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > LOUD
-            if is_loud or (trial.was_critical and trial.is_active(now)):
+            if trial.is_loud or (trial.was_critical and trial.is_active(now)):
                 odds[node] = -np.inf
             elif trial.stage in (Stage.suspect, Stage.proved) and node < len(self._site.fabric):
                 aims[node] = trial.sighted or Aim(trial.aim.way, trial.aim.cell | LARGE, trial.aim.port)

@@ -141,7 +141,7 @@ class Trial:
             self.stage, self.staged_at = stage, now
 
     def note_sighting(self, aim: Aim | None, now: float) -> None:
-        self.sighted = aim
+        self.sighted = None if self.is_loud else aim
         if aim and self.fault is None and not self.is_promising:
             self.aim, self.aimed_until = aim, now + RECENT_S
 
@@ -160,6 +160,10 @@ class Trial:
         if self._judged[0] is not self.lead:  # a pass asks a dozen times
             self._judged = self.lead, self.lead is not None and is_promising(self.lead)
         return self._judged[1]
+
+    @property
+    def is_loud(self) -> bool:
+        return bool(self.lead is not None and self.is_doubted and self.lead["rate"] > LOUD)
 
     @property
     def is_sighted(self) -> bool:

@@ -682,7 +682,7 @@ class Trials(dict[int, Trial]):
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         bar = CLEAR_ODDS * (1 + (trial.is_strong and tier == LOUDER))  # once cleared, its loss is taken for noise
         odds = odds_of_loss(trial, cells[:, (unit := RUNS if by_runs else PROBES)].sum(), SOUGHT[tier])
-        if tier == LOUDER and not trial.is_doubted:
+        if tier == LOUDER and not (trial.is_doubted or node in self.sighted.likely):
             odds += self.sighted.window.odds_of_loss(node, trial.aim.way, trial.aim.cell, unit, trial.began_at)
         is_clear = odds < -bar and not trial.is_sighted
         # However many runs are sent, it takes time to show that outages have stopped: there may be only a few a second.

@@ -17,7 +17,16 @@ from hopsight.localizer.inference.explain import BARRED, MOST_CAUSES, Mixture, g
 from hopsight.localizer.inference.shadows.causes import FLOOR, are_at, list_causes, nodes_at
 from hopsight.localizer.inference.shadows.window import Window
 from hopsight.localizer.inference.work import PASS_WORK
-from hopsight.localizer.tuning import CLEAR_ODDS, ENOUGH, FAULT_COST, LOUD, QUEUE_DROPS, RIVAL_ODDS, STRAY_SHAPE
+from hopsight.localizer.tuning import (
+    CLEAR_ODDS,
+    ENOUGH,
+    FAULT_COST,
+    LOUD,
+    QUEUE_DROPS,
+    RIVAL_ODDS,
+    STRAY_SHAPE,
+    WIDE_MARGIN,
+)
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, NONE, WAYS
 
@@ -102,6 +111,8 @@ class Explanation:
         if not cause["goes_on"] or rate > MOST_RATE:
             return None
         against_queue, against_policer = self._odds_against_gear(cause, shares)
+        if self._unit == RUNS and against_queue < -WIDE_MARGIN * events:
+            return None  # heavy loss takes some short runs whole by chance
         sighting = Sighting(
             self._causes[used],
             rate,
