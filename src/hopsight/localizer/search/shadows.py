@@ -41,7 +41,8 @@ class ShadowStreams:
                 odds[node] = -np.inf
             elif trial.stage in (Stage.suspect, Stage.proved) and node < len(self._site.fabric):
                 aims[node] = trial.sighted or Aim(trial.aim.way, trial.aim.cell | LARGE, trial.aim.port)
-        for node, aim in (self._hunches(odds, [*aims]) | aims).items():
+        hunches = self._hunches(odds, [*aims]) if trials.sighted or self._evidence.known.faults["rate"].any() else {}
+        for node, aim in (hunches | aims).items():
             is_losing = node in aims and (trials[node].is_promising or odds[node].max() > CLEAR_ODDS)
             if not (is_losing or node in trials.sighted.likely):
                 others.append(self._streams.aimed(node, aim, SHADOW_RATE, SHORT_RUN))
