@@ -50,6 +50,12 @@ def test_quiet_loss_at_an_empty_racks_tor_is_paged() -> None:
     assert {(alert.switch, alert.severity) for alert in record.claims} == {("leaf5", "critical")}
 
 
+def test_and_so_it_is_behind_policed_mirrors() -> None:
+    mirrors = {"at": 0, "kind": "mirror_limit", "switch": "*", "per_second": 5000, "burst": 200}
+    record = run_on("empty-rack", 12, mirrors, {"at": 2, "kind": "loss", "switch": "leaf5", "rate": 0.002})
+    assert {alert.switch for alert in record.claims} == {"leaf5"} and record.claims[-1].severity == "critical"
+
+
 def test_a_black_hole_that_takes_the_copies_is_named_at_a_spine_below_a_probers_tor() -> None:
     hole = {"at": 1, "kind": "blackhole", "switch": "spine1", "rate": 0.1, "direction": "down", "stage": "egress"}
     assert {alert.switch for alert in run_on("prober-under-leaf", 4, hole | {"eats_mirror": True}, seed=2).alerts} == {

@@ -141,17 +141,17 @@ class Dispatcher:
         )
 
     def _give_shadows(self, now: float) -> np.ndarray:
-        """They get a part of what is left of the allowance, and of the other policers' room."""
-        rows = []
-        shares = (1 - STEADY_SHARE, FOCUS), (FOCUS, STEADY_SHARE / 2)  # of those two, for each group
+        """They cost the analyzers nothing, so they have an allowance of their own. Most of it, and of what is left at
+        the other policers, is for the switches that seem to lose."""
+        rows, left, shares = [], self._site.rates.marked, ((1 - STEADY_SHARE, FOCUS), (1, STEADY_SHARE / 2))
         for wanted, (share, of_room) in zip(self._shadows.wanted(now), shares, strict=False):
-            scale = min(1.0, share * max(self._left, 0) / (sum(stream.rate for stream in wanted) + 1e-9))
+            scale = min(1.0, share * left / (sum(stream.rate for stream in wanted) + 1e-9))
             streams = [stream._replace(rate=scale * stream.rate) for stream in wanted]
-            for stream, rate in zip(
-                streams, self._room.share(streams, of_room, heeded=NO_MIRROR).tolist(), strict=True
-            ):
-                rows.append(self._segment(stream, rate))
-                self._left -= rate
+            given = self._room.share(streams, of_room, heeded=NO_MIRROR).tolist()
+            rows += [self._segment(stream, rate) for stream, rate in zip(streams, given, strict=True)]
+            left -= sum(given)
+        if rows:  # suspicions of quiet loss, which would only overrun the mirrors, give way
+            self._left = max(self._left - (self._site.rates.marked - left), (1 - FOCUS) * self._left)
         shadows = np.array(rows, SEGMENT)
         shadows["key"] = SHADOW_KEYS
         return pick(shadows, shadows["runs"] > 0)

@@ -49,7 +49,8 @@ class ShadowStreams:
                 continue
             sighting = trials.sighted.get(node)
             is_short = sighting.unit == RUNS if sighting else self._random.random() < 1 / 2
-            share = 1 / 2 if sighting and sighting.critical_odds > 2 * CRITICAL_ODDS else 1
+            is_settled = sighting and sighting.critical_odds > 2 * CRITICAL_ODDS
+            share = 1 / 2 if is_settled or node not in trials.sighted.likely else 1
             streams = self._through_and_round(node, aim, SHORT_RUN if is_short else RUN)
             losing += [stream._replace(rate=share * stream.rate) for stream in streams]
         return [[it._replace(marked=False) for it in each if it.kind != HOMEWARD] for each in (losing, others)]
@@ -70,19 +71,23 @@ class ShadowStreams:
         """Those that it seems to lose; others through it; and some through its neighbours alone."""
         graph, can_loop, rate = self._site.graph, self._evidence.can_loop, SHADOW_RATE / SEARCH_STEP
         streams = self._streams.through(node, aim, SHADOW_RATE, run)
-        is_routed = streams[0].kind == ROUTED
+        is_routed, nodes = streams[0].kind == ROUTED, self._site.nodes
         other = Aim(DOWN, aim.cell) if aim.way == BOUNCE else Aim(BOUNCE, aim.cell | PINNED)
         streams.append(self._streams.aimed(node, other, rate * (1 + is_routed), run))
-        above = int(self._random.choice(graph.peer[ports_of(graph, node, UPPER)]))
-        if aim.port != NONE and aim.port in ports_of(graph, node, UPPER):
-            above = int(graph.peer[aim.port])
-        if beside := [port for port in ports_of(graph, above, LOWER) if node != graph.peer[port] < self._site.nodes]:
-            port = int(graph.far_port[self._random.choice(beside)])
-            like = Aim(DOWN, aim.cell) if is_routed else Aim(BOUNCE, aim.cell, port if graph.level[node] else NONE)
-            streams.append(self._streams.aimed(int(graph.owner[port]), like, 2 * rate, run))
-        port = int(graph.far_port[self._random.choice(ports_of(graph, node, LOWER))])
-        if aim.port != NONE and aim.port in ports_of(graph, node, LOWER):
-            port = int(graph.far_port[aim.port])
-        if aim.way != BOUNCE and port != NONE and can_loop[node] and can_loop[below := int(graph.owner[port])]:
-            streams += [Stream(ZIGZAG, below, rate, aim.cell, run), Stream(BOUNCED, below, rate, aim.cell, run, port)]
+        if (port := self._link_of(node, UPPER, aim.port)) != NONE:
+            beside = [each for each in ports_of(graph, graph.peer[port], LOWER) if node != graph.peer[each] < nodes]
+            for far_port in graph.far_port[self._random.sample(beside, min(len(beside), 1))].tolist():
+                via = far_port if graph.level[node] else NONE
+                like = Aim(DOWN, aim.cell) if is_routed else Aim(BOUNCE, aim.cell, via)
+                streams.append(self._streams.aimed(int(graph.owner[far_port]), like, 2 * rate, run))
+        port = self._link_of(node, LOWER, aim.port)
+        if aim.way != BOUNCE and port != NONE and can_loop[node] and can_loop[below := int(graph.peer[port])]:
+            streams.append(Stream(ZIGZAG, below, rate, aim.cell, run))
+            streams.append(Stream(BOUNCED, below, rate, aim.cell, run, int(graph.far_port[port])))
         return streams
+
+    def _link_of(self, node: int, side: int, suspected: int) -> int:
+        """The suspected port if it is a link on that side, or else any such port; NONE if there is none."""
+        graph = self._site.graph
+        ports = [port for port in ports_of(graph, node, side) if graph.far_port[port] != NONE]
+        return suspected if suspected in ports else self._random.choice(ports or [NONE])

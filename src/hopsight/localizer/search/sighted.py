@@ -9,13 +9,15 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.inference.shadows.sightings import Sighting, sightings_in
 from hopsight.localizer.inference.shadows.window import Window
+from hopsight.localizer.inference.work import MOST_WORK
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import QUIET_SHARE, SOUGHT
 from hopsight.plan.site import Site
 from hopsight.topology.graph import BOUNCE, NONE, UPPER, side_of
 
-READING_S = 0.3  # chosen: how often the shadows are explained
+READING_S = 0.3  # chosen: how often the shadows are explained, at most
+READING_WORK, READING_SHARE = MOST_WORK / 2, 0.25  # chosen: what that may take each time; and of a core
 KEPT_S = 2.0  # chosen: a sighting stands for so long. Near its bar it comes and goes, and marked losses are few
 
 
@@ -23,18 +25,20 @@ class Sighted(dict[int, Sighting]):
     """By node."""
 
     def __init__(self, evidence: Evidence) -> None:
-        self._evidence, self._read_at, self._seen_at = evidence, -math.inf, dict[int, float]()
+        self._evidence, self._due_at, self._seen_at = evidence, -math.inf, dict[int, float]()
         self.window = Window({}, evidence.places)  # as it was last explained
         self.likely: set[int] = set()  # the nodes in that explanation, sighted or not
 
     def review(self, now: float) -> bool:
         """Whether there may be news."""
-        if now - self._read_at < READING_S or not (self._evidence.shadows.spans or self):
+        if now < self._due_at or not (self._evidence.shadows.spans or self):
             return False
         evidence = self._evidence
         evidence.shadows.forget_old(now)
-        self._read_at, self.window = now, Window(evidence.shadows.spans, evidence.places)
-        sightings, self.likely = sightings_in(self.window, QUIET_SHARE * evidence.site.alerting.critical)
+        self.window = Window(evidence.shadows.spans, evidence.places)
+        work = np.full(1, READING_WORK)
+        sightings, self.likely = sightings_in(self.window, QUIET_SHARE * evidence.site.alerting.critical, work)
+        self._due_at = now + max(READING_S, (READING_WORK - float(work[0])) / READING_SHARE)
         self.update(sightings)
         self._seen_at |= dict.fromkeys(sightings, now)
         for node in [node for node in self if now - self._seen_at[node] > KEPT_S]:

@@ -378,8 +378,8 @@ class Trials(dict[int, Trial]):
                 weighing = weigh_as_outages(evidence, weighing, rows, work, now) or weighing
             if not weighing or weighing.margin <= -RIVAL_ODDS * (node in self.sighted):
                 break
-        if weighing and node in self.sighted:
-            weighing = weigh_as_sighted(evidence, self.sighted[node], weighing, rows, work) or weighing
+        if node in self.sighted:
+            weighing = weigh_as_sighted(evidence, node, self.sighted[node], weighing, rows, work) or weighing
         if weighing and self._shows_policer(weighing):
             evidence.policers.note_policing(weighing.rival)
         if weighing and trial.fault is None and (is_past_burst(weighing, now) or trial.has_fallen(weighing.fault)):

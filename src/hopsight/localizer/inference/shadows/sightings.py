@@ -16,7 +16,6 @@ from hopsight.localizer.evidence.places import PROBES, RUNS, WAY
 from hopsight.localizer.inference.explain import BARRED, MOST_CAUSES, Mixture, grow
 from hopsight.localizer.inference.shadows.causes import FLOOR, are_at, list_causes, nodes_at
 from hopsight.localizer.inference.shadows.window import Window
-from hopsight.localizer.inference.work import PASS_WORK
 from hopsight.localizer.tuning import (
     CLEAR_ODDS,
     ENOUGH,
@@ -46,34 +45,35 @@ class Sighting(NamedTuple):
     is_routed: bool  # most of its losses were of probes to hosts
     unit: int  # RUNS if they were lost whole
     is_wide: bool  # its links alone do not explain them
+    is_narrow: bool  # one of its links does, and the whole switch does not
     is_no_queue: bool  # a full one would have spoilt their runs in another way
     is_no_policer: bool  # likewise
     critical_odds: float  # against the loss that never pages
 
 
-def sightings_in(window: Window, quiet: float) -> tuple[dict[int, Sighting], set[int]]:
+def sightings_in(window: Window, quiet: float, work: np.ndarray) -> tuple[dict[int, Sighting], set[int]]:
     """The sightings by node; and the nodes that the best explanation has, if only by a little. `quiet` is the loss that
-    never pages. What they explain is added to `window.others`."""
+    never pages. What they explain is added to `window.others`. `work` is counted down."""
     sightings, likely = dict[int, Sighting](), set[int]()
-    for fate, unit in ((WHOLE, RUNS), (LONE, PROBES)):
+    for fate, unit in ((LONE, PROBES), (WHOLE, RUNS)):
         if len(numbers := np.flatnonzero(window.losses["fate"] == fate)) > LEAST_LOSSES:
-            explanation = Explanation(window, numbers, unit)
+            explanation = Explanation(window, numbers, unit, work)
             likely.update(explanation.margins)
             for node in [node for node, margin in explanation.margins.items() if margin > RIVAL_ODDS]:
-                sightings |= {node: found} if (found := explanation.sighting_of(node, quiet)) else {}
+                if found := explanation.sighting_of(node, quiet):
+                    sightings.setdefault(node, found)
     return sightings, likely
 
 
 class Explanation:
     """The few causes that best fit those `numbers` of the window's losses."""
 
-    def __init__(self, window: Window, numbers: np.ndarray, unit: int) -> None:
+    def __init__(self, window: Window, numbers: np.ndarray, unit: int, work: np.ndarray) -> None:
         every, row_of = math.ceil(len(numbers) / MOST_LOSSES), np.full(len(window.losses), NONE)
         self._window, self._unit, self._numbers = window, unit, (numbers := numbers[::every])
         row_of[numbers] = np.arange(len(numbers))
         tables = window.visits, window.starts, row_of, window.span_of, window.losses["traffic"].astype(np.int64)
         self._causes, *entries = list_causes(window.places.first, *tables, window.crossed, unit, 1 / every)
-        work = np.full(1, PASS_WORK)
         self._mixture = Mixture._make([*entries, np.ones(len(numbers)), np.full(len(numbers), FLOOR), work])
         self._counts = np.zeros(len(self._causes))
         self._score = grow(self._mixture, self._counts, MOST_CAUSES)
@@ -113,13 +113,16 @@ class Explanation:
         against_queue, against_policer = self._odds_against_gear(cause, shares)
         if self._unit == RUNS and against_queue < -WIDE_MARGIN * events:
             return None  # heavy loss takes some short runs whole by chance
+        is_alike = is_inside if is_inside[used[0]] else is_link
+        is_told = scale * (self._score - _without(mixture, counts, is_alike)[0]) > RIVAL_ODDS
         sighting = Sighting(
             self._causes[used],
             rate,
             *self._best_way(node, shares, int(cause["first"])),
             bool(2 * shares @ (window.losses["nic"] >= 0) > events),
             self._unit,
-            bool(is_inside[used[0]] and scale * (self._score - _without(mixture, counts, is_inside)[0]) > RIVAL_ODDS),
+            bool(is_told and is_inside[used[0]]),
+            bool(is_told and is_link[used[0]] and len(used) == 1),
             against_queue > RIVAL_ODDS,
             against_policer > RIVAL_ODDS,
             scale * (self._score - self._score_if_quiet(is_inside | is_link, quiet)) - CLEAR_ODDS,

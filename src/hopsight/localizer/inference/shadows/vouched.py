@@ -12,29 +12,67 @@ from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import place_at, take
-from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, LEAVING, OWN, SIDE, SLOTS, Places
+from hopsight.localizer.evidence.places import (
+    BY_ALL,
+    BY_CHIP,
+    BY_PORT,
+    BY_SIDE,
+    ENTERING,
+    LEAVING,
+    OWN,
+    RUNS,
+    SIDE,
+    SLOTS,
+    Places,
+)
 from hopsight.localizer.inference.controls import lost_at_hosts
-from hopsight.localizer.inference.patterns import QUEUE, unit_of
-from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, SOME_LINK
+from hopsight.localizer.inference.fit import best_fault
+from hopsight.localizer.inference.patterns import QUEUE, RANDOM, unit_of
+from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, SOME_LINK, is_on_link
 from hopsight.localizer.inference.shadows.causes import are_at
 from hopsight.localizer.inference.shadows.sightings import Sighting
-from hopsight.localizer.inference.weigh import Weighing, weigh
-from hopsight.localizer.tuning import FAULT_COST, LOUD, RARE_COST, RIVAL_ODDS, WIDE_MARGIN
+from hopsight.localizer.inference.weigh import Weighing, floors_of, weigh
+from hopsight.localizer.tuning import FAULT_COST, LEAST_EVENTS, LOUD, RARE_COST, RIVAL_ODDS, WIDE_MARGIN
 from hopsight.topology.graph import NONE, side_of
 
 
 def weigh_as_sighted(
-    evidence: Evidence, sighting: Sighting, weighing: Weighing, rows: np.ndarray, work: np.ndarray
+    evidence: Evidence, node: int, sighting: Sighting, weighing: Weighing | None, rows: np.ndarray, work: np.ndarray
 ) -> Weighing | None:
-    """None unless the marked losses are like the shadows'."""
-    places, fault = evidence.places, _as_sighted(evidence.places, sighting, weighing.fault)
-    if fault is None or fault["pattern"] == QUEUE or weighing.supposed_rate > LOUD or work[0] <= 0:
+    """None unless some marked losses are like the shadows'. `weighing` is of the fault that fits all the rows best.
+    That may be what its hosts or a prober lose, so the best fit to the like ones alone is tried too."""
+    known, found = evidence.known, None
+    if weighing and weighing.fault["pattern"] != QUEUE and weighing.supposed_rate < LOUD:
+        found = _weigh(evidence, sighting, weighing.fault, weighing.supposed_rate, rows, work)
+        if (
+            found
+            and found.fault["place"] == weighing.fault["place"]
+            and found.margin < min(weighing.margin, RIVAL_ODDS)
+        ):
+            found = weighing._replace(sighting=found.sighting)
+    if (best := found or weighing) and best.margin > RIVAL_ODDS:
+        return found
+    losses = rows["loss"]
+    is_like = (losses["together"] == losses["arrived"]) if sighting.unit == RUNS else losses["together"] == 1
+    is_like &= ((losses["nic"] >= 0) == sighting.is_routed) & could_lose(evidence.places, sighting.causes, rows)
+    if len(like := take(rows, is_like)) < LEAST_EVENTS - 1:
+        return found
+    [supposed] = best_fault(evidence.places, node, like, floors_of(known, node, like), RANDOM)
+    if supposed["odds"] == -np.inf or supposed["rate"] > LOUD:
+        return found
+    other = _weigh(evidence, sighting, supposed, supposed["rate"], rows, work)
+    return other if other and other.margin > RIVAL_ODDS else found
+
+
+def _weigh(
+    evidence: Evidence, sighting: Sighting, supposed: np.void, rate: float, rows: np.ndarray, work: np.ndarray
+) -> Weighing | None:
+    places, fault = evidence.places, _as_sighted(evidence.places, sighting, supposed)
+    if fault is None or work[0] <= 0:
         return None
-    rows, fault["rate"] = take(rows, np.arange(len(rows))), weighing.supposed_rate
+    rows, fault["rate"] = take(rows, np.arange(len(rows))), rate
     rows["beyond"] *= LOUD  # nothing far ahead takes all that gets to it, or it would take the shadows too
     found = weigh(evidence.known, fault, rows, work, costs=lambda rivals: _costs(places, sighting, fault, rivals))
-    if not found or found.margin < min(weighing.margin, RIVAL_ODDS):
-        found = weighing if weighing.fault["place"] == fault["place"] else None
     if not found or not _are_alike(places, sighting, found):
         return None
     at_hosts = sighting.is_routed and lost_at_hosts(fault, evidence.log.since(0), float(found.rows["at"][0]))
@@ -44,10 +82,17 @@ def weigh_as_sighted(
 
 
 def _as_sighted(places: Places, sighting: Sighting, supposed: np.void) -> np.void | None:
-    """The supposed fault, if it is about as wide as the sighting. A few marked losses may lie on one link or chip by
-    chance, so it is widened if need be; but never narrowed."""
+    """The supposed fault, if it is about as wide as the sighting. A few marked losses may lie on one link by chance,
+    and cannot show that the others are spared. So it is widened or narrowed, if the shadows are sure of that."""
     graph, fault, sighted = places.graph, np.array([supposed])[0], sighting.causes[0]["place"]
     first, port = places.first[fault["node"]], int(fault["port"])
+    if sighting.is_narrow and port == NONE:
+        [leaving] = np.flatnonzero(places.of_port[:, 0] + LEAVING == sighted).tolist()
+        is_own = graph.owner[leaving] == fault["node"]
+        port, stage = (leaving, LEAVING) if is_own else (graph.far_port[leaving], ENTERING)
+        fault["place"], fault["slot"], fault["port"] = places.of_port[port, 0] + stage, BY_PORT + stage, port
+        fault["precise"] = 0.0
+        return fault if is_on_link.py_func(graph, fault) else None
     if not first <= sighted < first + OWN:
         ends = [end for end in (port, graph.far_port[port]) if NONE not in (port, end)]
         is_same = sighted in (fault["place"], *(places.of_port[ends, 0] + LEAVING))
