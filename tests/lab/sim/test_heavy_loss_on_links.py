@@ -44,3 +44,13 @@ def test_a_spine_that_eats_all_replies_is_paged_without_ip_in_ip(delay_ms: list[
     )
     fault = loss("spine-0-2", 1, at=5, direction="up", stage="egress", eats_mirror=True)
     assert pages(fabric, NO_IP_IN_IP, fault, noise=noise, duration=16) == ["spine-0-2"]
+
+
+CHASSIS = NO_EGRESS | {"pods": 2, "tors_per_pod": 2, "spine_chips": 4, "borders": 3}
+
+
+def test_a_chip_that_drops_all_but_the_smallest_packets_on_its_two_links_is_paged() -> None:
+    """One of them is its leaf's only uplink."""
+    policed = {"at": 0, "kind": "mirror_limit", "switch": "*", "per_second": 50_000, "burst": 1250}
+    fault = loss("spine-0-0", 1, stage="egress", chip=1, min_bytes=128)
+    assert pages(CHASSIS, policed, fault, as_large=True, seed=4, missing=0.01) == ["spine-0-0"]

@@ -120,6 +120,8 @@ def best_weighing(
             return first._replace(margin=found.margin)
     if found := weigh_as_rivals_link(known, first, rows, work) or weigh_as_whole_side(known, first, rows, work):
         return found
+    if first is not weighing and (found := weigh_as_chip(known, first, rows, work)):
+        return found
     if link := _worst_link(known, weighing):
         found = weigh(known, link[0], rows, work)
         return found if found and found.margin > RIVAL_ODDS else weighing

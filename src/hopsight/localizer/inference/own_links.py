@@ -64,13 +64,20 @@ def weigh_as_chip(known: Known, weighing: Weighing, rows: np.ndarray, work: np.n
     rivals: a chip's links are named from its own switch too. The switches at their far ends still are."""
     fault, places = weighing.fault, known.places
     is_chip = BY_CHIP <= fault["slot"] < BY_PORT and fault["slot"] & 1 == _stage_of(fault)
-    if not is_chip or weighing.margin >= RIVAL_ODDS or fault["rate"] < LOUD or fault["events"] < ENOUGH:
+    if not is_chip or weighing.margin >= RIVAL_ODDS or weighing.supposed_rate < LOUD:
+        return None
+    if weighing.rows["loss"]["events"].sum() < ENOUGH:
         return None
     if NONE in (far_ports := places.graph.far_port[_ports_of_chip(known, fault)]) or not lose_alike(known, weighing):
         return None
     supposed = np.array([fault])[0]
     supposed["rate"] = weighing.supposed_rate
-    found = weigh(known, supposed, rows, work, places.of_port[far_ports, 0] + 1 - _stage_of(fault))
+    graph, cleared = places.graph, [places.of_port[far_ports, 0] + 1 - _stage_of(fault)]
+    peers = graph.owner[far_ports].tolist()
+    lone = [peer for peer in peers if graph.level[peer] > graph.level[fault["node"]] and width(graph, peer, UPPER) == 1]
+    if len(lone) < len(peers):  # nothing can clear a switch that has no other uplink, and the other links show the chip
+        cleared += [np.arange(places.first[peer], places.first[peer + 1]) for peer in lone]
+    found = weigh(known, supposed, rows, work, np.concatenate(cleared))
     return found if found and found.margin > RIVAL_ODDS else None
 
 
