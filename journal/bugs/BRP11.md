@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`
+- **Test:** `tests/api/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`; open: `tests/api/notify/test_clustered_peers.py::test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end`
 - **Found by:** an independent attempt to break the fix of [PAGE1](PAGE1.md)
 
 **How it showed.** The pager got firing, resolved, firing and resolved. A later test of the clients saw that for 27 of 34 pages.
@@ -10,7 +10,7 @@
 **Cause.** The second peer takes its copy of a group, waits 15 s, and only then reads the shared log. If the first has sent the all-clear meanwhile, the old copy looks like news.
 With the shipped `group_interval` of 1 s, it is always in such a wait.
 
-**Fix.** An api node reads each peer's turn from its status. It tells the last of an end at once, and each earlier one a wait later (`api/notify/all_clears.py`). They then all come to the end together.
+**Fix.** An api node reads each peer's turn from its status. It tells the last of an end at once, and each earlier one a wait later (`api/notify/all_clears.py`). They then all come to the end together. Each of the earlier ones is told at once, in the page's summary, that it is over.
 
 | option | result |
 | --- | --- |
@@ -18,6 +18,7 @@ With the shipped `group_interval` of 1 s, it is always in such a wait.
 | keep a late page for 30 s, not 15 | no change; undone |
 | a `group_interval` above the wait | not built: it delays all-clears without a cluster too, and a late page could end before its group's turn |
 | a `--cluster.peer-timeout` under a second | not built: it is the operator's flag, and a slow pager would get each page from every peer |
+| post the end at once, dated ahead | not built: a peer keeps the later of two ends, so the page would first have to be resolved there for an instant |
 | **tell the peers in turn** | 0 of the same 26 |
 
 **Cost.** The all-clear reaches the pager 15 s later for each peer beyond the first. No page is later. A changed `--cluster.peer-timeout` must be given as `peer_timeout_s`, since a peer does not tell it.

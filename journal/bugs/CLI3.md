@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_wirings.py::test_the_servers_behind_a_part_are_the_same_with_a_prober_in_a_rack`
+- **Test:** `tests/api/repair/test_wirings.py::test_the_servers_behind_a_part_are_the_same_with_a_prober_in_a_rack`, `tests/api/repair/test_wirings.py::test_so_do_servers_on_every_border`, `tests/api/repair/test_wirings.py::test_a_prober_in_an_empty_rack_puts_no_other_pod_behind_its_leaves`
 
 **How it showed.** An independent record of clients' requests found it, on real processes. For loss at the prober's own leaf, `impact` listed the 12 servers of the other racks and none of its own four. The alert said 16, and those four could not be given a label.
 
@@ -10,6 +10,8 @@
 
 **Fix.** The api nodes and the localizers both go by `topology/tiers.py`, which finds the top from the wiring. Servers above the racks take labels.
 
-**Left,** by reading. The wiring cannot tell a prober's empty rack from a way out of the fabric, so all servers count as behind its pod's leaves ([REA1](REA1.md)). Nor can it tell borders that all have servers from racks, so only their own count.
+The wiring cannot tell a prober's empty rack from a way out of the fabric ([REA1](REA1.md)), nor borders that all have servers from racks. There the switches' `tier` and `pod` decide.
+
+**Left.** In a file without those labels, all servers count as behind the leaves of such a rack, and only their own behind such borders. So it is for an empty rack in a fabric of one pod.
 
 **Cost.** At 12,000 switches the first alert of each localizer after a change of topology takes 0.2 s longer, and so does an api node's first page if there are labels.

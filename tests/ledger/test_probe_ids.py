@@ -2,14 +2,15 @@
 
 import shutil
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
 from hopsight.base.records import LONG_EPOCHS, MAX_BATCH, Intent, LostWrites, batch_id, epoch_of
 from hopsight.ledger import epochs, keys
 from hopsight.ledger.client import Ledger
-from hopsight.ledger.etcd.calls import delete, delete_under, put
+from hopsight.ledger.etcd.calls import delete, delete_under, get_under, put
+from hopsight.ledger.lineage import WentBack
 from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.store.founding import allow_first_start
 
@@ -93,3 +94,15 @@ def test_probers_that_restart_after_a_restore_go_past_the_epochs_of_a_clock_that
     stores.ledger.etcd.write(delete_under(keys.ROOT))
     note_loss(stores.ledger.etcd, LostWrites(text="restored"))
     assert take("prober-0") > max(lost)
+
+
+def test_readers_are_told_of_such_a_restore_though_nobody_says_so(start_stores):
+    stores = start_stores(how_many=1)
+    (saved,) = (etcd := stores.ledger.etcd).read(get_under(keys.ROOT))
+    assert stores.ledger.append_alert(stores.alert("lost", 1))
+    cursor = stores.ledger.rollbacks.check().cursor("alerts", 1)
+    etcd.write(delete_under(keys.ROOT))
+    etcd.write(*(put(entry.key, entry.value) for entry in saved))
+    assert (restarted := stores.connect()).append_alert(stores.alert("new", 1))
+    with suppress(WentBack):
+        assert restarted.rollbacks.check().position("alerts", cursor) == 0, "the new alert is skipped"

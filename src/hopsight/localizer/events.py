@@ -154,6 +154,7 @@ class Events:
                 traffic = self._dscps.index(dscp[0]) if dscp[0] in self._dscps else ANY
                 signed["traffic"] = ANY if signed["traffic"] == ANY else traffic
                 cell = max(traffic, 0) * SORTS + cell % SORTS
+            is_unnamed = port != NONE and not (event.peer or event.signature_peer)
             if topology != self._site.fabric.fingerprint:
                 signed["place"], port = self._find_part(node, event, signed["slot"], way)
                 signed["port"] = port if signed["slot"] >= BY_PORT else NONE
@@ -165,6 +166,7 @@ class Events:
                 if is_probers and signed["slot"] < BY_CHIP:
                     aim.port, aim.to_prober = NONE, port
                 fault["traffic"] = min(fault["traffic"], self._site.classes - 1)
+            aim.maybe_to_probers = self.naming.ports_to_probers(node) if is_unnamed and port == NONE else ()
         fault["node"], fault["rate"] = node, event.loss.estimate if event.loss else 1
         return fault, aim
 

@@ -10,7 +10,7 @@ from hopsight.base.records import Part
 from hopsight.plan.site import Site
 from hopsight.topology.cabling import Cabling
 from hopsight.topology.graph import NONE, ports_of, side_of
-from hopsight.topology.tiers import tiers_of
+from hopsight.topology.tiers import tiers_over_servers
 
 _cablings = WeakValueDictionary[int, Cabling]()  # by the fleet's `id`: all of a localizer's cells have one fleet
 
@@ -55,6 +55,10 @@ class Naming:
         named = {event.interface, *event.bundle}
         return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] in named]
 
+    def ports_to_probers(self, node: int) -> tuple[int, ...]:
+        site = self._site
+        return tuple(at for at in ports_of(site.graph, node) if len(site.fabric) <= site.graph.peer[at] < site.nodes)
+
     def port_of(self, node: int, part: Part) -> int:
         """NONE unless it is a link that the topology has."""
         if (key := (node, part.place)) not in self._ports:
@@ -84,7 +88,7 @@ class Naming:
         site, peer, cabling = self._site, int(self._site.graph.peer[port]), self._cabling
         if (link := cabling.link(site.name_of(node), site.name_of(peer))) is None:
             return peer if side_of(site.graph, port) else node
-        return node if self._fleet.names[tiers_of(cabling)[-1].lower[link]] == site.name_of(node) else peer
+        return node if self._fleet.names[tiers_over_servers(cabling).lower[link]] == site.name_of(node) else peer
 
     def why_unproved(self, node: int, part: Part, dscps: list[int]) -> str | None:
         """For an alert that ends though its link, or the class of traffic with one of those DSCPs, was not probed."""
@@ -104,7 +108,7 @@ class Naming:
         """Each end is a switch, or a NIC as in `Graph.peer`. None if no probed host is below them."""
         site, fleet, folding = self._site, self._fleet, self._site.scope.folding
         is_end = np.isin(folding.node_of[: len(fleet)] if folding else np.arange(len(fleet)), ends)
-        is_below = tiers_of(self._cabling)[-1].below(np.flatnonzero(is_end))[fleet.target_switch]
+        is_below = tiers_over_servers(self._cabling).below(np.flatnonzero(is_end))[fleet.target_switch]
         hosts = fleet.target_host
         own = {site.name_of(end) for end in ends if end >= site.nodes}
         return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or None

@@ -2,12 +2,16 @@
 
 from collections.abc import Iterable
 from functools import lru_cache
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
 
 from hopsight.topology.cabling import Cabling, spread
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.shortest import distances_from, ways_among
+
+UNLABELLED_TOP = "level 0"  # the tier of a prober's switch, if the file gives none
 
 
 class Tiers(NamedTuple):
@@ -47,7 +51,24 @@ def tiers_of(wiring: Cabling) -> list[Tiers]:
     if not (ways.has_link | is_beside_rack[wiring.lower])[from_probers].any():
         return [by_probers]
     by_core = Tiers.of(wiring, distances_from(wiring, max(ways.middles, key=lambda side: _rank_as_core(wiring, side))))
-    return [by_core] if wiring.has_hosts[by_probers.is_top].all() else [by_core, by_probers]
+    are_racks = wiring.has_hosts[by_probers.is_top].all() and not _are_labelled_apart(fabric, by_probers.is_top)
+    return [by_core] if are_racks else [by_core, by_probers]
+
+
+@lru_cache(2)
+def tiers_over_servers(wiring: Cabling) -> Tiers:
+    """By which servers lie behind a part. The wiring cannot tell a prober's empty rack from a way out of the fabric.
+    It is a rack if there are several pods, and it has the `tier` and `pod` of some rack."""
+    fabric, (*others, last) = wiring.fabric, tiers_of(wiring)
+    labels = [*zip(fabric.tiers, fabric.pods, strict=True)] if others else []
+    racks = set(labels[fabric.first_tor :])
+    has_pods = len({pod for _, pod in racks}) > 1
+    return others[0] if has_pods and racks.issuperset(compress(labels, last.is_top)) else last
+
+
+def _are_labelled_apart(fabric: Fabric, is_top: np.ndarray) -> bool:
+    """Whether each of the probers' switches has a `tier` that no rack has, as borders with servers do."""
+    return {UNLABELLED_TOP, *fabric.tiers[fabric.first_tor :]}.isdisjoint(compress(fabric.tiers, is_top))
 
 
 def _rank_as_core(wiring: Cabling, switches: np.ndarray) -> tuple[bool, int]:

@@ -5,7 +5,7 @@ import time
 import httpx
 import pytest
 
-from hopsight.api.notify.all_clears import AllClears, peers_after
+from hopsight.api.notify.all_clears import OVER, AllClears, peers_after
 from hopsight.api.notify.posted import key_of
 
 PEER_TIMEOUT_S = 15
@@ -21,8 +21,11 @@ def test_each_peer_is_told_of_an_end_one_wait_after_the_next():
     assert (turns.next_at, turns.put_off([first, second], 115), turns.next_at) == (115, {second}, 125)
 
 
-@pytest.mark.cluster
-def test_a_page_does_not_come_again_after_its_all_clear(desk, tools, notify):
+def all_know_that_it_is_over(peers) -> bool:
+    return all(page["annotations"]["summary"].startswith(OVER) for peer in peers for page in peer.alerts().values())
+
+
+def page_and_resolve(desk, tools, notify):
     def has_settled(peer) -> bool:
         cluster = httpx.get(f"{peer.url}/api/v2/status", timeout=30).json()["cluster"]
         return (cluster["status"], len(cluster["peers"])) == ("ready", 2)
@@ -37,6 +40,23 @@ def test_a_page_does_not_come_again_after_its_all_clear(desk, tools, notify):
     desk.until(lambda: pager.pages("tor-0-0"), 40)
     time.sleep(PEER_TIMEOUT_S / 2)  # the second peer is in the middle of its wait
     desk.append("tor-0-0", "resolved", page=1)
+    return pager, peers
+
+
+@pytest.mark.cluster
+def test_a_page_does_not_come_again_after_its_all_clear(desk, tools, notify):
+    pager, peers = page_and_resolve(desk, tools, notify)
+    desk.until(lambda: all_know_that_it_is_over(peers), PEER_TIMEOUT_S / 2)
     desk.until(lambda: "resolved" in pager.pages("tor-0-0"), 40)
     time.sleep(PEER_TIMEOUT_S + 3)
     assert pager.pages("tor-0-0") == ["firing", "resolved"]
+
+
+@pytest.mark.cluster
+def test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end(desk, tools, notify):
+    pager, peers = page_and_resolve(desk, tools, notify)
+    desk.until(lambda: all_know_that_it_is_over(peers), PEER_TIMEOUT_S / 2)
+    desk.supervisor.kill("api-0", "api-1")
+    desk.until(lambda: "resolved" in pager.pages("tor-0-0"), 40)
+    time.sleep(PEER_TIMEOUT_S / 2)
+    assert pager.pages("tor-0-0") == ["firing", "resolved"], "it came again"

@@ -19,15 +19,15 @@ from typer.testing import CliRunner, Result
 from hopsight.api.client import ApiUnavailable, Client, Conflict
 from hopsight.api.repair.client import RepairClient
 from hopsight.api.repair.drain_schema import WorksRequest
-from hopsight.api.repair.held_back import is_held_back
+from hopsight.api.repair.held_back import Holds, is_held_back
 from hopsight.api.repair.verify_schema import VerifyRequest
 from hopsight.api.repair.wiring import Wiring
 from hopsight.base.inputs import BadInput
-from hopsight.base.records import Notice
+from hopsight.base.records import AlertEvent, Notice
 from hopsight.base.repairs import DelayReport, StandingQueue, Work
 from hopsight.cli.main import app
 from hopsight.ledger import keys
-from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.etcd.calls import get_under
 from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.timeline import TimelineStore
@@ -354,3 +354,10 @@ def test_a_page_that_is_held_back_stays_so_when_the_maintenance_is_extended(desk
     extended = read_works(desk.ledger.etcd, time.time()).in_force.values()
     run("maintenance end leaf-1-1:tor-1-7")
     assert is_held_back(before.followed_by([event]).last["tor-1-7"], Wiring(desk.fabric), extended)
+
+
+@pytest.mark.parametrize(("clean_s", "is_held"), [(12, False), (18, True)])
+def test_a_hold_outlasts_its_maintenance_only_if_the_page_would_be_stale_news(clean_s, is_held):
+    alert, holds = Alert((AlertEvent(switch="tor", seq=1, state="firing", kind="loss", at=0),), 1), Holds()
+    assert holds.lasts(alert, True, clean_s, 0) and not holds.outlast_maintenance(0)
+    assert holds.lasts(alert, False, clean_s, 1) == holds.outlast_maintenance(1) == is_held

@@ -1,6 +1,7 @@
 """Paths and hosts follow from the wiring, wherever the probers sit."""
 
 import itertools
+import re
 from dataclasses import replace
 
 import numpy as np
@@ -11,6 +12,8 @@ from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import Probing, Promise
 from hopsight.localizer.naming import Naming
 from hopsight.plan.site import Site
+from hopsight.topology.load import build_fabric
+from hopsight.topology.schema import TopologyFile
 from hopsight.topology.shortest import ways_among
 from tests.api.repair.test_between import now
 from tests.api.repair.test_drains import TOPOLOGIES, check
@@ -137,3 +140,36 @@ def test_a_server_on_one_border_leaves_every_rack_behind_the_borders(scene):
     wiring, servers = Wiring(fabric), len(scene.wiring.hosts)
     assert len(wiring.hosts_behind([wiring.place("border-1", None)])[0]) == servers
     assert Naming(Site.of(fabric, Promise(), Probing(), b"secret")).servers_below(fabric.number["border-1"]) == servers
+
+
+def servers_behind(fabric, switch: str) -> int:
+    wiring, naming = Wiring(fabric), Naming(Site.of(fabric, Promise(), Probing(), b"secret"))
+    count = sum(map(len, wiring.hosts_behind([wiring.place(switch, None)])))
+    assert count == (naming.servers_below(fabric.number[switch]) or 0)
+    return count
+
+
+def as_labelled(fabric, labels: str):
+    bare = replace(fabric, tiers=[f"level {level}" for level in fabric.level], pods=[""] * len(fabric))
+    return fabric if labels == "labelled" else bare
+
+
+@pytest.mark.parametrize("labels", ["labelled", "unlabelled"])
+def test_so_do_servers_on_every_border(scene, labels):
+    fabric = as_labelled(replace(scene.fabric, with_unprobed_hosts=["border-0", "border-1"]), labels)
+    assert servers_behind(fabric, "border-1") == len(scene.wiring.hosts), "the wrong servers"
+
+
+@pytest.mark.parametrize("labels", ["labelled", "unlabelled"])
+def test_a_prober_in_an_empty_rack_puts_no_other_pod_behind_its_leaves(labels):
+    described = yaml.safe_load((TOPOLOGIES / "probers-in-racks.yaml").read_text())
+    for switch in described["switches"]:
+        switch["tier"], pod = re.fullmatch(r"([a-z]+)(\d+).*", switch["name"]).groups()
+        switch["pod"] = pod * (switch["tier"] != "spine")
+        if described["probers"].keys() & switch["ports"]:
+            switch["ports"] = [peer for peer in switch["ports"] if not described["hosts"].pop(peer, None)]
+            switch["interfaces"] = []
+    fabric = as_labelled(build_fabric(TopologyFile.model_validate(described)), labels)
+    assert servers_behind(fabric, "leaf1-1") == sum(it.startswith("srv1-") for it in described["hosts"]), (
+        "the wrong servers"
+    )

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from hopsight.base.records import Coverage, Reason
+from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.policers import REPLIES
 from hopsight.localizer.seat import Seat
 from hopsight.topology.load import build_fabric
@@ -270,6 +271,12 @@ def test_the_alert_for_a_link_to_a_dead_prober_outlasts_a_change():
     run.change_topology(7, Edit(gone="tor-0-2"))
     told = [(alert.switch, alert.state) for alert in run.run().alerts if alert.state in ("firing", "resolved")]
     assert run.localizers["analyzer-0"].counters["deciders_replaced"] == 1 and told == [("border-0", "firing")]
+
+
+def test_so_does_one_that_the_last_release_wrote(monkeypatch):
+    signed = Events._signature
+    monkeypatch.setattr(Events, "_signature", lambda *given: signed(*given) | {"signature_peer": None})
+    test_the_alert_for_a_link_to_a_dead_prober_outlasts_a_change()
 
 
 @pytest.mark.parametrize("peer", ["host-1-0-3", "leaf-1-0"])

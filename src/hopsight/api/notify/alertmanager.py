@@ -27,7 +27,7 @@ from urllib.parse import quote, urlencode
 
 import httpx
 
-from hopsight.api.notify.all_clears import AllClears, peers_after
+from hopsight.api.notify.all_clears import AllClears, peers_after, said_to_be_over
 from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Notifier, Undelivered, bearer
 from hopsight.api.notify.owed import LOOK_S, Owed
 from hopsight.api.notify.pages import ALERT_SEQ, OWN_LABELS, Pages, annotations_of, as_late
@@ -155,11 +155,14 @@ class AlertmanagerNotifier(Notifier):
         over = self._health_resolved_again(alerts, [*held, *health], peer_now)
         waiting = self._put_off([*faults, *health], held, peer_now)
         faults, health = ([each for each in own if key_of(each["labels"]) not in waiting] for own in (faults, health))
+        ending = said_to_be_over(page for page in held if key_of(page["labels"]) in waiting)
+        faults, health = faults + named(FAULT, ending), health + named(BLIND, ending)
         self._send([*self._routing.dress(faults, alerts), *health, *over])
         self._may_have_paged -= {alert["labels"]["alertname"] for alert in over}
         self._cleared |= {switch: alerts.last[switch].last.seq for switch in uncleared}
         self._were_open = are_open
-        is_pressing = self._left or doubted or self._tracker.picture().blindness
+        is_holding = self._repairs and self._repairs.holds.outlast_maintenance(asked_at)
+        is_pressing = self._left or doubted or is_holding or self._tracker.picture().blindness
         next_at = asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
         if self._owed and len(uncleared) < MOST_CLEARED:
             self._owed.forget_unowed()

@@ -2,15 +2,17 @@
 
 A clustered peer notes a page's state, waits once for each peer that is before it, and then passes on what the others
 have not. If they have resolved the page meanwhile, it pages again. So the last peer is told first, and each earlier one
-a wait later. They then all come to the end at the same moment.
+a wait later. They then all come to the end at the same moment. Until then the page says that it is over.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from typing import Any
 
-from hopsight.api.notify.posted import Key
+from hopsight.api.notify.posted import Key, Posted, as_resolved, unix_s
+
+OVER = "This is over, and its all-clear follows when the other Alertmanagers have had their turn. It said: "
 
 
 def peers_after(status: Any) -> int:
@@ -18,6 +20,15 @@ def peers_after(status: Any) -> int:
     with suppress(LookupError, TypeError):  # it is in no cluster
         return sum(peer["name"] > status["cluster"]["name"] for peer in status["cluster"]["peers"])
     return 0
+
+
+def said_to_be_over(held: Iterable[Posted]) -> list[Posted]:
+    """Those that do not say so yet. New words make no peer notify."""
+    return [
+        as_resolved(page, unix_s(page["endsAt"])) | {"annotations": page["annotations"] | {"summary": OVER + summary}}
+        for page in held
+        if not (summary := page["annotations"].get("summary", "")).startswith(OVER)
+    ]
 
 
 class AllClears:

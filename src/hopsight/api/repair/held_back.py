@@ -9,7 +9,7 @@ from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import Alert
 
-CLEAN_S = 10.0  # given: the time in which loss that is due an alert must show
+CLEAN_S = 17.0  # derived: no page may come 20 s after its fault, and a view may be 3 s old
 RESOLVED_IN_S = 60.0  # given: an alert that outlasts its loss by more is not known to be over
 UNSEEN_S = 20.0  # derived: loss that came back since the last look would keep its alert open for longer than this
 
@@ -35,6 +35,11 @@ class Holds:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._held: dict[tuple[str, int], tuple[float, float]] = {}  # when it was last in maintenance, and last held
+
+    def outlast_maintenance(self, now: float) -> bool:
+        """Whether any does. Its loss may come back at any moment."""
+        with self._lock:
+            return any(worked_at < held_at > now - UNSEEN_S for worked_at, held_at in self._held.values())
 
     def lasts(self, alert: Alert, is_in_maintenance: bool, clean_s: float, now: float) -> bool:
         """`is_in_maintenance` is the answer of `is_held_back`."""

@@ -57,7 +57,7 @@ class RepairKeeper:
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
         self.stored_labels = partial(stored_labels, ledger.etcd)
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
-        self._wiring, self._holds = Wiring(tracker.fabric), Holds()
+        self._wiring, self.holds = Wiring(tracker.fabric), Holds()
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: tuple[float, list[Work]] = -math.inf, []  # with when they were asked for
         self._works_lock = threading.Lock()
@@ -116,7 +116,7 @@ class RepairKeeper:
         """Whether the alert is only for links in maintenance, as last read; or that were mended in it."""
         picture, is_in_maintenance = self._tracker.picture(), is_held_back(alert, self._wiring, self.works)
         clean_s = 0 if picture.blind else picture.clean_s.get(alert.fired.switch, 0)
-        return self._holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic())
+        return self.holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic())
 
     def taken_out(self, places: Collection[Place], loss: Generation) -> set[str]:
         """The switches of those parts that the topology lacks, unless an operator has applied it since the ledger went

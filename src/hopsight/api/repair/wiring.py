@@ -14,7 +14,7 @@ from hopsight.base.sightings import Rows
 from hopsight.topology.cabling import Cabling, spread
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, interface_of_nic, number_hosts
-from hopsight.topology.tiers import tiers_of
+from hopsight.topology.tiers import tiers_over_servers
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
 
@@ -160,7 +160,7 @@ class Wiring(Cabling):
 
     def hosts_behind(self, places: Iterable[Place]) -> tuple[np.ndarray, list[str]]:
         """Under any of those parts: the numbers of the hosts in racks, and the names of those that are only above."""
-        fabric, tiers, nics, ends, named = self.fabric, tiers_of(self)[-1], list[int](), [], set(places)
+        fabric, tiers, nics, ends, named = self.fabric, tiers_over_servers(self), list[int](), [], set(places)
         for place in named:
             if (link := self.link(place.switch, place.peer) if place.peer else None) is not None:
                 ends.append(int(tiers.lower[link]))

@@ -799,7 +799,8 @@ class Trials(dict[int, Trial]):
         assert trial.fault is not None
         is_unseen = trial.is_corrupting and not self._evidence.mirrors.is_heard(now, trial.node)
         is_unseen = is_unseen or self._evidence.has_no_copies(now)
-        is_unseen = is_unseen or self._evidence.leads_to_idle_prober((trial.fault_aim or trial.aim).to_prober, now)
+        to_probers = (aim := trial.fault_aim or trial.aim).to_prober, *aim.maybe_to_probers
+        is_unseen = is_unseen or any(self._evidence.leads_to_idle_prober(port, now) for port in to_probers)
         if is_unseen or self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
             self._evidence.places.forget(trial.node)  # these died on a shut link, or may have been lost unseen
             trial.probed, trial.routed, trial.odds, trial.clean = (0.0, trial.probed[1]), (0.0, 0.0), 0.0, 0.0
