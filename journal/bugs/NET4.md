@@ -12,3 +12,5 @@
 **Fix.** What an alert has said is put into the present topology's names before it is compared (`Naming.renamed`): by its peer, else by its interface's name, else by its position.
 
 **Cost.** Where ports have no names, a faulty link whose peer is removed cannot be told from one whose peer is renamed. If the port that moves up into its position fails before the alert has ended, the alert is updated, and pages anew only if that is graver.
+
+**Checked since.** In ten simulations a switch at either end of a lossy link was renamed, with one cell and with several. None left alerts open at both ends. The alert's own switch is a new one once renamed, and pages anew.
