@@ -72,7 +72,12 @@ def _weigh(
         return None
     rows, fault["rate"] = take(rows, np.arange(len(rows))), rate
     rows["beyond"] *= LOUD  # nothing far ahead takes all that gets to it, or it would take the shadows too
-    found = weigh(evidence.known, fault, rows, work, costs=lambda rivals: _costs(places, sighting, fault, rivals))
+    # One layer may stand for several faults, and then takes this one's losses at no further cost. But where no copy
+    # shows a routed probe's next hop, only a layer stands for that.
+    layers = np.arange(places.first[-1], len(places.total)) if sighting.is_wide and not sighting.is_routed else NONE
+    found = weigh(
+        evidence.known, fault, rows, work, layers, costs=lambda rivals: _costs(places, sighting, fault, rivals)
+    )
     if not found or not _are_alike(places, sighting, found):
         return None
     at_hosts = sighting.is_routed and lost_at_hosts(fault, evidence.log.since(0), float(found.rows["at"][0]))
