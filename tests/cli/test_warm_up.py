@@ -1,5 +1,7 @@
 """Compiling takes seconds, in which a node would miss its deadlines. So after its rehearsal it must have no need to."""
 
+import ast
+import inspect
 import subprocess
 import sys
 
@@ -30,6 +32,19 @@ def compiled() -> set[str]:
     return {f"{loop.__module__}.{loop.__name__}{types}" for loop in cached for types in loop.signatures}
 
 
+def never_run() -> set[str]:
+    """The loops that plain Python in their own module calls, and that have not been compiled or loaded."""
+    found = set()
+    for module in [module for name, module in list(sys.modules.items()) if name.startswith("hopsight.")]:
+        loops = {name: loop for name, loop in vars(module).items() if isinstance(loop, Dispatcher)}
+        body = ast.parse(inspect.getsource(module)).body if loops else []
+        plain = (node for top in body if getattr(top, "name", "") not in loops for node in ast.walk(top))
+        called = {node.func.id for node in plain if isinstance(node, ast.Call) and isinstance(node.func, ast.Name)}
+        kept = (name for name in called & loops.keys() if loops[name].stats.cache_path)
+        found |= {f"{module.__name__}.{name}" for name in kept if not loops[name].signatures}
+    return found
+
+
 def warm_up_and_run() -> None:
     from hopsight.cli import warm_up
     from hopsight.localizer.inference import controls, neighbours
@@ -40,6 +55,7 @@ def warm_up_and_run() -> None:
     warm_up.compile_kernels()
     model.compile_kernels()
     warmed_up = compiled()
+    assert not (missed := never_run()), "\n".join(sorted(missed))
     for module in (controls, neighbours):  # some of their loops are needed only by rare faults
         loops = (loop for loop in vars(module).values() if isinstance(loop, Dispatcher) and loop.stats.cache_path)
         assert not [loop for loop in loops if not loop.signatures and not loop.__name__.startswith("_")]

@@ -81,6 +81,10 @@ class EvidenceByCell:
                     parts[cell].append(part)
         return {cell: self._fold(cell, _joined(own)) for cell, own in parts.items()}
 
+    def warm_up(self, losses: np.ndarray) -> None:
+        """Compiles the loop that only a repeated loopback needs."""
+        _by_cell_on_path(self._cells.of_switch, len(self._cells), losses)
+
     def _fold(self, cell: int, look: Evidence) -> Evidence:
         if not len(look.crossings) + len(look.looped) + len(look.tallies):
             return look

@@ -145,7 +145,8 @@ def warm_up_analyzer() -> None:
     divided = _site_of_two_cells()
     deeper = Join(divided, Counter()).expect(0, PLAN)
     assert deeper is not None
-    EvidenceByCell(divided, Summarizer(divided)).evidence(PLAN, deeper, deeper["seen"].copy(), heard)
+    (by_cell := EvidenceByCell(divided, Summarizer(divided))).evidence(PLAN, deeper, deeper["seen"].copy(), heard)
+    by_cell.warm_up(np.zeros(0, LOSS))
     mirrors, sent = Mirrors(site.fabric), Round(PLAN.segments, traces, np.ones(PROBES, bool), True, True, True, 0, 0)
     mirrors.count(PLAN, traces, sent.unanswered, True)
     judge(sent, mirrors.counts, egress, np.zeros(PROBES, np.uint8))

@@ -7,7 +7,6 @@ A recovery goes a minute further, for clocks that differ. If the record is far a
 
 import random
 import time
-from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,11 +20,9 @@ from hopsight.ledger.etcd.calls import (
     holds,
     put,
     times_written,
-    with_checksum,
-    without_checksum,
     written,
 )
-from hopsight.security.files import PRIVATE, write_whole
+from hopsight.ledger.kept_number import keep_number, read_number
 
 FIRST_SECOND = 1_767_225_600  # 1 January 2026
 LAST_BY_CALENDAR = EPOCHS * 9 // 10  # in 2079. A later clock is wrong, and must not use up what is left
@@ -79,13 +76,8 @@ class OwnEpoch:
     """The last that one prober was given. It is kept in a file, since it may be beyond all that a restore knows of."""
 
     def __init__(self, file: Path | None) -> None:
-        self._file, self.number = file, 0
-        with suppress(OSError, ValueError):  # the calendar is still there
-            stored = file.read_bytes() if file else b""
-            self.number = int(without_checksum(stored)) * (stored == with_checksum(without_checksum(stored)))
+        self._file, self.number = file, read_number(file)  # without the file, the calendar is still there
 
     def note(self, epoch: int) -> None:
         self.number = max(self.number, epoch)
-        if self._file:
-            with suppress(OSError):
-                write_whole(self._file, keys.checked_digits(self.number), PRIVATE)
+        keep_number(self._file, self.number)

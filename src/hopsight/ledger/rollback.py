@@ -2,11 +2,14 @@
 
 That can happen only while the stores have no quorum, and they begin a generation before they serve again: see
 `lineage`. If it begins at a revision which a client had already seen, the writes from there on are gone.
+A ledger that was founded anew cannot know that it replaces another. So each api node keeps its ledger's first
+generation on its own disk.
 """
 
 import random
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
 import structlog
 
@@ -27,9 +30,11 @@ from hopsight.ledger.etcd.calls import (
     without_checksum,
     written,
 )
+from hopsight.ledger.kept_number import keep_number, read_number
 from hopsight.ledger.lineage import Generation, Lineage
 
 ID_SPREAD = 1_000_000  # if the clock is behind the last generation, chance keeps two that follow it apart
+FOUNDED_ANEW = "the stores have lost all confirmed writes: their ledger was founded anew"
 
 log = structlog.get_logger()
 
@@ -103,10 +108,10 @@ def in_generation(generation: int) -> Message:
 class Rollbacks:
     """Watches for them. Thread-safe. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, etcd: Etcd) -> None:
+    def __init__(self, etcd: Etcd, founding_file: Path | None = None) -> None:
         self.lineage = Lineage()  # as last read, by any thread
         self.loss: LostWrites | None = None  # the last that anyone has noted in the ledger
-        self._etcd = etcd
+        self._etcd, self._founding_file, self._founding = etcd, founding_file, read_number(founding_file)
 
     def check(self) -> Lineage:
         """As of a moment during the call. First notes a loss that this client has seen, and the stores could not."""
@@ -118,17 +123,20 @@ class Rollbacks:
         if lineage.current.id == keys.number_held(current) and len(self._etcd.seen) <= 1:
             return lineage
         while True:
-            seen = dict(self._etcd.seen)
+            seen, founding = dict(self._etcd.seen), self._founding
             current, records, noted = self._etcd.read(get(keys.GENERATION), get_under(keys.LINEAGE), get(keys.LOST))
             lineage, loss = _decode(records, noted)
             seen.pop(keys.value_held(current), None)
-            if not (news := _unnoted_loss(lineage, seen)):
+            if not (news := _unnoted_loss(lineage, seen) or _unnoted_founding(lineage, founding)):
                 break
             generation, text = news
             if _try_to_note(self._etcd, current, LostWrites(text=text), after=generation):
                 log.error(text)
         for generation_value in seen:
             self._etcd.seen.pop(generation_value, None)
+        if (later := lineage.after(0)) and later[0].id != founding:
+            self._founding = later[0].id
+            keep_number(self._founding_file, later[0].id)
         self.lineage, self.loss = lineage, loss
         return lineage
 
@@ -142,6 +150,12 @@ def _decode(records: Sequence[Message], noted: Sequence[Message]) -> tuple[Linea
         return Lineage((Generation(), *later)), codec.from_json(LostWrites, noted[0].value) if noted else None
     except ValueError as error:
         raise LedgerUnavailable("a store gave a damaged generation") from error
+
+
+def _unnoted_founding(lineage: Lineage, founding: int) -> tuple[int, str] | None:
+    """As `_unnoted_loss`, for a client whose last ledger began with the generation `founding`."""
+    is_known = lineage.has(founding) or any(each.lost for each in lineage.after(founding))
+    return None if is_known else (founding, FOUNDED_ANEW)
 
 
 def _unnoted_loss(lineage: Lineage, seen: dict[bytes, int]) -> tuple[int, str] | None:

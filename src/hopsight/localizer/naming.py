@@ -78,8 +78,15 @@ class Naming:
 
     def servers_of(self, node: int, parts: list[Part]) -> int | None:
         """Those whose traffic can cross any of them, each counted once."""
-        lower_ends = {self._lower_end(node, self.port_of(node, part)) for part in parts}
+        lower_ends = {self._lower_end(node, port) for part in parts for port in self._ports_in(node, part)}
         return self.servers_below(node) if node in lower_ends else self.servers_below(*sorted(lower_ends))
+
+    def _ports_in(self, node: int, part: Part) -> list[int]:
+        """NONE for the whole switch. Also for a chip of one that has servers above the racks: theirs is not known."""
+        graph = self._site.graph
+        if part.peer or part.chip is None or self._site.name_of(node) in self._fleet.upper_switches:
+            return [self.port_of(node, part)]
+        return [port for port in ports_of(graph, node) if graph.chip[port] == part.chip] or [NONE]
 
     def _lower_end(self, node: int, port: int) -> int:
         """Of that port's link, the end that is nearer to the servers."""

@@ -55,13 +55,17 @@ class Parts:
 
     def joined(self, trial: Trial, event: AlertEvent, said: AlertEvent | None) -> AlertEvent:
         """An event about the trial's fault, with the alert's other parts added."""
+        if not event.peer:  # whether it names a chip is settled only now
+            event = event.model_copy(update={"servers_affected": self._events.servers_of(trial.node, [event])})
         own = Part(**event.part_fields())
         parts = [own, *(part for part in (self._others(trial, said) if said else ()) if part.place != own.place)]
         if proof := self._unlisted_link(trial):
             parts.append(Part(**self._events.of(proof, trial.aside_aim or trial.aim, proof.at).part_fields()))
         if len(parts) == 1:
             return event.model_copy(update={"parts": []})
-        parts.sort(key=lambda p: (p.severity == "critical", p.width, p.servers_affected, p.share_lost), reverse=True)
+        parts.sort(
+            key=lambda p: (p.severity == "critical", p.width, p.servers_affected or 0, p.share_lost), reverse=True
+        )
         whole = {"parts": parts, "servers_affected": self._events.servers_of(trial.node, parts)}
         return event.model_copy(update=parts[0].part_fields() | whole)
 

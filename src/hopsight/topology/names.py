@@ -7,7 +7,8 @@ import numpy as np
 
 from hopsight.topology.fabric import TO_NIC, Fabric
 
-BOND_NAME = re.compile(r" or |^(port-?channel|po|bond|ae|lag)[ -]?\d", re.IGNORECASE)
+# How switches name one port: by its slot, as in xe-0/0/1; or as Ethernet4, swp1s0, e1-1 or a bare number.
+PORT_NAME = re.compile(r"[\w -]*\d/\d\S*|(port|p|e|et|eth|ethernet|en[ops]|swp|[cgx]e)?[ -]?\d\S*", re.IGNORECASE)
 
 
 def dotted(address: int | np.uint32) -> str:
@@ -26,9 +27,9 @@ def interface_of_nic(fabric: Fabric, nic: int) -> str:
     return interface_of(fabric, tor, ports.start + int(is_its.argmax()))
 
 
-def is_bonded(fabric: Fabric, nic: int) -> bool:
-    """A bond to one ToR is one port, so only its name shows it: that of a port channel, or those of its members."""
-    return bool(fabric.bond_mate[nic] != nic or BOND_NAME.search(interface_of_nic(fabric, nic)))
+def may_be_bonded(fabric: Fabric, nic: int) -> bool:
+    """A bond to one ToR is one port, so only its name shows it. A bundle may have any name but a single port's."""
+    return bool(fabric.bond_mate[nic] != nic or not PORT_NAME.fullmatch(interface_of_nic(fabric, nic)))
 
 
 def number_hosts(fabric: Fabric) -> tuple[dict[str, int], np.ndarray]:

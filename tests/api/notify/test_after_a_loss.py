@@ -21,6 +21,7 @@ from hopsight.ledger.alerts.deliveries import Deliveries
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.etcd.calls import delete
 from hopsight.ledger.store import backup
+from hopsight.ledger.store.founding import allow_first_start
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.schema import Scenario
 
@@ -237,3 +238,19 @@ def test_lost_writes_page_at_once(tools, until):
     labels = {"alertname": "HopsightLostWrites", "source": "hopsight", "severity": "critical"}
     httpx.post(f"{tools.alertmanager(pager).url}/api/v2/alerts", json=[{"labels": labels}])
     until(lambda: pager.pages(None) == ["firing"], 20)
+
+
+@pytest.mark.parametrize("lost", ["stores", "all"])
+def test_a_ledger_that_is_founded_anew_is_told_of_though_every_node_was_restarted(site, lost):
+    site.fire("tor-0-0")
+    site.until(site.heard)
+    site.cluster.nodes.kill()
+    site.ledger.close()
+    for node in (*site.config.stores, *(site.config.apis if lost == "all" else ())):
+        shutil.rmtree(site.config.state_dir / node, ignore_errors=True)
+    allow_first_start(site.config, site.config.stores)
+    site.ledger = Ledger(site.config)
+    site.start()
+    site.fire("tor-1-0")
+    site.until(lambda: site.heard()[-1] == ("alert.firing", "tor-1-0"))
+    assert site.heard()[1:-1] == [("ledger.went_back", [])]

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import yaml
 
+from hopsight.api.repair.absences import exposed_places
 from hopsight.api.repair.drains import check_drain
 from hopsight.api.repair.held_back import is_held_back
 from hopsight.api.repair.parts import Parts
@@ -62,6 +63,29 @@ def test_nor_does_one_whatever_its_bundle_is_called(scene):
     names = scene.fabric.port_name
     names[names.index("Ethernet3 or Ethernet4")] = "to-storage"
     assert verdict_with_no_loss(scene, "bonded") == "unknown"
+
+
+@pytest.mark.parametrize(
+    ("names", "verdict"),
+    [
+        ("Ethernet3/1 Et4 Eth1/2 ethernet-1/1 e1-1 swp1s0 xe-0/0/1:2 25GE1/0/1 HundredGigE0/0/0/1 1/1/7", "passed"),
+        ("server01 PortChannel0001 Port-Channel1 Po1 ae0 bond0 Eth-Trunk1 Bundle-Ether1 Trk1", "unknown"),
+    ],
+)
+def test_only_the_name_of_a_single_port_shows_that_it_is_no_bond(scene, names, verdict):
+    row = scene.fabric.port_name.index("Ethernet5")
+    for name in names.split():
+        scene.fabric.port_name[row] = name
+        assert verdict_with_no_loss(scene, "web") == verdict, name
+
+
+def test_a_chips_alert_affects_only_the_servers_whose_traffic_can_cross_it(scene):
+    def affected(chip: int) -> list[str]:
+        places = exposed_places(scene.alert("tor", chip=chip), scene.wiring)
+        return sorted(scene.wiring.hosts[host] for host in scene.wiring.hosts_behind(places)[0])
+
+    scene.fabric.port_chip[scene.fabric.port_name.index("Ethernet5")] = 1
+    assert (affected(1), affected(0)) == (["web"], ["bonded", "two", "web"])
 
 
 def test_nothing_reassures_about_a_server_that_is_seen_under_another_tor(scene):

@@ -1,6 +1,7 @@
 """Counts alone neither pass nor fail a part whose probes may have gone another way, or been refused."""
 
 import numpy as np
+import pytest
 
 from hopsight.api.repair import happenings
 from hopsight.api.repair.recorder import Seen
@@ -22,9 +23,10 @@ def verify(
     clean_s: float = 10,
     seen_s: float = 14,
     part: str = LINK,
+    **request: object,
 ) -> VerifyReport:
     asked, picture = (
-        plan(VerifyRequest(part=part, by="ada"), scene.wiring, scene.alerts, Promise(), Probing(), 0),
+        plan(VerifyRequest(part=part, by="ada", **request), scene.wiring, scene.alerts, Promise(), Probing(), 0),
         scene.picture,
     )
     seen = Seen.at_present(picture, scene.wiring, scene.alerts, happenings.of_picture(picture, [], 0, 14), matters, 14)
@@ -111,6 +113,13 @@ def test_a_switch_does_not_pass_while_probes_go_round_loss_that_maintenance_keep
     assert verify(scene, part="leaf-0-0").verdict == "passed"
     scene.suspects = [Suspect(switch="leaf-0-0", waiting_for="maintenance", text="")]
     assert verify(scene, part="leaf-0-0").verdict == "unknown"
+
+
+@pytest.mark.parametrize("part", ["tor-0-1", LINK, "host-0-1-0"])
+def test_nor_does_a_tor_a_link_or_a_port_while_such_a_fault_spares_the_verifications_probes(scene, part):
+    assert verify(scene, part=part, seconds=10).verdict == "passed"
+    scene.suspects = [Suspect(switch="tor-0-1", waiting_for="maintenance", text="")]
+    assert [verify(scene, part=each, seconds=10).verdict for each in (part, "tor-0-0")] == ["unknown", "passed"]
 
 
 def test_no_switch_passes_while_east_west_probes_go_round_an_alerted_one_below_it(scene):

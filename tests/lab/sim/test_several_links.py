@@ -8,6 +8,7 @@ from hopsight.api.web.views import ladders_of
 from hopsight.api.wording import describe_fault, describe_place
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.state import Alert
+from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of
 from hopsight_lab.sim.simulation import Simulation
@@ -126,3 +127,15 @@ def test_a_bad_uplink_is_listed_beside_quieter_loss_on_the_whole_switch(link_at:
     whole = {"at": whole_at, "kind": "loss", "switch": TOR, "rate": 0.01, "direction": "down", "stage": "egress"}
     last = told(14, link("leaf-0-0", link_at, 0.3, direction="down"), whole)[-1]
     assert (peers(last), last.page) == ({None, "leaf-0-0"}, 2)
+
+
+def test_a_chips_alert_counts_only_the_servers_on_it() -> None:
+    wiring = topology_of(Scenario.model_validate({"duration": 1, "fabric": FABRIC})).model_dump(exclude_unset=True)
+    tor = next(switch for switch in wiring["switches"] if switch["name"] == TOR)
+    tor["chips"] = [int(peer in {f"host-0-1-{number}" for number in range(5)}) for peer in tor["ports"]]
+    fault = {"at": 1, "kind": "loss", "switch": TOR, "chip": 1, "rate": 0.02, "direction": "down", "stage": "egress"}
+    fields = {"duration": 9, "fabric": {"wiring": wiring}, "cluster": {"analyzers": 1}, "events": [fault]}
+    (simulation := Simulation(Scenario.model_validate(fields))).run()
+    assert {event.servers_affected for _, event in simulation.ledger.alerts if event.chip == 1 and not event.peer} == {
+        5
+    }

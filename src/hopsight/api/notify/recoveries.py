@@ -4,7 +4,9 @@ The record of what it was sent goes back with the ledger, and if every node has 
 did. So after any recovery it is told which alerts are open. An api node that remembers lost ones resolves those first.
 """
 
+import json
 from collections.abc import Mapping
+from datetime import UTC, datetime
 from typing import Any, NamedTuple
 
 from hopsight.api.tracker import LostAlert
@@ -17,6 +19,7 @@ from hopsight.ledger.lineage import Generation, Lineage
 LOST = "the ledger went back and lost it. If the fault lasts, it is alerted again"
 WENT_BACK = "The ledger was restored or has lost writes. Close every alert that is not listed as open."
 RECOVERED = "The ledger was down, and no write is known to be lost. Close every alert that is not listed as open."
+UNSENT: dict[str, Any] = {"signature_peer": True}  # only the localizers need it
 
 
 class Message(NamedTuple):
@@ -26,7 +29,9 @@ class Message(NamedTuple):
 
     @classmethod
     def of(cls, event: AlertEvent, generation: int) -> "Message":
-        data = {"summary": describe_event(event), **event.model_dump(mode="json"), "generation": generation}
+        """Its `webhook-id` is a hash of all this, so an event must read the same in every release that may send it."""
+        fields = event.model_dump(mode="json", exclude=UNSENT | {"parts": {"__all__": UNSENT}})
+        data = {"summary": describe_event(event), **fields, "generation": generation}
         return cls(f"alert.{event.state}", event.at, data)
 
     @classmethod
@@ -34,6 +39,11 @@ class Message(NamedTuple):
         summary = f"The archive has lost the feed's events {first} to {last}, which are of alerts that are over."
         data = {"summary": summary, "generation": generation, "first": first, "last": last}
         return cls("ledger.events_lost", generation / 1000, data)
+
+    @property
+    def body(self) -> bytes:
+        timestamp = datetime.fromtimestamp(self.at, UTC).isoformat()
+        return json.dumps({"type": self.type, "timestamp": timestamp, "data": self.data}).encode()
 
     def as_history(self) -> "Message":
         """With no `state` of its own, so that no receiver takes it for its switch's present state."""

@@ -13,7 +13,8 @@ from contextlib import suppress
 
 from hopsight.api.notify.pages import ALERT_SEQ, raising
 from hopsight.api.notify.posted import Key, LabelSet, Posted, key_of
-from hopsight.api.repair.happenings import faulty_places, scope_of
+from hopsight.api.repair.absences import exposed_places
+from hopsight.api.repair.happenings import scope_of
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.wiring import Place
@@ -86,7 +87,7 @@ class Routing:
         labels, annotations = dict[str, str](), dict[str, str]()
         if self._repairs and (claim := raising(fault["labels"], alerts)):
             known = self._repairs.last_labels
-            scope, places = scope_of(claim, known.wiring.fabric), faulty_places(claim, known.wiring)
+            scope, places = scope_of(claim, known.wiring.fabric), exposed_places(claim, known.wiring)
             labels, annotations = routing_of(known, self._settings, claim.switch, scope, places)
         labels = {name: value for name, value in labels.items() if name not in fault["labels"]}
         return labels | {ROUTING: ",".join(sorted([*labels, ALERT_SEQ]))}, annotations

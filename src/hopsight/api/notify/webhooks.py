@@ -7,13 +7,11 @@ Any api node may send, after claiming the attempt in the ledger. A node that die
 so causes a repeat, with the same `webhook-id`. Where the ledger began a generation, see `recoveries`.
 """
 
-import json
 import math
 import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from datetime import UTC, datetime
 from functools import partial
 from typing import Protocol
 
@@ -375,8 +373,7 @@ class WebhookNotifier(Notifier):
         return error, self._clock.monotonic() - asked_at
 
     def _send(self, message: Message) -> None:
-        timestamp = datetime.fromtimestamp(message.at, UTC).isoformat()
-        body = json.dumps({"type": message.type, "timestamp": timestamp, "data": message.data}).encode()
+        body = message.body
         self._post(self._url, signed_headers(self._key, body, int(self._clock.time())), body)
 
     def _pause(self, seconds: float) -> None:

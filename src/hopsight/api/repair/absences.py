@@ -27,6 +27,14 @@ def absences(parts: Parts, works: Iterable[Work]) -> dict[Place, str]:
     )
 
 
+def exposed_places(claim: AlertEvent, wiring: Wiring) -> list[Place]:
+    """Those behind which the servers that it affects are. Not a chip's links, if that may have a prober's port or
+    that of a server above the racks."""
+    places, fabric = [*_broken(claim, wiring)], wiring.fabric
+    is_vague = claim.switch in fabric.upper_switches or any(place.peer in fabric.prober_names for place in places)
+    return faulty_places(claim, wiring) if is_vague else places
+
+
 def _broken(claim: AlertEvent, wiring: Wiring) -> Iterator[Place]:
     """A congested part counts too, since it can take no more traffic. A chip stands for its links."""
     fabric = wiring.fabric

@@ -15,6 +15,7 @@ from hopsight.api.readers.turns import CLIENT_GONE, LISTS, QUESTIONS
 from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
 from hopsight.api.repair.drains import at_last, check_drain, settled
+from hopsight.api.repair.ending import named_to_end
 from hopsight.api.repair.members import UNKNOWN, Members, members_near
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.patterns import BadQuestion
@@ -30,6 +31,7 @@ from hopsight.ledger.repairs.works import MOST_PARTS, change_works, read_works
 BUSY = "other changes of maintenance keep coming first; ask again"
 UNCONFIRMED = "hopsight cannot say that it is safe: new probes could not be read. Ask `drain-check`."
 NOT_AWAITED = "hopsight cannot say that it is safe: it has not waited for new probes. Ask `drain-check`."
+TOO_MANY = f"give at most {MOST_PARTS:,} parts at a time"
 LOOK_S = 0.1
 Named = Annotated[list[str], Query(description="each is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, or a pattern")]
 
@@ -73,7 +75,7 @@ def _members_near(node: ApiNode, parts: list[str]) -> Members:
 
 def _named(node: ApiNode, parts: list[str]) -> list[Place]:
     if len(parts) > MOST_PARTS or len(places := node.repairs.wiring(node.fabric).named(parts)) > MOST_PARTS:
-        raise BadQuestion(f"give at most {MOST_PARTS:,} parts at a time")
+        raise BadQuestion(TOO_MANY)
     return places
 
 
@@ -162,14 +164,11 @@ def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
     deadline, since, give_up_at = etcd.deadline(), node.ledger.revision_at(as_of), time.monotonic() + LEASE_S
     while time.monotonic() < give_up_at:
         read = read_works(etcd, time.time(), since)
-        listed = {
-            str(place): place for place in map(Place._make, {*read.in_force, *read.changed})
-        }  # may have left the topology
-        places = {
-            *(listed[part] for part in parts if part in listed),
-            *_named(node, [p for p in parts if p not in listed]),
-        }
-        wiring = node.repairs.wiring(node.fabric)  # 0.2.0 kept one record for all of a host's ports
+        wiring, recorded = node.repairs.wiring(node.fabric), {*map(Place._make, {*read.in_force, *read.changed})}
+        places = named_to_end(parts, wiring, recorded)
+        if len(places - recorded) > MOST_PARTS:
+            raise BadQuestion(TOO_MANY)
+        # 0.2.0 kept one record for all of a host's ports.
         places |= {port for place in places for port in wiring.ports_in(place)}
         places |= {by_its_host(wiring.fabric, place) for place in places}.intersection(read.in_force)
         if restarted := places & read.changed & read.in_force.keys():

@@ -2,7 +2,7 @@
 
 import fnmatch
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Container
 
 from hopsight.topology import hostlist
 
@@ -25,6 +25,15 @@ def most_names(nics: int) -> int:
 
 def is_glob(name: str) -> bool:
     return "*" in name or "?" in name
+
+
+def split_term(term: str, switches: Container[str]) -> tuple[str, str | None]:
+    """SWITCH, or SWITCH:OTHER. The name of one of those switches may have colons of its own."""
+    cuts = [at for at, letter in enumerate(term) if letter == ":"]
+    if not cuts or term in switches:
+        return term, None
+    cut = next((at for at in cuts if term[:at] in switches), cuts[0])
+    return term[:cut], term[cut + 1 :]
 
 
 class Matcher:
@@ -57,13 +66,15 @@ class Matcher:
         self.spend(MATCH_STEPS * len(likely))
         return fnmatch.filter(likely, glob)
 
-    def matching(self, pattern: str, known: Collection[str]) -> list[str]:
-        """By a name, a glob, or a range such as `leaf-[0-3]-1`. None at all, if any of a range is missing."""
+    def matching(self, pattern: str, known: Collection[str], is_whole: bool = True) -> list[str]:
+        """By a name, a glob, or a range such as `leaf-[0-3]-1`. If `known` `is_whole`, a range of which any is missing
+        matches none at all."""
         if pattern in known:
             return [pattern]
         found: dict[str, None] = {}
         for name in self.expanded(pattern):
-            if not (names := self.globbed(name, known) if is_glob(name) else [name] * (name in known)):
+            names = self.globbed(name, known) if is_glob(name) else [name] * (name in known)
+            if is_whole and not names:
                 return []
             found |= dict.fromkeys(names)
         return list(found)

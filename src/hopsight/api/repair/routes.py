@@ -11,6 +11,7 @@ from hopsight.api import metrics
 from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LISTS, OUTSIDE, PAGES, QUESTIONS, SPANS
 from hopsight.api.repair import between, happenings, timeline
+from hopsight.api.repair.absences import exposed_places
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.patterns import BadQuestion
@@ -157,7 +158,7 @@ def impact(node: Node, switch: str, limit: Annotated[int | None, Query(ge=0, le=
     """The servers and labels that are now behind the parts which the switch's last alert names."""
     claim, known = last_alert(node, switch).claim, node.repairs.fresh_labels(node.tracker.picture())
     places = happenings.faulty_places(claim, known.wiring)
-    hosts, uppers = known.wiring.hosts_behind(places)
+    hosts, uppers = known.wiring.hosts_behind(exposed_places(claim, known.wiring))
     return Impact(
         switch=switch,
         parts=[*map(str, places)],

@@ -70,15 +70,12 @@ def doubts_about(
     near = (name for name in sorted(named) if named[name] & (names | ends))
     faults = (part for name in near for part in alerts.last[name].claim.all_parts)
     unproved += dict.fromkeys(filter(None, (_why_untested(fault, asked, wiring) for fault in faults)))
+    held = {suspect.switch for suspect in picture.suspects if suspect.waiting_for == "maintenance"}
+    if losing := sorted(held & (ends | {leg.switch for leg in asked.legs if leg.name})):
+        unproved.append(f"{listed(losing)} is losing or corrupting other probes, and only maintenance bars its alert")
     uppers, left_out = _left_out(asked.part, wiring.fabric)
     if legs and all(leg.kind != "across" for leg in asked.legs):
         left_out += ("east-west traffic",)
-    elif losing := sorted(
-        it.switch for it in picture.suspects if it.switch in ends and it.waiting_for == "maintenance"
-    ):
-        unproved.append(
-            f"{listed(losing)} is losing probes in its maintenance, and east-west probes go round that loss"
-        )
     elif avoided := sorted({leg.switch for leg in legs if leg.switch != asked.part} & set().union(*named.values())):
         unproved.append(f"{listed(avoided)} has an alert, and east-west probes go round it")
     if unsound := [name for name in uppers if picture.own_reasons[numbers[name]] not in HEALTHY_ON_LINKS]:

@@ -13,7 +13,7 @@ from hopsight.api.wording import listed
 from hopsight.base.config import Probing, Promise
 from hopsight.base.repairs import Leg, Verification
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.topology.names import dotted, is_bonded
+from hopsight.topology.names import dotted, may_be_bonded
 
 EXPECTED_LOSSES = (
     16  # derived: on a leg that loses just `under`. One that loses a quarter of that passes 19 times in 20
@@ -55,7 +55,7 @@ def plan(
     most = [min(MOST_RATE / len(legs), NIC_SHARE * probing.nic_cap if leg.kind == "nic" else LEG_RATE) for leg in legs]
     seconds = asked.seconds or min(max(math.ceil(classes * needed / min(most)), LEAST_S), LONGEST_BY_DEFAULT_S)
     bundles = [str(wiring.place_of_link(link)) for link in links if wiring.cables[link] > 1]
-    bonded = [fabric.nic_host[nic] for nic in nics if is_bonded(fabric, nic)]
+    bonded = [fabric.nic_host[nic] for nic in nics if may_be_bonded(fabric, nic)]
     doubts = [
         f"no probe shows which cable of {listed([*dict.fromkeys(each)])} it took" for each in (bundles, bonded) if each
     ]

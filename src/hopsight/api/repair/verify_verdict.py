@@ -17,6 +17,7 @@ MOST = 0.5
 UNTESTED = [
     "loss that comes and goes, outside this time",
     "loss of single flows or routes",
+    "corruption that keeps the checksum",
     "packets of more than 1,500 bytes",
 ]
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.api.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher
+from hopsight.api.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher, split_term
 from hopsight.base.caches import cached_method
 from hopsight.base.sightings import Rows
 from hopsight.topology.cabling import Cabling, spread
@@ -175,19 +175,16 @@ class Wiring(Cabling):
         is_behind[[self.host_number[host] for host in uppers if host in self.host_number]] = True
         return np.flatnonzero(is_behind), sorted(host for host in uppers if host not in self.host_number)
 
-    def named(self, terms: Iterable[str]) -> list[Place]:
+    def named(self, terms: Iterable[str], matcher: Matcher | None = None) -> list[Place]:
         """Each term is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, and each of those may be a pattern."""
-        places, matcher = dict[Place, None](), Matcher(len(self.fabric.nic_host))
+        places, matcher = dict[Place, None](), matcher or Matcher(len(self.fabric.nic_host))
         ports: dict[str, list[tuple[str, str]]] = {}
         for term in dict.fromkeys(terms):
-            cuts = [at for at, letter in enumerate(term) if letter == ":" and term not in self.fabric.number]
-            cut = next((at for at in cuts if term[:at] in self.fabric.number), cuts[0] if cuts else len(term))
-            if not (switches := matcher.matching(term[:cut], self.fabric.number)):
-                raise NotFound(
-                    f"the topology has no {'probed ' * (term[:cut] in self.fabric.left_out)}switch {term[:cut]}"
-                )
+            near, far = split_term(term, self.fabric.number)
+            if not (switches := matcher.matching(near, self.fabric.number)):
+                raise NotFound(f"the topology has no {'probed ' * (near in self.fabric.left_out)}switch {near}")
             matcher.spend(NAME_STEPS * len(switches))
-            found = self._links(switches, term[:cut], term[cut + 1 :], matcher, ports) if cuts else map(Place, switches)
+            found = map(Place, switches) if far is None else self._links(switches, near, far, matcher, ports)
             places |= dict.fromkeys(found)
         return list(places)
 

@@ -37,8 +37,7 @@ class Probers:
 
     def add(self, rows: np.ndarray) -> None:
         _count_bounced(rows, self._bounced)
-        if self._only_top:
-            _count_by_end(rows, self._lost)
+        _count_by_end(rows if self._only_top else rows[:0], self._lost)  # always called, so the warm-up compiles it
 
     def fade(self, now: float) -> None:
         """A standby does so too, or it would tell of long past losses as it took over."""
