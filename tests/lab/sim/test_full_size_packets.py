@@ -13,6 +13,8 @@ FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane":
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
 GIANTS = {"at": 3, "kind": "loss", "switch": "spine-0-0", "rate": 1, "min_bytes": 1497, "eats_mirror": True}
 AT_BORDER = {"switch": "border-0", "direction": "down", "stage": "egress"}
+AT_LEAF = {"switch": "leaf-0-0", "eats_mirror": False}
+TO_TOR = AT_LEAF | {"peer": "tor-0-0", "stage": "egress"}
 NOTHING_FALSE = [evidence.no_false_alerts, evidence.alert_evidence, coverage.overdue_never_healthy]
 
 
@@ -32,6 +34,19 @@ def run(*events: dict, seed: int = 1) -> Record:
     ],
 )
 def test_it_is_paged_in_time(fault: dict) -> None:
+    checks = [*NOTHING_FALSE, detection.alerts_in_time, precision.alerts_precise, precision.alert_details_true]
+    assert_none(problems_in(run(GIANTS | fault), checks))
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        pytest.param(AT_LEAF | {"rate": 0.003}, id="a few at a leaf"),
+        pytest.param(TO_TOR, id="all on a link to a ToR"),
+        pytest.param(TO_TOR | {"rate": 0.3}, id="many on a link to a ToR"),
+    ],
+)
+def test_so_is_such_loss_just_above_a_tor(fault: dict) -> None:
     checks = [*NOTHING_FALSE, detection.alerts_in_time, precision.alerts_precise, precision.alert_details_true]
     assert_none(problems_in(run(GIANTS | fault), checks))
 

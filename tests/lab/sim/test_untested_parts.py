@@ -29,6 +29,14 @@ def test_the_alert_for_a_link_to_a_prober_stays_open_when_that_prober_dies(resta
     assert [str(alert) for alert in record.alerts if alert.state == "resolved"] == []
 
 
+def test_so_it_does_when_that_probers_nic_stops_receiving() -> None:
+    fault = {"at": 1, "kind": "loss", "switch": "border-0", "peer": "prober-0", "rate": 0.01}
+    deaf = {"at": 6, "kind": "prober_loss", "prober": "prober-0", "rate": 1, "direction": "up"}
+    record = run(58, fault, deaf, pods=1, spines_per_plane=1)
+    assert [alert.switch for alert in record.firing] == ["border-0"]
+    assert [str(alert) for alert in record.alerts if alert.state == "resolved"] == []
+
+
 def test_a_dead_tor_is_paged_though_it_is_the_only_one_of_its_pod() -> None:
     excluded = {"at": 0, "kind": "rack_excluded", "switch": "tor-1-1"}
     record = run(15, excluded, {"at": 4, "kind": "switch_down", "switch": "tor-1-0"}, pods=4)

@@ -172,8 +172,9 @@ class Evidence:
         return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
 
     def leads_to_idle_prober(self, port: int, now: float) -> bool:
-        """Whether the prober at a top switch's port has stopped, so that nothing tests their link."""
-        return port != NONE and self.site.name_of(self.site.graph.peer[port]) not in self.baselines.fresh(now)
+        """Whether the prober at a top switch's port has stopped or is deaf, so that nothing tests their link."""
+        hearing = [name for name, baseline in self.baselines.fresh(now).items() if not baseline.deaf]
+        return port != NONE and self.site.name_of(self.site.graph.peer[port]) not in hearing
 
     def has_silent_host(self, port: int, now: float) -> bool:
         graph = self.site.graph

@@ -158,7 +158,7 @@ class Members:
             return
         if best == len(passed):
             choice.port = NONE
-        elif not any(_lacks_alone(passed, choice.lost, best, shares) for shares in (np.ones(len(cables)), cables)):
+        elif not any(lacks_alone(passed, choice.lost, best, shares) for shares in (np.ones(len(cables)), cables)):
             return
         elif 2 * (1 - returned[best] / returned.max()) < choice.lost / (choice.lost + passed[best]):
             choice.port = int(ports[is_used][best])  # or it lacks both ways, as with a lossy mirror at its far end
@@ -172,7 +172,7 @@ def _odds_of_each(passed: np.ndarray, lost: float, weights: np.ndarray) -> np.nd
     return np.asarray(-(sent * np.log((sent + 1e-9) / (expected + 1e-9))).sum(axis=1))
 
 
-def _lacks_alone(passed: np.ndarray, lost: float, link: int, weights: np.ndarray) -> bool:
+def lacks_alone(passed: np.ndarray, lost: float, link: int, weights: np.ndarray) -> bool:
     """Whether that link lacks at least half of the lost runs, even beside the next shortest. Routing gives several
     links less if some racks cannot be reached by them."""
     return bool(np.delete(passed / weights, link).min() * weights[link] - passed[link] > lost / 2)

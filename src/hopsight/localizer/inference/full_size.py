@@ -11,10 +11,11 @@ import numpy as np
 from hopsight.cluster.messages import LARGE, PINNED, SCATTERED, SORTS
 from hopsight.localizer.evidence.known import ANY, FAULT, UNPINNED, Known
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
-from hopsight.localizer.evidence.places import BY_WAY, LEAVING, PROBES, WAY
+from hopsight.localizer.evidence.places import BY_PORT, BY_WAY, ENTERING, LEAVING, PROBES, WAY
+from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.weigh import Weighing, weigh
-from hopsight.localizer.tuning import LARGE_SHARE, LEAST_EVENTS, RIVAL_ODDS, TINY_SHARE, WIDE_MARGIN
-from hopsight.topology.graph import DOWN, NONE, UPPER, first_tor_of, ports_of
+from hopsight.localizer.tuning import LARGE_SHARE, LEAST_EVENTS, RIVAL_ODDS, SMALL_SHARE, TINY_SHARE, WIDE_MARGIN
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, first_tor_of, ports_of
 
 FULL_SIZE = LARGE | UNPINNED  # as a fault's `sort`
 
@@ -24,12 +25,13 @@ def takes_only_full_size(fault: np.void | None) -> bool:
 
 
 def weigh_as_full_size(known: Known, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """None unless its losses are nearly all of such probes, on several of its links. On a bundle, loopbacks may be
-    spared for another reason."""
+    """None unless its losses are nearly all of such probes, on several of its links; or at a ToR, on one uplink.
+    On a bundle, loopbacks may be spared for another reason."""
     places, graph = known.places, known.places.graph
-    if node >= first_tor_of(graph) or not known.can_loop[node] or places.is_bundle[ports_of(graph, node)].any():
+    is_tor = node >= first_tor_of(graph)
+    if graph.level[node] < 0 or not known.can_loop[node] or places.is_bundle[ports_of(graph, node)].any():
         return None
-    for mode in (EATEN, SHOWN):
+    for mode in (EATEN,) if is_tor else (EATEN, SHOWN):
         hops = rows["path"][np.arange(len(rows)), np.minimum(rows["seen_at"] + (mode == EATEN), rows["hops"] - 1)]
         is_there = (hops["node"] == node) & (hops["weights"][:, mode] > 0.5)
         if is_there.any() and (fault := _supposed(known, mode, take(rows, is_there)["loss"], hops[is_there])):
@@ -48,10 +50,13 @@ def _supposed(known: Known, mode: int, losses: np.ndarray, hops: np.ndarray) -> 
     own, others, classes = events @ is_full, events @ ~is_full, np.unique(losses["traffic"][is_full])
     if not own or others > TINY_SHARE * own + 1:
         return []
-    counts = places.own(node)[WAY + DOWN, :, PROBES].reshape(-1, SORTS)[classes].sum(axis=0)
-    routed, looped = max(counts[LARGE], 1), counts[PINNED + LARGE]
+    counts, is_tor = places.own(node)[..., PROBES], node >= first_tor_of(places.graph)
+    routed = max(counts[WAY + DOWN, SORTS * classes + LARGE].sum(), 1)
+    looped = counts[WAY + (BOUNCE if is_tor else DOWN), SORTS * classes + PINNED + LARGE].sum()
     rate = min(losses["probes"] @ is_full / routed, 1)
     is_shown = own > LEAST_EVENTS and (own - others) * math.log1p(looped / routed) > RIVAL_ODDS
+    if is_tor:
+        return _on_uplink(known, losses[is_full], hops[is_full]) if is_shown else []
     is_shown = is_shown and not any(_is_on_one(ports, events[is_full]) for ports in hops["ports"][is_full].T)
     is_witnessed = events @ (is_full & (losses["flags"] & SCATTERED > 0)) > own / WIDE_MARGIN
     is_shown = is_shown and (is_witnessed or (mode == EATEN and rate > LARGE_SHARE))
@@ -62,5 +67,25 @@ def _supposed(known: Known, mode: int, losses: np.ndarray, hops: np.ndarray) -> 
     return [fault] * bool(is_shown or (takes_only_full_size(before) and before["mode"] == mode))
 
 
+def _on_uplink(known: Known, losses: np.ndarray, hops: np.ndarray) -> list[np.void]:
+    places, fault, ports = known.places, np.zeros(1, FAULT)[0], hops["ports"][:, ENTERING]
+    fault["node"], fault["slot"], fault["port"] = hops["node"][0], BY_PORT + ENTERING, ports[0]
+    fault["place"], fault["mode"], fault["sort"] = places.of_port[ports[0], 0] + ENTERING, EATEN, FULL_SIZE
+    fault["traffic"] = ANY
+    fault["rate"] = min(losses["probes"].sum() / max(probed_by(places, fault), 1), 1)
+    return [fault] * bool(ports[0] != NONE and (ports == ports[0]).all() and spares_other_uplinks(known, fault, hops))
+
+
 def _is_on_one(ports: np.ndarray, events: np.ndarray) -> bool:
     return bool(np.bincount(ports + 1, events, 2)[1:].max() > LARGE_SHARE * events.sum())
+
+
+def spares_other_uplinks(known: Known, fault: np.void, hops: np.ndarray) -> bool:
+    """For probes that vanished on one link down to a switch: whether nearly all were full-size, and it gets a good
+    share of those by other links. That loopbacks pass the link then does not put the loss in the switch."""
+    places, ports = known.places, np.array(ports_of(known.places.graph, int(fault["node"]), UPPER))
+    if np.mean(hops["cell"] & LARGE) < LARGE_SHARE:
+        return False
+    came = places.total[places.of_port[ports, 0] + ENTERING, LARGE::SORTS, PROBES].sum(axis=1)
+    is_other = ~np.isin(ports, hops["ports"][:, ENTERING]) & (known.faults["rate"][places.graph.peer[ports]] == 0)
+    return bool(came[is_other].sum() > SMALL_SHARE * came.sum())

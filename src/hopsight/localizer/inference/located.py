@@ -13,6 +13,7 @@ from hopsight.localizer.inference.counted_links import is_count_misled
 from hopsight.localizer.inference.echoes import may_be_echoes
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.even_uplinks import is_on_every_uplink
+from hopsight.localizer.inference.full_size import spares_other_uplinks
 from hopsight.localizer.inference.last_uplink import (
     last_uplink,
     loses_alike_at_hosts,
@@ -257,6 +258,8 @@ def _are_probes_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, e
     rows, logged = weighing.rows, evidence.log.since(0)
     if not (are_so := (events > 0) & (own["way"] == DOWN)).any():
         return np.asarray(are_so)
+    if spares_other_uplinks(evidence.known, weighing.fault, own[are_so]):
+        return np.zeros(len(rows), bool)
     lately = logged[np.searchsorted(logged["at"], rows["at"][0] - RECENT_S) :]
     return np.asarray(are_so & spares_loopbacks(evidence.known, weighing.fault, own[are_so], lately))
 

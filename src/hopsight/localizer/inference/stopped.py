@@ -124,7 +124,7 @@ def _do_replies_go_round(evidence: Evidence, node: int) -> bool:
     dead switch takes both. No copy shows where the probes went that die on their way down: it may be to a switch that
     the topology lacks."""
     graph, links = evidence.site.graph, evidence.links
-    if node >= evidence.site.fabric.first_tor:
+    if node >= evidence.site.fabric.first_tor or graph.level[node] == 0:
         return False
     down, up = (graph.far_port[ports_of(graph, node, side)] for side in (UPPER, LOWER))
     below = links.table[up[~links.is_hostless[graph.owner[up]]]]

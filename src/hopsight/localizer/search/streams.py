@@ -18,7 +18,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY, PROBES, RUNS, WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.elsewhere import ports_of_part
-from hopsight.localizer.inference.full_size import takes_only_full_size
+from hopsight.localizer.inference.full_size import FULL_SIZE, takes_only_full_size
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
@@ -305,6 +305,8 @@ class Streams:
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
             is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE
             is_pinned = aim.port != NONE and not is_at_host and self._can_loop(node)
+            if trial and not aim.cell & PINNED:
+                is_pinned &= not any(it is not None and it["sort"] == FULL_SIZE for it in (trial.lead, trial.fault))
             if not is_pinned:
                 return Stream(ROUTED, self._tor_below(node), rate, aim.cell, run, aim.port if is_at_host else NONE)
         is_above = aim.way == BOUNCE or self._is_tor(node)
