@@ -92,7 +92,6 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
         is_spread &= _are_far_ends_probed(evidence, weighing, events * (is_shared & ~unnamed), step)
     is_wide = bool(weighing.sighting and weighing.sighting.is_wide)
-    is_spread |= is_wide
     at_prober = beside["node"] >= len(evidence.site.fabric)
     if is_spread and own_events @ at_prober > own_events.sum() / 2:
         is_spread = not do_top_switches_lose_alike(evidence, fault, now)

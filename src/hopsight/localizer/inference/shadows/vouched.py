@@ -32,7 +32,7 @@ from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS
 from hopsight.localizer.inference.shadows.causes import are_at
 from hopsight.localizer.inference.shadows.sightings import Sighting
 from hopsight.localizer.inference.weigh import Weighing, floors_of, weigh
-from hopsight.localizer.tuning import FAULT_COST, LEAST_EVENTS, LOUD, RARE_COST, RIVAL_ODDS, WIDE_MARGIN
+from hopsight.localizer.tuning import CRITICAL_ODDS, FAULT_COST, LEAST_EVENTS, LOUD, RARE_COST, RIVAL_ODDS, WIDE_MARGIN
 from hopsight.topology.graph import NONE, side_of
 
 
@@ -41,6 +41,8 @@ def weigh_as_sighted(
 ) -> Weighing | None:
     """None unless some marked losses are like the shadows'. `weighing` is of the fault that fits all the rows best.
     That may be what its hosts or a prober lose, so the best fit to the like ones alone is tried too."""
+    if sighting.critical_odds <= 0:  # several neighbours that each lose too little to be sighted could give that one
+        return None
     known, found = evidence.known, None
     if weighing and weighing.fault["pattern"] != QUEUE and weighing.supposed_rate < LOUD:
         found = _weigh(evidence, sighting, weighing.fault, weighing.supposed_rate, rows, work)
@@ -74,7 +76,8 @@ def _weigh(
     rows["beyond"] *= LOUD  # nothing far ahead takes all that gets to it, or it would take the shadows too
     # One layer may stand for several faults, and then takes this one's losses at no further cost. But where no copy
     # shows a routed probe's next hop, only a layer stands for that.
-    layers = np.arange(places.first[-1], len(places.total)) if sighting.is_wide and not sighting.is_routed else NONE
+    is_sure = sighting.is_wide and not sighting.is_routed and sighting.critical_odds > CRITICAL_ODDS
+    layers = np.arange(places.first[-1], len(places.total)) if is_sure else NONE
     found = weigh(
         evidence.known, fault, rows, work, layers, costs=lambda rivals: _costs(places, sighting, fault, rivals)
     )
