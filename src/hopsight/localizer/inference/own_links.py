@@ -47,6 +47,8 @@ def weigh_as_rivals_link(known: Known, wide: Weighing, rows: np.ndarray, work: n
         is_due = len(ports_of(graph, wide.rival)) > 1 and width(graph, node, UPPER) > 1
     else:
         is_due = wide.margin < 0 and wide.supposed_rate > LOUD and bool(known.can_loop[[node, wide.rival]].all())
+        # Uplinks only: loopbacks that a switch below eats as they turn seem to die on the link down to it.
+        is_due &= bool(graph.level[wide.rival] < graph.level[node])
     if not is_due:
         return None
     events = np.bincount(_ports_of(wide) + 1, wide.rows["loss"]["events"], 2)[1:]
