@@ -43,6 +43,8 @@ def weigh_as_sighted(
     That may be what its hosts or a prober lose, so the best fit to the like ones alone is tried too."""
     if sighting.critical_odds <= 0:  # several neighbours that each lose too little to be sighted could give that one
         return None
+    if sighting.rate > LOUD:  # it needs no help, and its first few marked losses may give far too low a rate
+        return None
     known, found = evidence.known, None
     if weighing and weighing.fault["pattern"] != QUEUE and weighing.supposed_rate < LOUD:
         found = _weigh(evidence, sighting, weighing.fault, weighing.supposed_rate, rows, work)
