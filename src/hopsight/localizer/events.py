@@ -136,7 +136,8 @@ class Events:
     def _signature(self, fault: np.void, aim: Aim) -> dict[str, Any]:
         """The fields of a `Part` from which another localizer learns what to follow."""
         site, dscp = self._site, self._dscps[aim.cell // SORTS if fault["traffic"] == ANY else fault["traffic"]]
-        aimed_at = aim.to_prober if fault["slot"] < BY_CHIP and aim.to_prober != NONE else aim.port
+        only_port = aim.to_prober if aim.to_prober != NONE else aim.only_port
+        aimed_at = only_port if fault["slot"] < BY_CHIP and only_port != NONE else aim.port
         numbers = [*(int(fault[name]) for name in SIGNED), aim.way, aim.cell, aimed_at, dscp, site.fabric.fingerprint]
         port = aimed_at if fault["port"] == NONE else int(fault["port"])
         return {"signature": numbers, "signature_peer": None if port == NONE else site.name_of(site.graph.peer[port])}
@@ -165,6 +166,8 @@ class Events:
                 is_probers = port != NONE and len(self._site.fabric) <= self._site.graph.peer[port] < self._site.nodes
                 if is_probers and signed["slot"] < BY_CHIP:
                     aim.port, aim.to_prober = NONE, port
+                elif signed["slot"] < BY_CHIP:
+                    aim.port, aim.only_port = NONE, port
                 fault["traffic"] = min(fault["traffic"], self._site.classes - 1)
             aim.maybe_to_probers = self.naming.ports_to_probers(node) if is_unnamed and port == NONE else ()
         fault["node"], fault["rate"] = node, event.loss.estimate if event.loss else 1

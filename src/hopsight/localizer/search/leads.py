@@ -21,6 +21,7 @@ from hopsight.localizer.inference.several_links import ports_beside
 from hopsight.localizer.inference.undercount import is_placed_at
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.search.other_links import OtherLink
+from hopsight.localizer.search.retest import only_port
 from hopsight.localizer.search.screen import LOUDER, QUIETER
 from hopsight.localizer.search.trial import Aim, Trial, is_promising
 from hopsight.localizer.tuning import (
@@ -77,9 +78,8 @@ def aim_at(weighing: Weighing) -> Aim:
         > 0.5
     )
     port = int(hop["ports"][stage]) if fault["slot"] >= BY_CHIP and fault["events"] > LEAST_EVENTS - 1 else NONE
-    return Aim(
-        way, cell if is_large else cell & ~LARGE, port, side if is_shared else NONE, _port_to_only_prober(weighing)
-    )
+    cell, side = cell if is_large else cell & ~LARGE, side if is_shared else NONE
+    return Aim(way, cell, port, side, _port_to_only_prober(weighing), only_port=only_port(weighing))
 
 
 def _port_to_only_prober(weighing: Weighing) -> int:

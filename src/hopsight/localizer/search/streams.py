@@ -22,6 +22,7 @@ from hopsight.localizer.inference.full_size import FULL_SIZE, takes_only_full_si
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
+from hopsight.localizer.search.retest import like_the_lost
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.search.trials import Trials
@@ -94,7 +95,22 @@ class Streams:
     def of_overdue(self, now: float) -> list[Stream]:
         """More for each mended fault whose usual share, as at a policer, will not resolve its alert in time."""
         overdue = [trial for trial in self._trials.values() if trial.is_short_of_odds]
-        return [stream for trial in overdue for stream in self._following(trial, now)]
+        untested = [trial for trial in self._trials.values() if trial.clean_s > QUIET_S / 2 and not trial.is_retested]
+        return [stream for trial in overdue for stream in self._following(trial, now)] + [*map(self._retest, untested)]
+
+    def _retest(self, trial: Trial) -> Stream:
+        """Probes like those that its fault took, where following it has sent too few: see retest.py."""
+        assert trial.fault is not None
+        like, graph, rate = like_the_lost(trial), self._site.graph, max(1 / float(trial.fault["rate"]), TEST_RATE)
+        like.port = like.port if like.port != NONE else (trial.fault_aim or trial.aim).port
+        is_link = like.port != NONE and graph.peer[like.port] < len(self._site.fabric)
+        if like.cell & (LARGE | PINNED) != LARGE:
+            return self._aimed(trial.node, like, rate, RUN)
+        if is_link:
+            return self._routed_over(like.port, rate, like.cell)
+        if self._is_tor(trial.node):
+            return Stream(ROUTED, trial.node, rate, like.cell, RUN, like.port)
+        return Stream(ROUTED, self._tor_below(trial.node), min(SEARCH_STEP * rate, FULL_RATE), like.cell)
 
     def _of_lead(self, trial: Trial, now: float) -> list[Stream]:
         if trial.stage is Stage.followed:

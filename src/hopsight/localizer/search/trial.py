@@ -62,6 +62,7 @@ class Aim:
     side: int = NONE  # beyond which the neighbours could have lost the same probes
     to_prober: int = NONE  # a top switch's port, if all that it lost came from the prober there or went to it
     maybe_to_probers: tuple[int, ...] = ()  # any of which may be that port, if an alert of 0.2.0 does not say which
+    only_port: int = NONE  # any port that nearly all its losses used, if the fault that fits best is wider
 
 
 @dataclass
@@ -132,6 +133,8 @@ class Trial:
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
     routed: tuple[float, float] = (0.0, 0.0)  # the routed probes there, and those whose loss would have been told
     clean: float = 0.0  # the odds that it has ended
+    retest_odds: float = math.inf  # the same, by probes like those that it took: see retest.py
+    retested_at: float = -math.inf
     tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed; see `Trials.tally_of`
     tally_before: np.ndarray = field(default_factory=lambda: np.zeros(2))  # in the counts that are over
     _judged: tuple[np.void | None, bool] = field(default=(None, False), repr=False)  # a lead, and `is_promising`
@@ -289,6 +292,10 @@ class Trial:
         return self.aside is None and now - self.second_at < ACTIVE_S / 2
 
     @property
+    def is_retested(self) -> bool:
+        return bool(self.retest_odds >= CLEAR_ODDS)
+
+    @property
     def is_short_of_odds(self) -> bool:
         """Its fault has long been quiet, and its alert's deadline is near. After that there is no more hurry."""
         is_near = QUIET_S + ACTIVE_S < self.clean_s < LONGEST_QUIET_S + 2 * ACTIVE_S
@@ -307,6 +314,7 @@ class Trial:
             and (self.clean_s - self.gaps[0] > QUIET_S or is_due)
             and self.clean >= (OVERDUE_ODDS if is_overdue else 3 * CLEAR_ODDS)
             and now - self.probed[1] < 1
+            and self.is_retested
             and (not self.is_promising or (self.is_elsewhere and is_due))
             and all(link.is_over for link in self.links.values())
         )

@@ -49,6 +49,7 @@ from hopsight.localizer.search.leads import (
     put_by,
     second_fault,
 )
+from hopsight.localizer.search.retest import count_retest
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.sighted import Sighted
 from hopsight.localizer.search.stopping import (
@@ -820,6 +821,7 @@ class Trials(dict[int, Trial]):
         )
         if probed > trial.probed[0]:
             trial.note_probes(probed, self._evidence.baselines.lapses.last_at(trial.node), now)
+        count_retest(self._evidence, trial, now)
         sought = self.sought_of(trial.fault)
         trial.odds = odds_of_loss(trial, probed, sought)
         trial.clean = min(max(trial.clean + before - trial.odds, 0), WIDE_MARGIN * CLEAR_ODDS)
