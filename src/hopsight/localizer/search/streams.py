@@ -105,7 +105,7 @@ class Streams:
         like.port = like.port if like.port != NONE else (trial.fault_aim or trial.aim).port
         is_link = like.port != NONE and graph.peer[like.port] < len(self._site.fabric)
         if like.cell & (LARGE | PINNED) != LARGE:
-            return self._aimed(trial.node, like, rate, RUN)
+            return self.aimed(trial.node, like, rate, RUN)
         if is_link:
             return self._routed_over(like.port, rate, like.cell)
         if self._is_tor(trial.node):
