@@ -34,7 +34,9 @@ def test_a_quiet_chip_beside_a_dead_border_reads_healthy_only_if_no_packet_can_m
     problems, dead_until = [*coverage.overdue_never_healthy(record)], scenario.events[11].ends_at(scenario.duration)
     if chip == 1:
         assert (record.wire.sent_at[record.wire.harmed & (record.wire.event == 13)] > dead_until - 0.01).all()
-        problems = [problem for problem in problems if not problem.startswith("event 13 ")]
+        [fault] = (fault for fault in record.faults if fault.index == 13)
+        if all(at <= dead_until for at in coverage.healthy_though_overdue(record, fault)):
+            problems = [problem for problem in problems if not problem.startswith("event 13 ")]
     assert problems == []
 
 

@@ -1,0 +1,14 @@
+# FAB12: A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear
+
+- **State:** partly fixed
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_retests.py::test_a_fault_that_can_no_longer_be_met_keeps_its_alert[the link is shut]`
+- **Found by:** an independent test of alerts on real processes
+
+**How it showed.** A leaf corrupted all that left for one ToR. The page named the whole leaf. The link was shut unrepaired, and 30 s later the alert was resolved.
+
+**Cause of the all-clear.** The leaf's other link counted as clean.
+
+**Fix and cost.** As for [FAB5](FAB5.md).
+
+**What is left.** The page may still name the leaf, and not the link. Why was not traced.
