@@ -21,7 +21,10 @@ CABLE, OTHER, WHOLE, DOWN = part(0.005, "gpu1"), part(0.002, "gpu2"), part(0.002
 
 
 def alert_of(
-    timeline: dict[float, Part | list[Part] | str], is_belied: bool = False, was_random: bool = False
+    timeline: dict[float, Part | list[Part] | str],
+    is_belied: bool = False,
+    was_random: bool = False,
+    was_lost: bool = False,
 ) -> Alert:
     pages, events = Pages(), list[AlertEvent]()
     pages.note_closed("tor")
@@ -32,7 +35,7 @@ def alert_of(
             first, parts = (says[0], says) if isinstance(says, list) else (says, [])
             heading = {"switch": "tor", "seq": len(events) + 1, "state": "updated" if events else "firing", "at": now}
             event = AlertEvent(**heading, **first.part_fields(), parts=parts)
-            events.append(pages.numbered(event, events[-1] if events else None, now, is_belied, was_random))
+            events.append(pages.numbered(event, events[-1] if events else None, now, is_belied, was_random, was_lost))
         pages.note(events[-1], now)
     return Alert(tuple(events))
 
@@ -50,7 +53,7 @@ def alert_of(
         ({0: CABLE, 1: DOWN, 20: CABLE, 21: ACK, 22: DOWN}, "scope"),
         ({0: part(0.0005, severity="warning"), 1: ACK, 2: WHOLE}, "severity"),
         ({0: part(0.3), 1: ACK, 2: DOWN}, "kind"),
-        ({0: WHOLE, 1: ACK, 2: part(0.004, kind="corruption")}, "kind"),
+        ({0: WHOLE, 1: ACK, 2: part(0.002, kind="corruption")}, "kind"),
         ({0: WHOLE, 1: ACK, 60: part(0.004, kind="blackhole")}, "kind"),
         ({0: WHOLE, 1: ACK, 100: part(0.006), 200: part(0.015), 300: part(0.04)}, "loss"),
         ({0: part(0.3), 1: ACK, 100: WHOLE, 200: part(0.3)}, "loss"),
@@ -93,7 +96,6 @@ LINK_OR_SWITCH = part(0.002, "leaf", either={"causes": CAUSES})
         (with_interval_up_to(0.04, part(0.003)), part(0.2), 2, "loss"),
         (part(0.003), part(0.044), 2, "loss"),
         (part(0.49), DOWN, 2, None),
-        (WHOLE, part(0.002, kind="corruption"), 2, None),
         (WHOLE, part(0.002, kind="blackhole"), 15, None),
         (part(1), part(1, kind="blackhole"), 15, None),
         (LINK_OR_SWITCH, WHOLE, 15, None),
@@ -106,8 +108,18 @@ def test_what_only_puts_an_alert_right_does_not_page(first: Part, then: Part, se
     assert alert_of({0: first, 1: ACK, seconds: then}).last.grew == grew
 
 
+@pytest.mark.parametrize(("rate", "grew"), [(0.002, None), (0.004, "kind")])
+def test_damage_that_was_counted_as_loss_pages_only_if_there_is_more_of_it(rate: float, grew: str | None):
+    assert alert_of({0: WHOLE, 1: ACK, 2: part(rate, kind="corruption")}, was_lost=True).last.grew == grew
+
+
 def test_a_black_hole_that_takes_the_place_of_random_loss_pages():
     assert alert_of({0: WHOLE, 60: part(0.002, kind="blackhole")}, was_random=True).last.grew == "kind"
+
+
+def test_loss_that_may_have_been_total_is_called_a_black_hole_without_a_page():
+    timeline = {0: with_interval_up_to(1, part(0.77)), 60: part(0.77, kind="blackhole")}
+    assert alert_of(timeline, was_random=True).last.grew is None
 
 
 def test_another_class_is_growth_only_once_it_has_lost_probes():

@@ -61,14 +61,22 @@ class Pages:
             table.pop(switch, None)
 
     def numbered(
-        self, event: AlertEvent, said: AlertEvent | None, now: float, is_belied: bool = False, was_random: bool = False
+        self,
+        event: AlertEvent,
+        said: AlertEvent | None,
+        now: float,
+        is_belied: bool = False,
+        was_random: bool = False,
+        was_lost: bool = False,
     ) -> AlertEvent:
         """The event with its `page`, `grew` and `paged_loss`.
 
         A direction, class or size is left out whenever it is not shown. So that is growth only if `said` `is_belied`,
         by lost probes that it says are spared, and not just after a page, while those are still being worked out.
-        The fault `was_random` if repeats had ruled out a black hole.
+        The fault `was_random` if repeats had ruled out a black hole. Its damage `was_lost` if the first page had
+        counted such probes as lost, or if switches drop them all, as they do frames with bit errors.
         """
+        aliases = ["blackhole"] * (not was_random) + ["corruption"] * was_lost
         known = [part for part, at in self._former.get(event.switch, ()) if now - at < QUIET_S] if said else []
         known = [self._renamed(event.switch, part) for part in known + (said.all_parts if said else [])]
         is_new = now - self._paged_at.get(event.switch, -math.inf) < SETTLING_S
@@ -78,7 +86,7 @@ class Pages:
             wider = [old for old in known if old.width > part.width and (old.kind == "down" or not is_second)]
             place = self._renamed(event.switch, part).place
             rivals = wider + [old for old in known if old.place == place or (part.width and old.may_be_whole_switch)]
-            growths = [_growth(old, part, is_new, is_belied, was_random) for old in rivals]
+            growths = [_growth(old, part, is_new, is_belied, aliases) for old in rivals]
             found.append(max(growths, key=GRAVEST_FIRST.index, default="scope"))
             covering = [old for old, growth in zip(rivals, growths, strict=True) if not growth]
             lowest = max((_paged_loss(old) for old in covering if old.place == place), default=1.0)
@@ -100,13 +108,13 @@ def _told_loss(part: Part) -> float:
     return max(part.share_lost, part.loss.high / WIDE_MARGIN if part.loss else 0)
 
 
-def _growth(old: Part, new: Part, is_new: bool, is_belied: bool, was_random: bool) -> Growth | None:
+def _growth(old: Part, new: Part, is_new: bool, is_belied: bool, aliases: list[str]) -> Growth | None:
     """How `new` is graver than `old`, whose place is the same or holds it."""
     if is_belied and not is_new and _hits_more(old, new):
         return "scope"
     if (old.severity, new.severity) == ("warning", "critical"):
         return "severity"
-    is_renamed = _is_renamed(old, new, is_new, was_random)
+    is_renamed = _is_renamed(old, new, is_new, aliases)
     is_graver_kind = new.kind not in (old.kind, "loss", "congestion") and old.kind != "down" and not is_renamed
     if is_graver_kind or old.kind == "congestion" != new.kind:
         return "kind"
@@ -114,16 +122,18 @@ def _growth(old: Part, new: Part, is_new: bool, is_belied: bool, was_random: boo
     return "loss" if new.share_lost >= factor * _paged_loss(old) > 0 else None
 
 
-def _is_renamed(old: Part, new: Part, is_new: bool, was_random: bool) -> bool:
+def _is_renamed(old: Part, new: Part, is_new: bool, aliases: list[str]) -> bool:
     """Whether the new kind is only a better name for the same loss. It takes seconds of silence to show that total loss
     is a dead switch, and of repeats that loss is a black hole. A black hole or corruption is named only if it makes up
-    most of the loss, so one that has just begun has doubled that."""
+    most of the loss, so one that has just begun has doubled that. `aliases` are the kinds that the old loss may have
+    been all along."""
     if new.kind == "down":
         return is_new and bool(old.loss and old.loss.high > 1 / 2)
-    if new.kind == "blackhole" and (is_new or old.share_lost >= NEARLY_ALL):
+    may_have_taken_all = old.loss and old.share_lost > 1 / 2 and old.loss.high >= NEARLY_ALL
+    if new.kind == "blackhole" and (is_new or old.share_lost >= NEARLY_ALL or may_have_taken_all):
         return True
     is_as_much = old.kind == "loss" and new.share_lost < 2 * old.share_lost
-    return is_as_much and not (was_random and new.kind == "blackhole")
+    return is_as_much and new.kind in aliases
 
 
 def _hits_more(old: Part, new: Part) -> bool:

@@ -25,16 +25,17 @@ class Beside(Enum):
     untested = "neither"
 
 
-def links_beside(evidence: Evidence, fault: np.void, now: float) -> Beside:
+def links_beside(evidence: Evidence, fault: np.void, now: float, beyond: float = 0.0) -> Beside:
     """Losses are read from the log, since a link may have been weighed without those of the others. They are those of
-    the last seconds, since one short count in a hundred has all of two equal links' losses on one."""
+    the last seconds, since one short count in a hundred has all of two equal links' losses on one. A link is
+    left out if its far end is known to lose more than `beyond`."""
     graph, known, port, stage = evidence.site.graph, evidence.known, int(fault["port"]), int(fault["slot"]) & 1
     if port == NONE or graph.far_port[port] == NONE:
         return Beside.spared
     side = np.setdiff1d(ports_of(graph, int(fault["node"]), side_of(graph, port)), port)
     if not len(side):
         return Beside.spared
-    side = side[shows_loss(known, side)]
+    side = side[shows_loss(known, side, beyond)]
     ports = on_chip if len(on_chip := np.intersect1d(side, ports_beside(graph, port))) else side
     events, shares = _lost_lately(evidence, fault, np.append(ports, port), now)
     is_losing = (events[:-1] > 1.5) & (WIDE_MARGIN * shares[:-1] > shares[-1])
@@ -43,6 +44,11 @@ def links_beside(evidence: Evidence, fault: np.void, now: float) -> Beside:
     spared = sum(probed_by(known.places, narrowed(known, fault, each, stage)) for each in ports[~is_losing].tolist())
     odds = min(fault["events"], ENOUGH) * math.log1p(spared / max(fault["probed"], 1))
     return Beside.spared if odds > PRECISE_ODDS else Beside.untested
+
+
+def may_be_wider(evidence: Evidence, fault: np.void, now: float) -> bool:
+    """Whether the links beside a bad one lose as much, and far more than their far ends are known to."""
+    return links_beside(evidence, fault, now, fault["rate"] / WIDE_MARGIN**2) is Beside.losing
 
 
 def loses_alone(evidence: Evidence, fault: np.void, now: float) -> bool:

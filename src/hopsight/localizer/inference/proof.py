@@ -97,6 +97,13 @@ class Proof:
     def is_critical(self) -> bool:
         return self.critical_odds > CRITICAL_ODDS
 
+    @property
+    def delivers_damage(self) -> bool:
+        """Whether a probe that it changed got all the way. Frames with bit errors never do."""
+        losses = self.rows["loss"]
+        end = np.where(losses["nic"] < 0, 2 * losses["hops"], 2 * losses["outward_hops"] - 2)
+        return bool(((losses["flags"] & CORRUPTED > 0) & (losses["first_lost_after"] >= end)).any())
+
 
 def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     site, fault, rows = evidence.site, weighing.fault, weighing.rows

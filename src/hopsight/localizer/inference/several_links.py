@@ -155,10 +155,10 @@ def ports_beside(graph: Graph, port: int) -> np.ndarray:
     return on_chip if len(on_chip) > 1 else side
 
 
-def shows_loss(known: Known, ports: np.ndarray) -> np.ndarray:
-    """Not a link that is in doubt, nor one whose losses would be put on a known fault at its far end."""
+def shows_loss(known: Known, ports: np.ndarray, beyond: float = 0.0) -> np.ndarray:
+    """Not a link that is in doubt, nor one whose losses would be put on a fault of over `beyond` at its far end."""
     peers = known.places.graph.peer[ports]
-    is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > 0)
+    is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > beyond)
     return np.asarray((known.links["state"][ports] == State.passing) & ~is_hidden)
 
 
