@@ -9,4 +9,4 @@
 
 **Cause.** A part was a switch and its peer's name, so either interface meant both.
 
-**Fix.** Each such port is a part of its own, whose peer is the ToR's interface. A maintenance that 0.2.0 stored under the host's name still covers both, and ends with either.
+**Fix.** Each such port is a part of its own, whose peer is HOST/ADDRESS. A maintenance under the host's name still covers both, and ends with either.

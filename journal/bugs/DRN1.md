@@ -9,8 +9,8 @@
 **Cause.** Such a request answered at once, by probes up to 12 s old.
 
 **Fix.** A forced `POST` and a `PUT` begin the maintenance at once, and then wait for new probes before they call the drain safe.
-A `PUT` that is repeated, or has `wait=false`, is answered at once and always has a warning.
+A `PUT` with `wait=false`, or by default with `as_of`, is answered at once and always has a warning.
 
-**Cost.** A `PUT` with no warning takes 2 to 7 s. The Python client of 0.2.0 gives up after 1 s, and gets its answer from the next api node, or at its next call.
+**Cost.** A `PUT` with no warning takes 2 to 7 s.
 
 **The test was replaced.** Its view said for ever that the link had carried traffic 3 s before, which is a link that goes on working. The traffic on the shut link now ages.

@@ -7,9 +7,11 @@ import httpx
 import pytest
 from typer.testing import CliRunner
 
-from hopsight.api.client import Refused
+from hopsight.api.client import Client, Refused
+from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import split_address
 from hopsight.cli import lab
+from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.drill.planned_work import work_on
 
 pytestmark = pytest.mark.cluster
@@ -153,7 +155,16 @@ def test_it_has_no_warning_on_a_sound_fabric_unless_its_client_does_not_wait(des
     time.sleep(2)  # for the sound view to reach the api node
     try:
         as_of = httpx.get(url, timeout=30).headers["Hopsight-As-Of"]
-        assert warning(as_of=as_of) is None
+        assert warning(as_of=as_of, wait="true") is warning() is None
         assert "has not waited" in warning(as_of=as_of) == warning(wait="false")
     finally:
         httpx.delete(f"{url}/leaf-1-1", timeout=30).raise_for_status()
+
+
+def test_a_client_with_one_api_node_and_a_seconds_patience_starts_maintenance(desk):
+    time.sleep(2)  # for the sound view to reach the api node
+    desk.view = with_traffic(desk.view, Wiring(desk.fabric), {"*:*": 2})  # as old as a real view's
+    time.sleep(1)
+    with Client(desk.addresses[:1]) as client:
+        client.start_maintenance("leaf-0-0", "ada")
+        client.end_maintenance("leaf-0-0")

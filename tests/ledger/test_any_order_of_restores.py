@@ -13,6 +13,7 @@ from hopsight.base.records import LostWrites
 from hopsight.ledger import stored_controls
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.etcd.calls import delete_under, get_under, put
+from hopsight.ledger.known_controls import KnownControls, RankedChange
 from hopsight.ledger.rollback import note_loss
 
 pytestmark = pytest.mark.cluster
@@ -100,3 +101,8 @@ def test_a_lost_lift_ends_the_backups_exclusion_and_spares_a_limit_that_was_set_
     site.ask("prober-0", "limit", "a", 50)
     site.run_only(*NODES)
     assert settings(site.look()) == (False, {("a", "limit", 50)})
+
+
+def test_a_change_that_the_ledger_has_under_another_rank_is_not_made_again():
+    known, held = (RankedChange(action="pause", by="ada", at=1, rank=rank) for rank in ((7, 5), (0, 5)))
+    assert KnownControls(changes=(known,)).to_make_again([held], []) == []

@@ -144,3 +144,11 @@ def test_one_that_a_backup_brings_to_another_machine_ends_by_a_clock_that_the_fl
     (restored := countdown.Countdown(machines.ledger.etcd, "api")).tick()  # it has no view yet
     restored.tick(is_shared)
     assert bool(machines.ledger.maintenance()) != is_shared
+
+
+def test_a_correction_of_the_whole_fleets_clocks_does_not_end_it_at_the_next_restart(machines, monkeypatch):
+    machines.begin()
+    for ahead_s in (-HOUR_S, 0):
+        monkeypatch.setattr(countdown, "time", machines._clock(ahead_s))
+        countdown.Countdown(machines.ledger.etcd, "api").tick(is_clock_shared=True)
+    assert machines.ledger.maintenance()

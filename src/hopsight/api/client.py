@@ -165,17 +165,17 @@ class Client:
         return [Maintenance.model_validate(work) for work in self.ask("GET", "/maintenance").json()]
 
     def start_maintenance(self, switch: str, by: str, note: str = "", for_s: float = MAINTENANCE_S) -> Maintenance:
-        reply = self._change_maintenance("PUT", switch, {"by": by, "note": note, "for_s": for_s}, wait="false")
+        reply = self._change_maintenance("PUT", switch, json={"by": by, "note": note, "for_s": for_s})
         return Maintenance.model_validate(reply.json())
 
     def end_maintenance(self, switch: str) -> None:
         self._change_maintenance("DELETE", switch)
 
-    def _change_maintenance(self, method: str, switch: str, body: object = None, **query: str) -> httpx.Response:
+    def _change_maintenance(self, method: str, switch: str, **request: Any) -> httpx.Response:
         """A paused node carries out our request when it wakes, so the request says what it must not undo."""
         as_of = self.ask("GET", "/maintenance", BULK_PATIENCE_S).headers[AS_OF_HEADER]
         path = f"/maintenance/{in_path(switch)}"
-        return self.ask(method, path, BULK_PATIENCE_S, params={"as_of": as_of, **query}, json=body)
+        return self.ask(method, path, BULK_PATIENCE_S, params={"as_of": as_of}, **request)
 
     def query(self, sql: str) -> QueryAnswer:
         asked = {"sql": sql.encode(errors="replace").decode()}

@@ -66,7 +66,8 @@ class KnownControls(BaseModel, frozen=True):
 
         What was asked for `since` the ledger went back is later than all of them, whatever its rank.
         """
-        ranks = {setting: change.rank for change in held for setting in _settings(change)}
+        own = {(it.at, it.by): it.rank for it in self.changes}  # one that 0.2.0 wrote is ranked anew at each reading
+        ranks = {setting: own.get((it.at, it.by), it.rank) for it in held for setting in _settings(it)}
         ranks |= dict.fromkeys((setting for change in since for setting in _settings(change)), self.highest)
         return [part for change in self.changes for part in _outranking(change, ranks)]
 

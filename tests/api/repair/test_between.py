@@ -236,3 +236,24 @@ def test_the_time_in_which_an_alert_was_mitigated_stays_so_and_has_its_acknowled
     watch(Recorder(store) if restarts else recorder, scene, 90, 110)
     said = [past(store, scene, "tor-0-[0-1]", *span).verdict == "network" for span in ((10, 15), (65, 75), (95, 99))]
     assert said == [True, False, True]
+
+
+def test_so_it_does_if_another_node_was_paused_throughout(scene):
+    running, paused = Recorder(store := Store()), Recorder(store)
+    scene.alert("tor-0-0", peer="leaf-0-0", at=ZERO)
+    for recorder in (running, paused):
+        watch(recorder, scene, 0, 20)
+    scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+    watch(running, scene, 21, 80)
+    scene.notices = []
+    watch(running, scene, 81, 90)
+    watch(paused, scene, 90, 100)
+    assert past(store, scene, "tor-0-[0-1]", 65, 75).verdict != "network"
+
+
+def test_an_alert_that_was_mitigated_before_any_node_saw_it_keeps_the_time_of_its_loss(scene):
+    watch(Recorder(store := Store()), scene, 0, 5)
+    scene.alert("tor-0-0", peer="leaf-0-0", at=ZERO + 10)
+    scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+    watch(Recorder(store), scene, 30, 40)
+    assert past(store, scene, "tor-0-[0-1]", 12, 15).verdict == "network"

@@ -44,11 +44,12 @@ def test_each_is_verified_by_itself(scene, ports):
         asked = VerifyRequest(part=f"tor-0-0:{name}", by="ada")
         return [leg.name for leg in plan(asked, scene.wiring, scene.alerts, Promise(), Probing(), 0).legs if leg.name]
 
-    assert tested(ports[0]) + tested(ports[1]) == tested(HOST) == [f"tor-0-0:{port}" for port in ports]
+    assert tested(ports[0]) + tested(ports[1]) == tested(HOST) == [*map(str, scene.wiring.named(tested(HOST)))]
+    assert len(set(tested(HOST))) == 2
 
 
 def test_the_timeline_has_its_maintenance_under_the_host(scene, ports):
-    (found,) = happenings.of_picture(scene.picture, [Work(switch="tor-0-0", peer=ports[1], by="ada", at=0)], 0, 1)
+    (found,) = happenings.of_picture(scene.picture, works(scene, f"tor-0-0:{ports[1].replace(' ', '?')}"), 0, 1)
     assert found.places[0][:2] == ("tor-0-0", HOST)
 
 
@@ -61,3 +62,14 @@ def test_a_servers_other_tor_is_relied_on_only_if_it_serves_its_hosts(scene):
     assert check(scene, f"tor-0-0:{HOST}").verdict == "unknown"
     scene.notices, scene.reasons["tor-0-1"] = [], Reason.loss_not_located
     assert check(scene, f"tor-0-0:{HOST}").verdict == "unknown"
+
+
+def test_its_maintenance_does_not_pass_to_a_server_that_comes_to_have_its_ports(scene, ports):
+    begun = works(scene, f"tor-0-0:{ports[0].replace(' ', '?')}")
+    others = ["other" if it == HOST else it for it in scene.fabric.nic_host]
+    scene.alert("tor-0-0", at=2e9, peer="other", interface=ports[0])
+    assert not is_held_back(scene.alerts.last["tor-0-0"], Wiring(replace(scene.fabric, nic_host=others)), begun)
+
+
+def test_the_maintenance_of_the_whole_server_is_stored_as_the_last_release_reads_it(scene, ports):
+    assert [work.peer for work in works(scene, f"tor-0-0:{HOST}")] == [HOST]

@@ -42,14 +42,15 @@ class Before(NamedTuple):
     """What the timeline had of the alerts when they were last noted, by any node."""
 
     filed: Filed
-    began: Mapping[tuple[str, str], float]  # or was last mitigated: each that was open, by its switch and `seq`
+    began: Mapping[tuple[str, str], float]  # its last span: of each that was open, by its switch and `seq`
+    mitigated: frozenset[str] = frozenset()  # the switches of those that were
 
     @classmethod
     def of(cls, stretch: Stretch) -> "Before":
         rows = stretch.packed.unpacked(range(len(stretch.packed.rows))) if stretch.packed else ()
-        were_open = (it for it in rows if it.source == "alert" and it.spans[-1][1] >= stretch.filed.at)
+        were_open = [it for it in rows if it.source == "alert" and it.spans[-1][1] >= stretch.filed.at]
         began = {(it.switch, it.tag.partition("/")[0]): it.spans[-1][it.kind == MITIGATED] for it in were_open}
-        return cls(stretch.filed, began)
+        return cls(stretch.filed, began, frozenset(it.switch for it in were_open if it.kind == MITIGATED))
 
     def start_of(self, alert: Alert) -> float | None:
         return self.began.get((alert.fired.switch, str(alert.fired.seq)))

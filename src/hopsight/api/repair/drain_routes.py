@@ -7,11 +7,12 @@ from collections.abc import Collection
 from functools import partial
 from typing import Annotated
 
+from anyio import move_on_after
 from anyio.to_thread import run_sync
 from fastapi import APIRouter, HTTPException, Query, Request, Response
 
 from hopsight.api.auth import Caller
-from hopsight.api.readers.turns import CLIENT_GONE, LISTS, QUESTIONS
+from hopsight.api.readers.turns import CLIENT_GONE, LISTS, OUTSIDE, QUESTIONS
 from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
 from hopsight.api.repair.drains import at_last, check_drain, settled
@@ -33,6 +34,7 @@ UNCONFIRMED = "hopsight cannot say that it is safe: new probes could not be read
 NOT_AWAITED = "hopsight cannot say that it is safe: it has not waited for new probes. Ask `drain-check`."
 TOO_MANY = f"give at most {MOST_PARTS:,} parts at a time"
 LOOK_S = 0.1
+MEMBERS_S = 2.0  # derived: for Prometheus, within the time that new probes take anyway
 Named = Annotated[list[str], Query(description="each is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, or a pattern")]
 
 router = APIRouter(tags=["repair"])
@@ -54,7 +56,10 @@ async def _await_evidence(
     members: Members = UNKNOWN
     if node.repairs.prometheus:
         async with QUESTIONS.turn(request):
-            members = await run_sync(_members_near, node, parts)
+            near = node.repairs.prometheus, node.repairs.wiring(node.fabric), await run_sync(_named, node, parts)
+        with move_on_after(MEMBERS_S):
+            async with OUTSIDE.turn(request):
+                members = await run_sync(members_near, *near, abandon_on_cancel=True)
 
     def look() -> DrainReport | None:
         places, works = _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values()
@@ -67,10 +72,6 @@ async def _await_evidence(
                 return report, members
         while node.tracker.picture().made_after <= viewed_at and time.monotonic() <= asked_at + EVIDENCE_S:
             await asyncio.sleep(LOOK_S)
-
-
-def _members_near(node: ApiNode, parts: list[str]) -> Members:
-    return members_near(node.repairs.prometheus, node.repairs.wiring(node.fabric), _named(node, parts))
 
 
 def _named(node: ApiNode, parts: list[str]) -> list[Place]:
@@ -168,9 +169,10 @@ def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
         places = named_to_end(parts, wiring, recorded)
         if len(places - recorded) > MOST_PARTS:
             raise BadQuestion(TOO_MANY)
-        # 0.2.0 kept one record for all of a host's ports.
+        places |= {port for port in recorded if by_its_host(port) in places}  # the host may have lost a NIC since
+        # One record may stand for all of a host's ports.
         places |= {port for place in places for port in wiring.ports_in(place)}
-        places |= {by_its_host(wiring.fabric, place) for place in places}.intersection(read.in_force)
+        places |= {by_its_host(place) for place in places}.intersection(read.in_force)
         if restarted := places & read.changed & read.in_force.keys():
             raise Overtaken(f"{Place(*min(restarted, key=str))} was put in maintenance meanwhile")
         if change_works(etcd, read, deadline, (), places - read.changed):
@@ -186,12 +188,12 @@ async def start_maintenance(
     caller: Caller,
     as_of: AsOf,
     request: Request,
-    wait: Annotated[bool, Query(description="for new probes. Without them there is always a `warning`")] = True,
+    wait: Annotated[bool | None, Query(description="for new probes. Without them there is always a `warning`")] = None,
 ) -> StartedMaintenance:
     """From now until it expires, the switch raises no new alert. An open one stays until it is clean.
 
     An answer without a `warning` rests only on probes that were sent after the request, so it takes 2 to 7 s.
-    A repeat with the same `as_of` is answered at once, since its client would not wait so long.
+    By default a request with `as_of` does not wait, since the Python client sends that and allows a second.
     """
     asked_at, by = time.monotonic(), caller.name if caller else asked.by
     number_of(switch, node.fabric)
@@ -202,7 +204,7 @@ async def start_maintenance(
         return work, _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values())
 
     work, report = await run_sync(begin)
-    if wait and work == wanted and _may_prove_safe(node, report):
+    if ("as_of" not in request.query_params if wait is None else wait) and _may_prove_safe(node, report):
         report = await _confirmed(node, report, request, asked_at)
     elif report.verdict == "safe":
         return StartedMaintenance(**dict(work), warning=NOT_AWAITED)

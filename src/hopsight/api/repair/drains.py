@@ -5,6 +5,7 @@ in use, and one that is not seen to carry traffic is no path. See journal/drains
 """
 
 from collections.abc import Callable, Collection, Iterable
+from functools import cached_property
 
 import numpy as np
 
@@ -155,7 +156,7 @@ class _Drain:
             already=[
                 Absence.model_validate({"part": str(p), "why": why})
                 for p, why in self._absent.items()
-                if around.issuperset(by_its_host(self._fabric, p))
+                if around.issuperset(by_its_host(p))
             ][:MOST_NAMES],
             unseen=[name for name in unseen if name in self._fabric.number] * (not picture.blind),
             unseen_links=[name for name in unseen if name not in self._fabric.number] * (not picture.blind),
@@ -197,12 +198,31 @@ class _Drain:
             return "{} and {} would have no sound path to each other".format(*self._parts_at(np.array(pair)))
         return self._clash()
 
+    @cached_property
+    def _as_reserved(self) -> tuple[Remains, Remains]:
+        """The topology without the other maintenance; and without the asked parts too."""
+        is_there = self._without(np.ones_like(self._parts.is_out), self._reserved)
+        before, after = (Remains(self._wiring, self._tiers, self._without(is_there, it)) for it in ((), self._asked))
+        return before, after
+
+    def _detour_as_reserved(self) -> str | None:
+        """For a part that is out just now, as in `_clash`."""
+        is_asked = ~self._without(np.ones_like(self._parts.is_out), self._asked)
+        if not (self._reserved and (is_asked & self._parts.is_out).any()):
+            return None
+        (before, after), has_hosts = self._as_reserved, self._wiring.has_hosts
+        racks, others = np.flatnonzero(has_hosts & (after.paths < before.paths)), np.flatnonzero(has_hosts)
+        if pair := after.detoured(before, racks, others):
+            return "beside the other maintenance, {} and {} would keep no shortest way".format(
+                *self._parts_at(np.array(pair))
+            )
+        return None
+
     def _clash(self) -> str | None:
         """With the other maintenance, by the topology alone: a part that is out just now may soon be back."""
         if not self._reserved:
             return None
-        unreserved, whole = self._without(np.ones_like(self._parts.is_out), self._reserved), self._whole
-        before, after = (Remains(self._wiring, self._tiers, self._without(unreserved, it)) for it in ((), self._asked))
+        (before, after), whole = self._as_reserved, self._whole
         for what, names, matters in (
             ("paths", self._fabric.names, self._wiring.has_hosts),
             ("ports", self._wiring.hosts, True),
@@ -255,7 +275,7 @@ class _Drain:
             if pair := remains.detoured(self._before, self._racks, self._racks_with_paths()):
                 both = " and ".join(self._parts_at(np.array(pair)))
                 return f"{both} may be joined only by a longer way, which their traffic may not be routed over"
-        return None
+        return self._detour_as_reserved()
 
     def _but_for_racks_out_of_sight(self) -> str:
         """What a person has to check, if only the links of such racks keep any rack from its share."""

@@ -138,7 +138,7 @@ def of_picture(picture: Picture, works: Iterable[Work], since: float, now: float
         text = f"{work.part} is in maintenance, by {work.by}" + (f": {work.note}" * bool(work.note))
         span, place = (
             [min(work.at, now), now],
-            (*by_its_host(picture.fabric, Place(work.switch, work.peer)), None, None),
+            (*by_its_host(Place(work.switch, work.peer)), None, None),
         )
         yield Happening(
             "maintenance", work.switch, f"{work.peer or ''}/{work.at}", "maintenance", text, [span], [place]

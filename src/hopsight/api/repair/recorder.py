@@ -72,6 +72,10 @@ class Recorder:
                 *(happenings.of_alert(timed(alert), wiring, now, with_past=True) for alert in ended),
                 *_open_alerts(picture, wiring, alerts, since, now, timed),
             ]
+            if not self._is_in_step:
+                self._go_on_from(before, since)
+                unfiled = (timed(alert) for alert in alerts.worst_first() if alert.position > before.filed.cursor)
+                found[:0] = (happenings.of_alert(alert, wiring, since, with_past=True) for alert in unfiled)
             found, self._is_in_step = [*map(self._since_mitigated, found)], True
             parts = Parts(picture, wiring, alerts)
             for start in range(int(since // MINUTE) * MINUTE, int(now) + 1, MINUTE):
@@ -90,6 +94,13 @@ class Recorder:
                 self._unsaved[start] = seen, wiring
             for old in sorted(self._unsaved)[:-MOST_UNSAVED]:
                 del self._unsaved[old]
+
+    def _go_on_from(self, before: Before, since: float) -> None:
+        """Another node may have seen an alert mitigated meanwhile. One that last was is not said to have lost since."""
+        for (switch, tag), began in before.began.items():
+            own_tag, own_at = self._mitigated.get(switch, (tag, began))
+            at = max(began, own_at) if own_tag == tag else began
+            self._mitigated[switch] = tag, since if switch in before.mitigated or at > before.filed.at else at
 
     def _since_mitigated(self, found: Happening) -> Happening:
         """An alert's span goes back no further than to when it was last mitigated. What came before is filed."""

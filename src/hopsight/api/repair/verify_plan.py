@@ -8,7 +8,7 @@ import numpy as np
 from hopsight.api.repair.happenings import faulty_places
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.verify_schema import LEAST_S, VerifyRequest
-from hopsight.api.repair.wiring import Place, Wiring, by_its_host
+from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.wording import listed
 from hopsight.base.config import Probing, Promise
 from hopsight.base.repairs import Leg, Verification
@@ -85,10 +85,7 @@ def _places(part: str, wiring: Wiring) -> tuple[str, list[Place]]:
         return part, [
             *dict.fromkeys(wiring.place_of_nic(nic) for nic in np.flatnonzero(wiring.host_of_nic == host).tolist())
         ]
-    places = wiring.named([part])
-    if places[1:] and len(links := {by_its_host(wiring.fabric, place) for place in places}) == 1:
-        return str(links.pop()), places
-    if places[1:]:
+    if len(places := wiring.named([part])) > 1:
         raise BadQuestion(f"{part} is {len(places)} parts: verify one at a time, or their switch")
     return str(places[0]), places
 

@@ -1,7 +1,7 @@
 """A topology's links and hosts as arrays, and its parts by the names that people give them."""
 
 import hashlib
-from collections import Counter
+import re
 from collections.abc import Iterable
 from functools import cached_property
 from typing import NamedTuple
@@ -13,7 +13,7 @@ from hopsight.base.caches import cached_method
 from hopsight.base.sightings import Rows
 from hopsight.topology.cabling import Cabling, spread
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
-from hopsight.topology.names import interface_of, interface_of_nic, number_hosts
+from hopsight.topology.names import dotted, interface_of, interface_of_nic, number_hosts
 from hopsight.topology.tiers import tiers_over_servers
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
@@ -26,7 +26,7 @@ class NotFound(Exception):
 class Place(NamedTuple):
     """A switch; or its link to `peer`, which is a switch below it or a host.
 
-    Where a host has several NICs on one ToR, the `peer` for one of them is the ToR's interface.
+    Where a host has several NICs on one ToR, the `peer` for one of them is HOST/ADDRESS.
     """
 
     switch: str
@@ -36,19 +36,9 @@ class Place(NamedTuple):
         return f"{self.switch}:{self.peer}" if self.peer else self.switch
 
 
-def by_its_host(fabric: Fabric, place: Place) -> Place:
-    """The same, unless its `peer` is an interface."""
-    nic = _nic_on_interface(fabric, place)
-    return place if nic is None else Place(place.switch, fabric.nic_host[nic])
-
-
-def _nic_on_interface(fabric: Fabric, place: Place) -> int | None:
-    if place.peer and (tor := fabric.number.get(place.switch, -1)) >= fabric.first_tor:
-        rows = fabric.ports(tor)
-        for row in range(rows.start, rows.stop):
-            if interface_of(fabric, tor, row) == place.peer and fabric.port_kind[row] == TO_NIC:
-                return int(fabric.port_peer[row])
-    return None
+def by_its_host(place: Place) -> Place:
+    """The same, unless it is one of a host's several ports."""
+    return Place(place.switch, place.peer and re.sub(r"/\d+(\.\d+){3}$", "", place.peer))
 
 
 class Wiring(Cabling):
@@ -111,17 +101,21 @@ class Wiring(Cabling):
         """The same from either end of a link. The switch's `interface` tells one host's ports apart."""
         if peer and (link := self.link(switch, peer)) is not None:
             return self.place_of_link(link)
-        is_apart = interface and Place(switch, interface) in self.ports_in(Place(switch, peer))
-        return Place(switch, interface if is_apart else peer)
+        nics = self.nics_at(Place(switch, peer)) if peer and interface else []
+        own = (self._port_of(nic) for nic in nics if nics[1:] and interface_of_nic(self.fabric, nic) == interface)
+        return next(own, Place(switch, peer))
 
     def ports_in(self, place: Place) -> list[Place]:
-        """One for each NIC, if it is a host's link and stands for several; or else itself."""
-        nics = self.nics_at(place) if place.peer else []
-        return [Place(place.switch, interface_of_nic(self.fabric, nic)) for nic in nics] if nics[1:] else [place]
+        """One for each NIC, if it is a host's link; or else itself."""
+        return [*map(self.place_of_nic, self.nics_at(place) if place.peer else ())] or [place]
 
     def place_of_nic(self, nic: int) -> Place:
+        port = self._port_of(nic)
+        return port if self.nics_at(link := by_its_host(port))[1:] else link
+
+    def _port_of(self, nic: int) -> Place:
         fabric = self.fabric
-        return self.place(fabric.names[fabric.nic_switch[nic]], fabric.nic_host[nic], interface_of_nic(fabric, nic))
+        return Place(fabric.names[fabric.nic_switch[nic]], f"{fabric.nic_host[nic]}/{dotted(fabric.nic_address[nic])}")
 
     def nics_under(self, tor: int) -> range:
         rack = tor - self.fabric.first_tor
@@ -130,9 +124,9 @@ class Wiring(Cabling):
     def nics_at(self, place: Place) -> list[int]:
         """Those of the host at a link's lower end, if that is a host."""
         nics = self.nics_under(self.fabric.number.get(place.switch, -1))
-        if own := [nic for nic in nics if self.fabric.nic_host[nic] == place.peer]:
-            return own
-        return [] if (named := _nic_on_interface(self.fabric, place)) is None else [named]
+        host = by_its_host(place).peer
+        own = [nic for nic in nics if self.fabric.nic_host[nic] in (host, place.peer)]
+        return [nic for nic in own if self.fabric.nic_host[nic] == place.peer or self._port_of(nic) == place]
 
     def ports(self, switch: int) -> list[tuple[str, str]]:
         """Each one's interface, and the switch, host or prober that it leads to."""
@@ -184,6 +178,9 @@ class Wiring(Cabling):
             if not (switches := matcher.matching(near, self.fabric.number)):
                 raise NotFound(f"the topology has no {'probed ' * (near in self.fabric.left_out)}switch {near}")
             matcher.spend(NAME_STEPS * len(switches))
+            if by_its_host(port := Place(near, far)) != port and self.nics_at(port):
+                places |= dict.fromkeys(self.ports_in(port))
+                continue
             found = map(Place, switches) if far is None else self._links(switches, near, far, matcher, ports)
             places |= dict.fromkeys(found)
         return list(places)
@@ -202,9 +199,8 @@ class Wiring(Cabling):
         wanted = set(matcher.matching(far, dict.fromkeys(name for _, *names in ports for name in names)))
         if not wanted:
             raise NotFound(f"{near} has no link to a switch or host {far}, and no such interface")
-        cables = Counter((switch, peer) for switch, _, peer in ports)
         chosen = (port for port in ports if not wanted.isdisjoint(port[1:]))
-        return [self.place(switch, peer, own if cables[switch, peer] > 1 else None) for switch, own, peer in chosen]
+        return [self.place(switch, peer, None if peer in wanted else own) for switch, own, peer in chosen]
 
     @cached_property
     def groups(self) -> tuple[list[tuple[str, str]], np.ndarray]:

@@ -28,6 +28,7 @@ class Note(BaseModel):
     boot: str = ""  # of its writer's machine
     uptime_s: float = 0.0  # by that machine's monotonic clock
     ends_at: dict[str, float] = {}  # by `_span_of`; by a wall clock that the fleet shared
+    dated: set[str] = set()  # the spans whose time left has been held against that
 
 
 class Countdown:
@@ -51,16 +52,19 @@ class Countdown:
         ends_at = dict[str, float]()
         for note in (codec.decode_model(Note, record.value) for record in noted):
             self._shorten(note.left_s, min(note.uptime_s, now) if note.boot == self._boot else now)
+            self._dated |= note.dated if note.boot == self._boot else set()
             ends_at |= {span: min(at, ends_at.get(span, at)) for span, at in note.ends_at.items() if span in timed}
         if is_clock_shared:
             # Only once for each, or a step of the whole fleet's clocks would end what this node has been counting.
             self._shorten({it: ends_at[it] - time.time() for it in ends_at.keys() - self._dated}, now + SHARED_WITHIN_S)
-            self._dated, ends_at = timed, {span: time.time() + self._due[span] - now for span in timed}
+            self._dated, ends_at = {*timed}, {span: time.time() + self._due[span] - now for span in timed}
         over = (record for record, work in records if self._due[_span_of(work)] <= now)
         drop_unchanged(self._etcd, over, in_generation(generation))
         if timed:
             left_s = {span: round(self._due[span] - now, 6) for span in timed}
-            note = Note(at=time.time(), left_s=left_s, boot=self._boot, uptime_s=now, ends_at=ends_at)
+            note = Note(
+                at=time.time(), left_s=left_s, boot=self._boot, uptime_s=now, ends_at=ends_at, dated=self._dated & timed
+            )
             self._etcd.txn([in_generation(generation)], [put(self._key, codec.encode_model(note))])
 
     def _shorten(self, left_s: dict[str, float], since: float) -> None:
