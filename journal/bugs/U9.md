@@ -12,5 +12,5 @@
 **Why it stays.** Take two runs. In one, a client starts a maintenance and ends it 2 s later. In the other, a proxy holds an earlier end, and delivers it on a new connection 2 s after the start.
 The api node gets the same bytes at the same times in both, so it must carry out both ends or refuse both.
 
-**An attempt that was undone.** [This patch](../patches/refuse-plain-requests.patch) refuses, with 428, each plain request that would replace an earlier change, and passes the test.
+**An attempt that was undone.** [This patch](../patches/refuse-plain-requests.patch), on 4cade419, refuses, with 428, each plain request that would replace an earlier change, and passes the test.
 But a script that follows the documents of 0.2.0 could then mute a switch and not unmute it, and a plain pause or acknowledgement would fail when it is most needed. That is worse.

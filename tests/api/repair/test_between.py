@@ -257,3 +257,18 @@ def test_an_alert_that_was_mitigated_before_any_node_saw_it_keeps_the_time_of_it
     scene.notice("link_shut", "leaf-0-0", "tor-0-0")
     watch(Recorder(store), scene, 30, 40)
     assert past(store, scene, "tor-0-[0-1]", 12, 15).verdict == "network"
+
+
+def test_nor_does_a_node_that_wakes_file_over_a_mitigation_that_the_other_has_yet_to_save(scene, monkeypatch):
+    running, paused = Recorder(store := Store()), Recorder(store)
+    scene.alert("tor-0-0", peer="leaf-0-0", at=ZERO)
+    for recorder in (running, paused):
+        watch(recorder, scene, 0, 60)
+    with monkeypatch.context() as unsaved:
+        unsaved.setattr(running, "save", lambda: None)
+        scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+        watch(running, scene, 61, 72)
+        scene.notices = []
+        watch(paused, scene, 73, 75)
+    running.save()
+    assert past(store, scene, "tor-0-[0-1]", 64, 69).verdict != "network", "it counts as loss"
