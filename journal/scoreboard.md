@@ -28,6 +28,21 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 093fb3be, against 37749f4b, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails,** since over 5% of the switches read `partial`; all but one also have a late fault. None had a false alert, or called an overdue fault healthy.
+Four faults of 900 were late on each side, and 37749f4b never gave one of those its page. In two of the new runs an alert for outages paged a second time though nothing had grown; 37749f4b's drill does not check that.
+The localizers take 8% more CPU (5.6 cores against 5.2), and the api nodes a third more (114 CPU-seconds against 86). Later changes to deciding, the retest before an all-clear among them, were not in it.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | CPU-seconds withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 37749f4b | 64901 | 297 | 3.6, 9.3, 20.3 | 52% | 21.3 | 17.1 | 604 |
+| 37749f4b | 64902 | 299 | 3.0, 7.5, never | 13% | 27.7 | 18.9 | 149 |
+| 37749f4b | 64903 | 300 | 2.9, 7.5, 8.9 | 25% | 26.4 | 18.7 | 108 |
+| 093fb3be | 64901 | 298 | 3.4, 8.8, 10.7 | 31% | 24.7 | 19.1 | 215 |
+| 093fb3be | 64902 | 299 | 3.0, 6.8, 13.4 | 19% | 27.1 | 19.5 | 37 |
+| 093fb3be | 64903 | 299 | 2.9, 6.8, 10.8 | 18% | 27.2 | 19.5 | 24 |
+
 ### fec32a2b, against 37749f4b, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails,** since over 5% of the switches read `partial`. Each paged all 300 faults, and none had a false alert.
