@@ -8,4 +8,4 @@
 
 **Cause.** Nothing read the dates. `keys make` kept the authority as it was, even once that had expired.
 
-**Fix.** Each api node exports the end of the certificates that it started with, and a shipped rule warns 21 days ahead. `keys make` signs the authority again, with the same name and key, if it would end first. Another machine whose renewal was forgotten shows only as `HopsightNodeDown` or `HopsightStoreDown`.
+**Fix.** Each api node exports the end of the certificates that it started with, and a shipped rule warns 21 days ahead. `keys make` signs the authority again, with the same name and key, if it would end first. A file in a form that only OpenSSL reads gets no date: an independent reading found that it would have stopped the node. Another machine whose renewal was forgotten shows only as `HopsightNodeDown` or `HopsightStoreDown`.

@@ -39,3 +39,9 @@ def test_a_renewal_outlasts_an_old_authority_and_can_go_one_machine_at_a_time(
     new, new_authority = certificates(machine)
     old.verify_directly_issued_by(new_authority)
     new.verify_directly_issued_by(old_authority)
+
+
+def test_a_file_that_only_openssl_reads_stops_no_node(tmp_path: Path) -> None:
+    authority = (machine := keys.make_keys(load_config(CONFIG), tmp_path)[0]) / keys.AUTHORITY
+    authority.write_text(authority.read_text().replace(" CERTIFICATE", " TRUSTED CERTIFICATE"))
+    assert days_left(machine) == {keys.CERTIFICATE: 824}
