@@ -40,6 +40,14 @@ def test_the_promised_loss_is_alerted_in_time(policer: dict, fault: dict) -> Non
     assert not timing.late
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_leaf_is_not_paged_as_a_whole_for_two_of_its_three_links_down(seed: int) -> None:
+    links = [EATS | {"switch": f"tor-0-{tor}", "peer": "leaf-0-0", "rate": 0.003} for tor in range(2)]
+    fields = {"seed": seed, "duration": 7, "fabric": FABRIC, "noise": NOISE}
+    scenario = Scenario.model_validate(fields | {"events": [MIRRORS | {"per_second": 5000, "burst": 200}, *links]})
+    assert all({alert.switch, alert.peer} & {"tor-0-0", "tor-0-1"} for alert in Simulation(scenario).run().claims)
+
+
 def test_a_sound_fabric_with_policers_reads_healthy() -> None:
     assert not findings_of(run([DECAP, MIRRORS], 16)).problems
 
