@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_sightings.py::test_a_sighting_makes_a_page_of_a_few_marked_losses_only_if_it_leans_towards_one`
+- **Test:** `tests/localizer/test_sightings.py::test_a_sighting_helps_a_few_marked_losses_only_if_it_leans_towards_a_page`
 - **Found by:** `never-pages:64400001`, with every mirror policed at 20,000 copies a second. It was never released
 
 **How it showed.** Three ToRs of one pod each lost 0.02% on their way up. One of their leaves got a warning, and none of its three listed probes was its own.

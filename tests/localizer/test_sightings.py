@@ -5,14 +5,12 @@ from collections.abc import Callable
 import numpy as np
 import pytest
 
-from hopsight.base.records import Wait
 from hopsight.cluster.shadows import LONE, SENT, SEVERAL, SHADOW, Shadowed
 from hopsight.localizer.inference.candidates import best_weighing
-from hopsight.localizer.inference.nearby import rows_near
-from hopsight.localizer.inference.proof import check
 from hopsight.localizer.inference.shadows.sightings import Sighting
 from hopsight.localizer.inference.shadows.vouched import weigh_as_sighted
 from hopsight.localizer.inference.work import allowance
+from hopsight.localizer.tuning import RIVAL_ODDS
 from hopsight.plan.rounds import RUN, SWITCHES, Plan, segment
 from hopsight.topology.graph import NONE
 
@@ -79,13 +77,13 @@ def test_shadows_with_numbers_that_the_fabric_lacks_are_ignored(bench):
     assert not bench.evidence.shadows.spans
 
 
-def test_a_sighting_makes_a_page_of_a_few_marked_losses_only_if_it_leans_towards_one(bench):
+def test_a_sighting_helps_a_few_marked_losses_only_if_it_leans_towards_a_page(bench):
     sighting = sighted(bench, EVERY_LEAF, lambda route: 0.001 * (LEAF in route))[LEAF]
     evidence, node = bench.evidence, bench.number[LEAF]
     bench.drop(LEAF, 0.001)
-    while len(rows := rows_near(evidence.known, node, evidence.log.since(0))) < 6:
-        bench.probe([route[:3] + route[-2:] for route in bench.loopbacks()], seconds=0.25, rate=16_000)
-    alone = best_weighing(evidence.known, node, rows)
-    assert isinstance(check(evidence, alone, bench.now), Wait)
-    assert check(evidence, weigh_as_sighted(evidence, node, sighting, alone, rows, allowance()), bench.now).is_critical
-    assert not weigh_as_sighted(evidence, node, sighting._replace(critical_odds=-1), alone, rows, allowance())
+    bench.probe([route[:3] + route[-2:] for route in bench.loopbacks(LEAF)], seconds=1, rate=2000)
+    alone = best_weighing(evidence.known, node, rows := bench.rows_near(LEAF, 0))
+    helped = weigh_as_sighted(evidence, node, sighting, alone, rows, allowance())
+    assert alone.margin < RIVAL_ODDS < helped.margin
+    for unfit in (sighting._replace(critical_odds=-1), sighting._replace(rate=0.02)):
+        assert not weigh_as_sighted(evidence, node, unfit, alone, rows, allowance())

@@ -96,12 +96,13 @@ def _as_sighted(places: Places, sighting: Sighting, supposed: np.void) -> np.voi
     and cannot show that the others are spared. So it is widened or narrowed, if the shadows are sure of that."""
     graph, fault, sighted = places.graph, np.array([supposed])[0], sighting.causes[0]["place"]
     first, port = places.first[fault["node"]], int(fault["port"])
+    if sighting.is_narrow:  # the shadows have shown by those odds that it is not the whole switch
+        fault["precise"] = max(RIVAL_ODDS, fault["precise"] if port != NONE else 0.0)
     if sighting.is_narrow and port == NONE:
         [leaving] = np.flatnonzero(places.of_port[:, 0] + LEAVING == sighted).tolist()
         is_own = graph.owner[leaving] == fault["node"]
         port, stage = (leaving, LEAVING) if is_own else (graph.far_port[leaving], ENTERING)
         fault["place"], fault["slot"], fault["port"] = places.of_port[port, 0] + stage, BY_PORT + stage, port
-        fault["precise"] = 0.0
         return fault if is_on_link.py_func(graph, fault) else None
     if not first <= sighted < first + OWN:
         ends = [end for end in (port, graph.far_port[port]) if NONE not in (port, end)]
