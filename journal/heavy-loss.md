@@ -35,10 +35,28 @@ These have no test.
 
 | seed | fault | why |
 | --- | --- | --- |
-| `loud/large-fleet:63300110`, `:63300113`, `real-gear/large-fleet:63300103` | 2% to 91% on one uplink, paged after 10.6 to 13.7 s | lost replies do not show their uplink, so the whole side fits best and the far end takes the losses |
 | `production:61000033` | 1% of a ToR's replies, in outages | among many faults and policed mirrors, its trial went unweighed for over a second at a time |
 | `real-gear/large-fleet:63300100` | 2.5% of a ToR's replies, in outages | a leaf above it loses 80% |
+| `loud:64300011` | a ToR's dead uplink; 4% of another's large packets | with spraying and policed mirrors, a spine's black hole takes replies that are last seen at every ToR |
+| one fault of `real-gear:64310026`, raised to 50% | a spine eats replies, with no IP-in-IP | a sprayed pod's losses do not show their spine, so all the leaves fit better |
+| one of `real-gear:64310190`, raised to 3% | a border's black hole, with no IP-in-IP | it takes several probes of each sprayed run, as a full queue does |
 
-## Not measured
+## One uplink
 
-The mends were tried on the seeds that showed them and on small scenarios. No sweep of unused seeds has compared the code before and after them.
+Lost replies do not show their uplink, so the whole side fitted best and the far end took the losses. The link to that rival is now weighed without those replies (`own_links.weigh_as_rivals_link`).
+91% in `loud/large-fleet:63300110` is proved after 4.8 s, where it had no page. Outages of 50% took 1.9 to 4.0 s on four seeds, against 3.9 to 8.6 s. No test shows this by itself.
+For links downwards it paged a sound spine whose leaf ate loopbacks as they turned, so it acts only upwards.
+
+## How many are missed
+
+At `fd35bc44`, before the mends of LOUD3 and LOUD13 to LOUD16:
+
+| runs | due faults of 1% or more | not paged in 10 s |
+| --- | --- | --- |
+| 32 `loud`, from 64300000 | 241 | 2 |
+| 16 `real-gear` | 66 | 3 |
+| 8 `production` | 47 | 3 |
+| one fault of each of 500 such scenarios, most with the rate raised to between 1% and 99.7% | 500 | 21 |
+
+The last kind stops at the page, and finds a miss for about a fifth of the CPU time.
+The mends were tried on the seeds that showed them and on small scenarios. No sweep of unused seeds has counted the misses after them.

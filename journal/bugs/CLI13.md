@@ -1,6 +1,6 @@
 # CLI13: A loud fault on a ToR's uplink hides loss on the whole ToR
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_two_faults.py::test_a_loud_uplinks_alert_does_not_hide_loss_on_its_whole_tor`
 - **Known issue:** While one of a ToR's uplinks loses much, loss of up to 3% on the whole ToR may not join its alert. If that link is in maintenance, nobody is paged.
@@ -11,3 +11,7 @@
 **Cause, as read.** Any routed probe may have crossed that link, so the screen takes all the rack's unmarked losses as explained. The trial's own probes all go over the link. And a reply that is lost before its uplink is known counts as the link's, though that loses only on the way down (`inference/elsewhere.py:may_be_there`).
 
 **Tried.** Sending 4,000 marked loopbacks a second over the other uplinks, as `Streams._off_chip` does beside a bad line chip. Again one of the six was in time. Loopbacks that turn at the ToR do not meet a fault on its ports towards the hosts. A mend needs marked routed probes, and must not put replies on a link that is shown to lose one way only.
+
+**One cause is mended.** The loopbacks that were to clear the ToR's sound uplink included those that had come in by the bad one, and died there (`located._are_replies_alone`). This has no test of its own. With it, 1% joined the alert in time on three seeds of four, and 0.2% on none of four.
+
+**Tried since.** 4,000 marked routed probes a second to such a rack ([the patch](../patches/probes-beside-a-loud-uplink.patch)). 1% was in time in six runs of six, and 0.2% in none of eight. The trial's count begins again every half second, and the link's losses teach a false limit on the hosts' replies. It was not tried on other scenarios, and so not kept.

@@ -1,6 +1,6 @@
 # CORE3: A ToR without egress copies that drops nearly everything is not paged
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_nearly_dead.py`, `tests/lab/sim/test_stopped_tors.py::test_a_tor_that_lets_one_packet_in_ten_thousand_through_is_paged`
 
@@ -23,6 +23,8 @@ Two counts were wrong as well. A run with one reply counted as a whole run that 
 One run each.
 
 **At 99.99%** such a ToR is found because its loopbacks and its replies stopped together. One stray loopback that got through moved the first of those times, and one stray reply moved the second.
-Now a link's trouble is dated from its start, across stray loopbacks, once it has been blocked for 3 s in all (`evidence/troubled_spells.py`). And a lone reply to a follow-up probe counts only if it was seen to leave the ToR.
+A lone reply to a follow-up probe now counts only if it was seen to leave the ToR.
 
-With sprayed runs and policed hosts, the first change got seeds 1 to 12 paged after 3.3 to 9.2 s, but for seed 8. The second got that one paged after 7.6 s.
+**A fix that was undone.** To date a link's trouble from its start, across stray loopbacks, once it had been blocked for 3 s in all. With both changes, seeds 1 to 12 were paged after 3.3 to 9.2 s. But so was a sound ToR: see [RIP7](RIP7.md).
+
+**Left.** A stray loopback can still keep such a ToR from being paged.

@@ -9,6 +9,6 @@
 
 **Cause.** Such a ToR must have sent no copy for 6 s. A single copy that came seconds late began that wait again.
 
-**Fix.** Once probes have ended just above the ToR for a round, reports with under an eighth of the census's copies do not count as signs of life (`evidence/stragglers.py`). A mirror that only lags still sends them all. Those four runs are paged after 8.1 to 8.6 s.
+**Fix.** Once probes have ended just above the ToR for a round, reports with under an eighth of the census's copies do not count as signs of life for the next 4 s (`evidence/stragglers.py`). A mirror that only lags still sends them all. Before that limit ([RIP2](RIP2.md)), those four runs were paged after 8.1 to 8.6 s.
 
 **An attempt that failed.** A fading count of the copies took 3 s to forget the last full report, and the pages came after 9.0 to 10.0 s.

@@ -15,3 +15,5 @@ In the second, large loopbacks left no copy at the border either. The spine may 
 **An attempt that failed.** The first mend at first acted everywhere. In `real-gear:63300002`, where large probes also leave no copies, it got a sound border paged: once the small probes were put on the spine, the large ones seemed eaten at the top. It now holds back while large probes vanish without any copy.
 
 **Left.** With all three together, spraying, no IP-in-IP and no copies of large probes, a dead spine is still not paged.
+
+**A second attempt that failed.** To count the large probes that leave no copy as lost anywhere, while small ones vanish beside a silent spine ([the patch](../patches/uncopied-beside-a-dead-spine.patch)). With prompt copies three runs of three were paged after 3.2 to 3.6 s, but in one a sound leaf was paged first, for its link. With late copies none of three was paged.

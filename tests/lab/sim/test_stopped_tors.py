@@ -4,7 +4,7 @@ import pytest
 
 from hopsight_lab.sim.campaigns import draw_scenario
 from hopsight_lab.sim.simulation import Simulation
-from tests.lab.sim.test_heavy_loss import NO_EGRESS, NO_IP_IN_IP, SPRAYING, loss, pages
+from tests.lab.sim.test_heavy_loss import LATE_COPIES, NO_EGRESS, NO_IP_IN_IP, SPRAYING, loss, pages
 from tests.lab.sim.test_heavy_loss_still_missed import ONE_ANALYZER, TOR, WIDER
 
 STRAGGLERS = {"mirror_loss": 0.003, "mirror_delay_ms": [20, 1500]}
@@ -39,3 +39,15 @@ def test_a_dead_tor_without_ip_in_ip_is_paged_though_a_few_of_its_copies_are_sec
 def test_a_sound_one_is_not_paged_if_its_hosts_go_off_as_its_mirror_gets_worse(mirror: dict) -> None:
     events = {"at": 3, "kind": "host_off", "rack": TOR}, mirror | {"at": 3, "switch": TOR}
     assert pages({}, NO_IP_IN_IP, *events, noise=STRAGGLERS, duration=14) == []
+
+
+def test_nor_if_its_mirror_then_both_lags_and_loses_most_copies() -> None:
+    mirror = {"kind": "mirror_delay", "delay_ms": [2000, 3000]}, {"kind": "mirror_loss", "rate": 0.9}
+    events = {"at": 5, "kind": "host_down", "rack": TOR}, *(each | {"at": 5, "switch": TOR} for each in mirror)
+    assert pages({}, NO_IP_IN_IP, *events, noise=LATE_COPIES, cluster=ONE_ANALYZER, duration=20) == []
+
+
+def test_nor_if_its_hosts_go_down_as_it_begins_to_end_one_loopback_a_second() -> None:
+    policer = {"at": 5, "kind": "decap_limit", "switch": "tor-0-0", "per_second": 1}
+    down, fabric = {"at": 5, "kind": "host_down", "rack": "tor-0-0"}, WIDER | {"hosts_per_tor": 12}
+    assert pages(fabric, policer, down, noise=LATE_COPIES, cluster=ONE_ANALYZER, duration=15) == []

@@ -127,7 +127,7 @@ class Evidence:
         return rows
 
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
-        unlooped = [tor for tor in self.starved.unreached() if not self.can_loop[tor]]
+        unlooped = [tor for tor in self.starved.newly_unreached() if not self.can_loop[tor]]
         self.mirrors.hear(self._stragglers.left_out(analyzer, copies, unlooped, now), now)
         self.policers.hear(analyzer, copies)
         self.baselines.lapses.hear_analyzer(analyzer, bool(copies.any()), now)

@@ -33,7 +33,6 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.other_ways import dying_elsewhere
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, WAY, Places
 from hopsight.localizer.evidence.steady_links import SteadyLinks
-from hopsight.localizer.evidence.troubled_spells import TroubledSpells
 from hopsight.localizer.evidence.ways_home import WaysHome
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -73,7 +72,6 @@ class Links:
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
         self._crossed, self.steady = CrossedUplinks(places), SteadyLinks(site)
-        self._spells = TroubledSpells(len(self.table), now)
         self._dead_since: dict[int, float] = {}
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
         # For each node: no host is below it, so no routed probe can show whether a link to it is dead or shut.
@@ -169,7 +167,6 @@ class Links:
         links["deaths"][is_eaten], links["blocked_at"][is_eaten], links["is_eaten"][is_eaten] = 0, 0, True
         links["eaten"] *= (links["deaths"] > 0) | (links["is_eaten"] > 0)
         is_blocked = (links["deaths"] >= BLOCKING_DEATHS) & (now - links["died_at"] > SHUT_S)
-        self._spells.review(ports, links, is_blocked, now)
         links["odds"] = (links["odds"] + self._odds(ports, links, tallies, faults, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
         self._take_back_unseen(ports, links, now)
@@ -317,12 +314,7 @@ class Links:
         graph, died_at = self._site.graph, links["died_at"]
         upward = np.where(ports >= graph.sides[2 * graph.owner[ports] + 1], graph.far_port[ports], ports)
         tors = graph.owner[upward]
-        is_reached = self.reached_at[tors] > died_at  # and so it was not switched off then
-        began_at = self._spells.began_at(ports, SILENT_S)
-        died_at = np.where(
-            self._did_replies_stop(tors, began_at) & (self._replied_at[tors] <= began_at), began_at, died_at
-        )
-        is_so = is_blocked & is_reached & self._did_replies_stop(tors, died_at)
+        is_so = is_blocked & self._did_replies_stop(tors, died_at)
         is_so &= self._reached_since[tors] < died_at - SILENT_S
         is_so |= is_blocked & self.had_forwarded[tors] & np.isinf(self._replied_at[tors]) & (links["passed_at"] == 0)
         stopped_at = np.maximum(died_at, self._replied_at[tors])

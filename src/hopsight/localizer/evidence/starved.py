@@ -10,6 +10,8 @@ from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.tuning import ENOUGH, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
 
+STRAGGLING_S = 4.5  # chosen: copies that still come after that are those of a mirror that both lags and loses most
+
 
 class StarvedRacks:
     def __init__(self, mirrors: Mirrors, reached_at: np.ndarray) -> None:
@@ -34,11 +36,11 @@ class StarvedRacks:
                 self._since[tor], self._runs[tor] = sent_at, 0
             self._until[tor], self._runs[tor] = max(self._until[tor], sent_at), self._runs[tor] + runs
 
-    def unreached(self) -> list[int]:
-        """The ToRs that have copied no routed probe in time for a whole round, while those ended just above them."""
-        return [
-            tor for tor in self._watched if self._reached_at[tor] < self._since[tor] < self._until[tor] - RECENT_S / 2
-        ]
+    def newly_unreached(self) -> list[int]:
+        """The ToRs that have copied no routed probe in time, while those ended just above them for a round or more, but
+        for less than STRAGGLING_S."""
+        tors = [tor for tor in self._watched if self._reached_at[tor] < self._since[tor]]
+        return [tor for tor in tors if RECENT_S / 2 < self._until[tor] - self._since[tor] < STRAGGLING_S]
 
     def review(self, now: float) -> None:
         """One that was found stays so until it copies such a probe again."""
