@@ -9,7 +9,7 @@
 
 **Cause.** An alert stays open for 30 to 50 s after its loss, and one that had been held back was posted as soon as the maintenance ended.
 
-**Fix.** It stays held back while the localizer has seen its link clean for 17 s or more, for a minute at most. New loss, blindness, a second part or a restart of the api node pages it.
+**Fix.** It stays held back while the localizer has seen its link clean for 10 s or more, for a minute at most. New loss, blindness, a second part or a restart of the api node pages it.
 
 **Cost.** P20 (no news of a fault that ended over 20 s ago) and P76 (held only until the maintenance ends) cannot both hold for such an alert, and P20 is put first.
-A view may be 3 s old, so any alert that is clean for less than 17 s is paged. Loss that returns in that minute is paged within a second of being seen.
+Loss that returns in that minute is paged within a second of being seen.

@@ -356,8 +356,8 @@ def test_a_page_that_is_held_back_stays_so_when_the_maintenance_is_extended(desk
     assert is_held_back(before.followed_by([event]).last["tor-1-7"], Wiring(desk.fabric), extended)
 
 
-@pytest.mark.parametrize(("clean_s", "is_held"), [(12, False), (18, True)])
-def test_a_hold_outlasts_its_maintenance_only_if_the_page_would_be_stale_news(clean_s, is_held):
+@pytest.mark.parametrize(("clean_s", "is_held"), [(8, False), (12, True)])
+def test_a_hold_outlasts_its_maintenance_once_the_link_is_clean_for_less_than_a_verification_takes(clean_s, is_held):
     alert, holds = Alert((AlertEvent(switch="tor", seq=1, state="firing", kind="loss", at=0),), 1), Holds()
     assert holds.lasts(alert, True, clean_s, 0) and not holds.outlast_maintenance(0)
     assert holds.lasts(alert, False, clean_s, 1) == holds.outlast_maintenance(1) == is_held

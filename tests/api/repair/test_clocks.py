@@ -61,3 +61,11 @@ def test_it_does_file_one_that_came_and_went_while_no_node_ran(scene):
     scene.alert("tor-0-0", "resolved", at=ZERO + 70)
     watch(Recorder(store), scene, 80, 100)
     assert past(store, scene, ONE_RACK, 62, 66).verdict == "network"
+
+
+def test_it_does_not_go_on_from_an_api_node_whose_clock_is_ahead(scene):
+    watch(ahead := Recorder(store := Store()), scene, 37, 40)
+    scene.alert("tor-0-0", at=ZERO + 4)
+    watch(ahead, scene, 41, 45)
+    watch(Recorder(store), scene, 9, 20)
+    assert past(store, scene, ONE_RACK, 14, 19).verdict == "network"

@@ -12,6 +12,7 @@ from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import Probing, Promise
 from hopsight.base.records import Reason
 from hopsight.base.repairs import Work
+from hopsight.topology.names import dotted
 from tests.api.repair.test_drains import check, works
 
 HOST = "host-0-0-0"
@@ -45,7 +46,8 @@ def test_each_is_verified_by_itself(scene, ports):
         return [leg.name for leg in plan(asked, scene.wiring, scene.alerts, Promise(), Probing(), 0).legs if leg.name]
 
     assert tested(ports[0]) + tested(ports[1]) == tested(HOST) == [*map(str, scene.wiring.named(tested(HOST)))]
-    assert len(set(tested(HOST))) == 2
+    addresses = scene.fabric.nic_address[[host == HOST for host in scene.fabric.nic_host]]
+    assert tested(HOST) == [f"tor-0-0:{HOST}/{dotted(address)}" for address in addresses]
 
 
 def test_the_timeline_has_its_maintenance_under_the_host(scene, ports):
@@ -73,3 +75,13 @@ def test_its_maintenance_does_not_pass_to_a_server_that_comes_to_have_its_ports(
 
 def test_the_maintenance_of_the_whole_server_is_stored_as_the_last_release_reads_it(scene, ports):
     assert [work.peer for work in works(scene, f"tor-0-0:{HOST}")] == [HOST]
+
+
+@pytest.mark.parametrize(("alerted", "is_held"), [(0, False), (1, True)])
+def test_it_still_holds_its_own_alert_back_once_the_port_has_left_the_topology(
+    scene, scene_of, ports, alerted, is_held
+):
+    ports = [scene_of().wiring.interfaces("tor-0-0", host)[0] for host in (HOST, "host-0-0-1")]  # the second leaves
+    begun = works(scene, f"tor-0-0:{ports[1].replace(' ', '?')}")
+    scene.alert("tor-0-0", at=2e9, peer=HOST, interface=ports[alerted])
+    assert is_held_back(scene.alerts.last["tor-0-0"], scene_of().wiring, begun) == is_held

@@ -5,11 +5,11 @@ import threading
 from collections.abc import Iterable
 
 from hopsight.api.repair.happenings import faulty_places
-from hopsight.api.repair.wiring import Place, Wiring
+from hopsight.api.repair.wiring import Place, Wiring, by_its_host
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import Alert
 
-CLEAN_S = 17.0  # derived: no page may come 20 s after its fault, and a view may be 3 s old
+CLEAN_S = 10.0  # given: the time in which loss that is due an alert must show
 RESOLVED_IN_S = 60.0  # given: an alert that outlasts its loss by more is not known to be over
 UNSEEN_S = 20.0  # derived: loss that came back since the last look would keep its alert open for longer than this
 
@@ -21,11 +21,19 @@ def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
     """
     switch = alert.fired.switch
     near = (work for work in works if work.peer and switch in (work.switch, work.peer))
-    begun = (Place(work.switch, work.peer) for work in near if _began_before(work, alert))
+    begun = [Place(work.switch, work.peer) for work in near if _began_before(work, alert)]
     worked_on = {frozenset(port) for place in begun for port in wiring.ports_in(place)}
     return bool(worked_on) and all(
-        worked_on.issuperset(map(frozenset, wiring.ports_in(it))) for it in faulty_places(alert.claim, wiring)
+        worked_on.issuperset(map(frozenset, wiring.ports_in(it))) or _has_left_with(it, alert, wiring, begun)
+        for it in faulty_places(alert.claim, wiring)
     )
+
+
+def _has_left_with(link: Place, alert: Alert, wiring: Wiring, begun: Iterable[Place]) -> bool:
+    """Whether the topology has lost a port of that host that is in maintenance, and each one that the alert names."""
+    named = {part.interface for part in alert.claim.all_parts if part.peer == link.peer}
+    is_gone = None not in named and named.isdisjoint(wiring.interfaces(link.switch, str(link.peer)))
+    return is_gone and any(by_its_host(port) == link and not wiring.nics_at(port) for port in begun)
 
 
 class Holds:

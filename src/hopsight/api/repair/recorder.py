@@ -11,7 +11,7 @@ import numpy as np
 from hopsight.api.coverage import STALE_AFTER_S, Picture
 from hopsight.api.repair import happenings
 from hopsight.api.repair.absences import mitigations
-from hopsight.api.repair.clocks import AlertTimes, Before
+from hopsight.api.repair.clocks import AGREE_S, AlertTimes, Before
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.alerts.state import Alert, AlertState
@@ -115,7 +115,7 @@ class Recorder:
         for back_s in LOOK_BACK_S:
             if stretches := [*self._store.stretches(now - back_s, now, now, WIDTHS[0])]:
                 last = max(stretches, key=lambda stretch: stretch.filed)
-                if not last.filed.at:  # 0.2.0 wrote them
+                if not 0 < last.filed.at <= now + AGREE_S:  # 0.2.0 wrote it, or a node whose clock is ahead
                     break
                 if loss and loss.id != last.filed.loss:
                     last.filed = last.filed._replace(cursor=min(last.filed.cursor, loss.alerts))
