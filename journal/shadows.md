@@ -2,3 +2,58 @@
 
 **Decision:** once a mirror is known to be policed, suspects also get unmarked probes, called shadows, which cost no copy. Their losses are explained by their paths alone.
 That rules out rivals and settles severity, so three marked losses do for a page in place of about twelve. [ARCHITECTURE.md](../ARCHITECTURE.md#where-mirrors-are-policed) has the parts.
+
+It mends about a third of the misses where every mirror is policed. The rest are [N5](bugs/N5.md).
+
+## The misses, by cause
+
+Twenty `production` runs of fd35bc44 from seed 64400000, with every mirror policed at 20,000 copies a second or less. That is a sixth of all runs. Here and below, runs are cut to 54 s and host ports are left out.
+Of 312 due faults, 101 were late or missed. Each is in the first row that fits.
+
+| how far it got in 10 s | faults |
+| --- | --- |
+| proved, but not shown to be `critical` | 28 |
+| never a suspect | 7 |
+| ten marked losses or more, and a rival was left | 18 |
+| a suspect for under 6 s | 12 |
+| under ten marked losses | 36 |
+
+A suspect got one or two marked losses a second. The rival that lasted longest was often a full queue at the switch itself, which takes about nine lone losses to rule out.
+
+## What each step gained
+
+Each row adds to the one above, and is one run of each seed, so a difference under five may be chance. The parts within a row were not measured apart.
+
+| late or missed | five seeds, 77 due | twelve more, 181 due |
+| --- | --- | --- |
+| fd35bc44 | 34 | 59 |
+| shadows in place of what a trial could not have; sightings; hunches; three marked losses | 18 | |
+| shadows of their own design, through and round the suspect; a sighted switch's marked probes first; a sighting stands for 2 s | 12 | |
+| policers and shut links kept out of the counts; the marked fault must be as wide as the sighting | | 32 |
+
+Both sets were tuned on. On three of the twelve, supposing the sighted fault itself and a larger allowance then made 16 misses 13.
+
+## On unused seeds
+
+UNUSED
+
+## What failed, and wrong guesses
+
+- **Shadows wherever IP-in-IP is policed.** They share that policer with the marked probes. Six runs had 8 misses of 83 against 10, and three had a false or vague statement against none. Not kept.
+- **A sighting as a stand-in for the control that losses lie on several links.** It paged a sound leaf for two bad links, and warned of one for three lossy ToRs: [SHA1](bugs/SHA1.md), [RIP4](bugs/RIP4.md).
+  The costs of causes favour one wide fault in both kinds of evidence, so adding their odds counts that favour twice.
+- **Help for loss of over 1%.** Seven marked losses gave a border a rate of 1% for a true 4.5%. Such loss is left to the marked probes.
+- **The last probe of a short run** is what a host's policer takes. Counted as a lone loss, it made a sighting of every such rack.
+- **One outage counts once,** so a shut link read as 1% loss, and drew all of a trial's probes. A stream that loses over a quarter of its runs now counts for nothing.
+- **Hunches in a sound fabric** took room at the policers of IP-in-IP, and sound switches read `partial`. They are followed only while there is a fault or a sighting.
+- **Sending lost shadows again, marked,** was not built. It would show a routed one's path, but repeats are cut just when mirrors are overrun.
+
+## Cost
+
+Those runs send about 1.7 times as many probes, and a simulation takes 1.4 to 1.5 times the CPU. Explaining the shadows is held to a quarter of a core of counted work.
+
+## What is left
+
+- No shadows are sent in a fabric of over 1,000 switches or of several cells, since their paths are not folded for a cell and their cost there is not measured. Nor with bundles or bonded servers, where loopbacks cannot clear the way of a routed probe.
+- Most remaining misses are at ToRs, where only probes to hosts meet the fault: stalled or policed hosts answer too few shadows, and a black hole or an outage takes only one run in a thousand.
+- Beside a prober that loses 1%, most lost shadows are the prober's.

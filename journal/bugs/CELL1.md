@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_crowding.py::test_a_cell_leaves_room_at_the_policed_mirror_of_another_cells_suspect`. At 40392fce, `hopsight sweep replay production/cells-1:7800013` shows it
+- **Test:** `tests/localizer/test_crowding.py::test_a_cell_leaves_room_at_the_policed_mirror_of_another_cells_suspect`; what is left: `tests/lab/sim/test_quiet_loss_still_missed.py::test_a_fabric_of_several_cells_pages_in_time_under_policed_mirrors`
 - **Known issue:** Where mirrors are policed, a fabric of several cells misses quiet faults that one cell finds.
 
 **How it showed.** Every mirror is policed at 20,000 copies a second. Four faults of 0.1% that one cell alerted in 3 to 8 s never got their alert with six cells.
@@ -25,3 +25,5 @@ The gap is now within chance, but 18 faults do not show that it has closed.
 in one run the greediest cell kept 19 to 29% at the median. So every cell's quiet suspicions were made to give way to any cell's suspects. On the first waves of ten seeds that paged 48 of 63 in time,
 against 51 without it, and it was taken back. The commit is "Let every cell's quiet suspicions give way to any cell's suspects".
 On the six of those seeds that were new (9500010-5), cells and one cell both paged 28 of 33.
+
+**Since [shadows](../shadows.md)** the gap is wider, since only a fabric of one cell sends them. In the expected failure's three seeds, several cells paged none of six faults, and one cell paged four; with a later mend, it paged the other two as well.

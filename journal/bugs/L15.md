@@ -36,3 +36,5 @@ With egress copies, a probe that crosses a switch east-west costs its mirror six
 **A later fix.** [scarce-probes.md](../scarce-probes.md) gains 2.6 points on working days, and little where every mirror is policed. Both tests above still fail.
 
 **Five more attempts** gained nothing on unused seeds: [scarce-copies.md](../scarce-copies.md).
+
+**Shadows.** With [those](../shadows.md) the test behind policed mirrors passes. The one in a policed pod still fails: unmarked loopbacks meet the same policer of IP-in-IP.

@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_working_day.py`; what is left: `tests/lab/sim/test_policed_fabrics.py::test_the_promised_loss_is_alerted_in_time`
-- **Known issue:** Among many faults and routine events, about one fault in ten never gets the alert that it is due; where every mirror is policed at 20,000 copies a second or less, one in three.
+- **Test:** `tests/lab/sim/test_working_day.py`; what is left: `tests/lab/sim/test_quiet_loss_still_missed.py::test_tors_whose_hosts_police_their_replies_are_paged_in_time_for_black_holes_under_policed_mirrors`
+- **Known issue:** Among many faults and routine events, some quiet faults are paged late or never; where every mirror is policed at 20,000 copies a second or less, about one in four, and one in three if the fabric has over 1,000 switches, several cells, bundles or bonded servers.
 
 **How it showed.** 73 of 481 due faults in `production:3700000-3700027`, in 24 of the 28 runs, on ee956b2.
 
@@ -36,3 +36,5 @@ No sound switch was named in these, or in `innocent:4200000-4200005`. One alert 
 
 **What is left.** Policed gear, first of all. Then one host's port, which at its least due rate costs its ToR 0.04% and is often suspected too late; and outages
 of 0.05 ms, whose whole runs are put on a policer, so that the trial goes on sending long runs and no routed controls.
+
+**Shadows.** [Unmarked probes for the rate and the controls](../shadows.md) mend about a third of the misses where every mirror is policed. That file traces them, and lists what is left.

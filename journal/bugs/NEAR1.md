@@ -2,10 +2,12 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** none yet
+- **Test:** `tests/lab/sim/test_quiet_loss_still_missed.py::test_four_lossy_spines_below_a_lossy_border_are_all_paged_in_time`
+- **Known issue:** Where a border and most of the spines below it all lose quietly on the links between them, some of those spines may never be paged.
 
 **How it showed.** The scenario of `test_bad_neighbours_are_named_and_not_the_sound_switch_between_them[neighbours-1]`, on seed 63500021, pages two of its five faults of 0.1%. So it did at `a1d2b46b`. On its own seed, ALR8's first mend lost all four spines, which waited on `margin` and `is_placed`.
 
-**Cause.** Not traced.
+**Cause.** The lossy border is proved first, and its fault then explains what the spines lose on their links to it. The rest of each spine's losses lie on its link to the other border.
+That link cannot be named either, since the sound border's other links lose too: they lead to the other lossy spines. The next two seeds page all five.
 
 **Fix.** None tried.
