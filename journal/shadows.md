@@ -35,7 +35,15 @@ Both sets were tuned on. On three of the twelve, supposing the sighted fault its
 
 ## On unused seeds
 
-UNUSED
+The next fourteen such seeds, from 64400114. The later trees also hold other fixes of the same day, so not all of the gain need be the shadows'.
+
+| | runs | due | late or missed at fd35bc44 | with shadows | runs with a false or vague statement |
+| --- | --- | --- | --- | --- | --- |
+| as in the last step above | 12 | 196 | 68 | 51 | 2 and 2 |
+| with whole layers ruled out as rivals, and [SHA1](bugs/SHA1.md)'s fix | 14 | 234 | 83 | 52 | 2 and 2 |
+
+None named a sound switch. Seven runs of the last row were made again after two more fixes: six had met [SHA2](bugs/SHA2.md), and one had the wrong rate that is told below.
+Its two false statements are an unpaged black hole that read healthy (64400153, as at fd35bc44), and a second page for one of 30% (64400126), whose proof had no sighting.
 
 ## What failed, and wrong guesses
 
