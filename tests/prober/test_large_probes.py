@@ -21,6 +21,7 @@ from hopsight.prober.sender import Sender
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Share, Writer
 from hopsight.topology.routes import most_visits
+from hopsight.wire import trains
 from hopsight.wire.lab_link import LabSender
 from hopsight.wire.octets import word_sum
 from hopsight.wire.payloads import inspect_syn
@@ -155,6 +156,23 @@ def test_a_send_that_is_under_way_at_its_batchs_deadline_goes_no_further(site, w
     while (lot := receiver.receive()) or (len(arrived) < len(counted) and time.monotonic() < give_up_at):
         arrived += [int.from_bytes(packet[40:48]) - sent.first for packet in unpack(lot)] if lot else []
     assert sorted(arrived) == counted
+
+
+def test_nothing_leaves_after_its_deadline_though_the_prober_is_frozen_as_it_calls_the_kernel(monkeypatch):
+    with closing(Ports()) as ports:
+        receiver = TrainReceiver(address := f"127.0.0.1:{ports.take()}")
+    send, handed_over_at, packets = trains.libc.sendmmsg, [], pack([bytes(100)])
+    (sender := TrainSender(address)).send(packets)
+
+    def frozen(*arguments: int) -> int:
+        time.sleep(max(0, send_by - time.monotonic()) + 0.01)
+        handed_over_at.extend([time.monotonic()] * (taken := send(*arguments)))
+        return taken
+
+    monkeypatch.setattr(trains.libc, "sendmmsg", frozen)
+    sender.send(Packets(packets.data, packets.trains, send_by := time.monotonic() + 5))
+    assert receiver.receive()
+    assert not [at for at in handed_over_at if at > send_by], "a probe left late"
 
 
 class HeldWire:

@@ -1,0 +1,9 @@
+# K12: In the large audits, one fault in ten was alerted late, and too few switches read healthy
+
+- **State:** open
+- **Kind:** late or missed
+- **Test:** none yet
+
+**How it showed.** In [the outside check](../promise-check.md#the-last-check), with policed mirrors and failing nodes. At `91ab07e6`, 48 of 54 faults were alerted in time at 12,000 switches, where five ToRs took 13 to 22 s; and 46 of 51 at 1,200, where 72% read healthy and one all-clear took 92 s. The audits' other failures are [OUT21](OUT21.md), [K10](K10.md) and [K11](K11.md). The promises from P51 on, which they hardly checked, now have [a record](../independent-record.md).
+
+**Cause.** Not traced. Those runs need 20 and 32 idle cores, and have not been repeated, so it is not known whether this still shows. [N5](N5.md), [L15](L15.md) and [L16](L16.md) are alike, and smaller.
