@@ -414,7 +414,7 @@ class Coverage:
     port_floors: np.ndarray = field(default_factory=lambda: np.zeros(0, np.float32), kw_only=True)
     # Or empty: whether each switch is out of service, also where an alert or maintenance gives it another reason.
     is_off: np.ndarray = field(default_factory=lambda: np.zeros(0, bool), kw_only=True)
-    # Or empty: each switch's reason if it had no alert, nor any fault on its shut links, and were in no maintenance.
+    # Or empty: each switch's reason with no alert or maintenance, nor any fault on its shut links or hosts' ports.
     own_reasons: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint8), kw_only=True)
     # Or empty: for each switch, the bytes of `base/sightings.py` for its uplinks, and those for its hosts' ports.
     link_sightings: np.ndarray = field(default_factory=lambda: np.zeros(0, object), kw_only=True)

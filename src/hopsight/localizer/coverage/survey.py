@@ -209,7 +209,7 @@ class Surveyor:
             [*np.flatnonzero(~evidence.baselines.is_probed[: len(fabric)] & ~is_bounded(clean)).tolist(), *maintenance]
         ] = now
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
-        drained = [node for node in alerted if self._are_faults_shut(node)]  # their own reasons are of what is left
+        drained = [node for node in alerted if self._are_faults_apart(node)]  # their own reasons are of the rest
         proved = {n: trial.fault for n, trial in trials.items() if trial.fault is not None and n not in drained}
         is_doubted = now - trials.doubted_at < ACTIVE_S
         is_doubted[drained] = False
@@ -265,11 +265,13 @@ class Surveyor:
         reasons[ends[:, (reasons[ends] == Reason.watched).all(axis=0)]] = Reason.loss_not_located
         return reasons[: len(fabric)]
 
-    def _are_faults_shut(self, node: int) -> bool:
-        """Whether each of its proved faults is on a link that is shut, or on a chip, whose links the API judges."""
+    def _are_faults_apart(self, node: int) -> bool:
+        """Whether each of its proved faults is on a link that is shut; or on a chip or a host's port, which the API
+        judges by themselves."""
         known, states, graph = self._evidence.known, self._evidence.links.table["state"], self._site.graph
         return all(
             BY_CHIP <= fault["slot"] < BY_PORT
+            or (fault["port"] != NONE and graph.peer[fault["port"]] >= self._site.nodes)
             or (fault["port"] != NONE and State.shut in states[[fault["port"], graph.far_port[fault["port"]]]])
             for fault in (known.faults[node], *known.others[node])
             if fault["rate"]

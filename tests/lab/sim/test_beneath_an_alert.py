@@ -1,0 +1,39 @@
+"""A ToR whose alert names a host's port: drains go by what the rest of it is shown to be."""
+
+import pytest
+
+from hopsight.base.records import Reason
+from hopsight.localizer.coverage.survey import Surveyor
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import ZERO, Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
+TOR, ENDS_AT = {"at": 0, "switch": "tor-0-0"}, 24
+PORT = TOR | {"kind": "loss", "peer": "host-0-0-1", "direction": "down", "stage": "egress", "rate": 0.05}
+UPLINK = TOR | {"at": 12, "kind": "loss", "peer": "leaf-0-1", "direction": "up", "stage": "egress"}
+SPRAYS_WITHOUT_LOOPBACKS = TOR | {"kind": "decap_limit", "per_second": 0}, TOR | {"kind": "rebalance"}
+
+
+def healthy_share(monkeypatch: pytest.MonkeyPatch, *events: dict) -> float:
+    """Of the views in the last 8 s."""
+    report, own = Surveyor.report, []
+
+    def noting(surveyor: Surveyor, *arguments):
+        view, tor = report(surveyor, *arguments), surveyor._site.fabric.number[TOR["switch"]]
+        if ENDS_AT - 8 < arguments[-1] - ZERO < ENDS_AT and view.reasons[tor] == Reason.alert_open:
+            own.append(view.own_reasons[tor])
+        return view
+
+    monkeypatch.setattr(Surveyor, "report", noting)
+    fields = {"duration": ENDS_AT, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": [PORT, *events]}
+    Simulation(Scenario.model_validate(fields)).run()
+    return own.count(Reason.watched) / len(own)
+
+
+def test_the_rest_is_healthy_if_nothing_else_is_wrong(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert healthy_share(monkeypatch) > 0.9
+
+
+@pytest.mark.parametrize("rate", [0.02, 0.005])
+def test_it_never_is_while_an_uplink_loses_what_no_alert_can_name(monkeypatch: pytest.MonkeyPatch, rate: float) -> None:
+    assert healthy_share(monkeypatch, *SPRAYS_WITHOUT_LOOPBACKS, UPLINK | {"rate": rate}) == 0
