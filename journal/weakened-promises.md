@@ -1,7 +1,7 @@
 # Promises that were weakened, and where each stands
 
 An independent review of `37749f4b` listed promises that the documents had weakened (W), unsafe defaults (U), contradictions (C), bugs that the known issues lacked (K),
-and wrong assumptions about other systems. These numbers are the review's own: the bug files that begin with W or C, but for W6, are older, and unrelated.
+and wrong assumptions about other systems. These numbers are the review's own: the bug files that begin with W or C are older, and unrelated.
 A bug's file names its test. An open bug has an expected failure, unless it has a †.
 
 ## Weakened
@@ -13,7 +13,7 @@ A bug's file names its test. An open bug has an expected failure, unless it has 
 | W3 | a store that returns empty counts against the quorum | [OUT18](bugs/OUT18.md) (open) |
 | W4 | large packets on a ToR's uplinks are due only from 0.5% | [B-V2](bugs/B-V2.md) (open) |
 | W5 | Alertmanager keeps a lost alert for 30 s | [N915](bugs/N915.md) (fixed) |
-| W6 | a frozen prober may send a burst in a pause | [W6](bugs/W6.md) (open) |
+| W6 | a frozen prober may send a burst in a pause | [FRZ1](bugs/FRZ1.md) (open) |
 | W7 | a webhook skips the events of a lost file | the ledger now keeps those events too ([DAT5](bugs/DAT5.md) (fixed)), and `ledger.events_lost` tells of any hole |
 | W8 | a ToR's short outages with ERSPAN I | [N544](bugs/N544.md) (fixed) |
 | W9 | new spines hold pages | [K3](bugs/K3.md) (fixed), [OUT20](bugs/OUT20.md) (open) |
