@@ -143,3 +143,5 @@ Two readers who wrote none of these changes judged them, by reading only.
 
 Not read by a second person: the expected failure of `test_simulation[every-kind]` now also accepts a needless second page, which the newly added `growth_true` finds;
 `test_parts`' rack that is out of sight has no traffic in its `unknown` half; and `test_claims`' quiet bad link, unchanged, is an expected failure of [N4](bugs/N4.md) again.
+
+Since then `test_growth` has its former input, both of those expected failures are as they were at `a1d2b46b`, and the quiet chip's filter ends when the border is back. The excuse in `growth_is_said` stays: see [SRCH3](bugs/SRCH3.md).

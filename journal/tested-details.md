@@ -26,6 +26,11 @@ These seeds were used to find the causes, and a mend changes the rest of its run
 Each has tests on built evidence that fail without it.
 The old code's side of such a comparison was run: in 60 runs from seed 63200000, twelve each of `loud`, `production`, `real-gear` and `bundles`, and six each of `bonds` and `empty-racks`, nine had a needless page, two a vague kind, and none a wrong link, kind or rate by the checks.
 
+**On unused seeds.** Of 68 runs at `fd35bc44` from seed 64200000, in `production`, `real-gear`, `beside-loud` and `flickering-mirrors`, three had a needless page, and none said anything else that is false.
+Twenty-six of those in the first two campaigns were run again with the second fixes of DET1 and SRCH3, the retest of [FAB2](bugs/FAB2.md), and other changes of the same day. So no mend was measured alone.
+Of 448 faults, 29 were late or missed before and 26 after, and no all-clear was late. Three runs then said something false: a warning for a sound leaf (`production:64200001`), a rate of a fifth (`real-gear:64200008`) and a needless page (`real-gear:64200012`).
+The first two were new, and were not traced.
+
 ## What failed, and wrong guesses
 
 - **One function that widens whatever is untested.** To drop a link is not to say less: a link is often named from its sound end. So an untested link stays, with the whole switch as a second cause. Class, size and direction had their tests already, in `extent.py`.

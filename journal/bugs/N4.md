@@ -54,5 +54,8 @@ A first page that names only the spine, and `loss` for a black hole, are left.
 
 An expected failure in `tests/localizer/test_black_holes.py` shows the black hole: beside a heavy fault higher up, a reply that dies again may have died there, so it is not counted.
 
-**The link, again.** `test_a_quiet_bad_link_is_named_on_a_working_day` passed at `a1d2b46b` and fails since `7581a3f3`: the first page names only the spine. It is an expected failure again.
-It passes with that commit undone, but four quiet spines then get no page ([NEAR1](NEAR1.md)), which is worse. Why the page is not narrowed was not traced.
+**The link, again.** `test_a_quiet_bad_link_is_named_on_a_working_day` passed at `a1d2b46b` and fails since `7581a3f3`: the first page names only the spine.
+It passes with that commit undone, but four quiet spines then get no page ([NEAR1](NEAR1.md)), which is worse. That commit only moved the draws.
+The first proof came while the whole side still fitted best. The link was proved 2.7 s later, but an update needed two proofs in a row, and behind the policers no second one was precise enough in time.
+Letting one proof narrow a new alert was tried and undone: a mended ToR's alert then moved to a link that its leaf had begun to spoil. The test passes only because the draws have moved again.
+`production:64200008` still leaves a quiet link unnamed.

@@ -17,7 +17,12 @@
 
 The three seeds then paged once, as did `production:61000041`. Drills and pinned simulations now check `growth_true` too.
 
-**Cost.** Corruption that takes the place of as much plain loss, at the same place and within one alert, is an update and no page.
+**Second fix.** That first rule also silenced corruption which took the place of as much plain loss. Corruption is now a new name only if the first page's proof held damaged probes, or if no listed damaged probe got to its end, as with bit errors.
+A loss of over half whose interval reached 90% may become a black hole without a page (`real-gear:64200008`).
 
-**What is left.** Bit errors that are first measured on small probes read ten times higher once large ones are sent, and page again (`real-gear:63200000`).
-And in `test_a_random_scenario_keeps_the_promises[every-kind]`, a spine that loses 5% on its way up pages again for its scope 2 s after the fault began. So its first page named only a part of it ([DET1](DET1.md)). That was not traced; the test, which also shows [N124](N124.md), is listed for both.
+**What is left.**
+
+- Bit errors that are first measured on small probes read ten times higher once large ones are sent, and page again (`real-gear:63200000`).
+- At full size, 1% in outages of 2 ms paged again in two runs of three. That was not traced.
+- A whole switch's fault can be told as one link, and page again as it widens (`real-gear:64200012` and `:64200015` at `fd35bc44`).
+- A page for a link *or* its switch becomes the switch without a page, and `growth_is_said` excuses that. Without the excuse it would demand the page that `growth_true` forbids. It was needed in one of 63 runs, `production:64200002`.

@@ -5,6 +5,7 @@ import pytest
 from hopsight.base.records import Wait
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
+from hopsight.localizer.inference.beside import may_be_wider
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import check
 from hopsight.localizer.inference.several_links import narrowed, one_link_of, ports_beside
@@ -79,3 +80,14 @@ def test_what_a_known_bad_link_takes_is_not_put_on_the_link_by_which_it_came_in(
     uplink = port_towards.py_func(bench.site.graph, bench.number[leaf], UPPER, bench.number[SPINE])
     evidence.known.set(bench.number[leaf], narrowed(evidence.known, entering, uplink, LEAVING))
     assert (bench.verdict(leaf) is Wait.link) != has_own_loss
+
+
+@pytest.mark.parametrize("behind", ["leaf-3-0", "leaf-*"])
+def test_a_far_ends_quiet_fault_does_not_hide_that_its_link_loses_as_much(bench, behind: str) -> None:
+    known, leaf = bench.evidence.known, bench.number["leaf-3-1"]
+    bench.drop(TOR, 0.05, behind=behind)
+    bench.probe(bench.to_hosts(TOR))
+    port = port_towards(bench.site.graph, bench.number[TOR], UPPER, bench.number["leaf-3-0"])
+    link = narrowed(known, bench.verdict(TOR).fault, port, ENTERING)
+    known.faults["rate"][leaf] = 0.001
+    assert may_be_wider(bench.evidence, link, bench.now) == (behind == "leaf-*")

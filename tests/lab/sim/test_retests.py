@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
 
@@ -44,3 +45,29 @@ def test_a_fault_that_can_no_longer_be_met_keeps_its_alert(case: str, monkeypatc
     states = [alert.state for alert in simulation.run().alerts if fault["switch"] in (alert.switch, alert.peer)]
     assert "firing" in states
     assert "resolved" not in states, "an all-clear while the fault lasts"
+
+
+def _record_of(*events: dict, **shape: int) -> Record:
+    fields = {"seed": 1, "duration": 18, "fabric": FABRIC | shape, "noise": NOISE, "events": events}
+    return Simulation(Scenario.model_validate(fields)).run()
+
+
+def test_a_port_that_corrupts_everything_is_named() -> None:
+    last = _record_of(CASES["the link is shut"][0] | {"at": 2}).claims[-1]
+    assert {last.switch, last.peer} == {"leaf-0-0", "tor-0-0"}, "its link is not named"
+
+
+def test_a_corrupting_tor_does_not_read_healthy_below_a_leaf_that_corrupts_everything() -> None:
+    tor, leaf, shape = CASES["probes arrive damaged"]
+    record = _record_of(leaf | {"at": 1}, tor | {"at": 4}, **shape)
+    overdue = [reading for reading in record.coverage if 14 < reading.seen_at < 18]
+    assert all("tor-0-0" in reading.not_healthy for reading in overdue), "it reads healthy"
+
+
+def test_a_mended_fault_is_cleared_though_large_copies_have_never_arrived(monkeypatch: pytest.MonkeyPatch) -> None:
+    loss = {"at": 3, "for": 7, "kind": "loss", "switch": "leaf-0-0", "rate": 0.05, "min_bytes": 1000}
+    events = [{"at": 0, "kind": "mirror_mtu", "switch": "*"}, loss]
+    fields = {"seed": 1, "duration": 60, "fabric": FABRIC | {"pods": 1}, "cluster": {"analyzers": 1}, "noise": NOISE}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
+    monkeypatch.setattr(simulation, "_length_s", lambda: 60)
+    assert simulation.run().alerts[-1].state == "resolved", "it stays open"

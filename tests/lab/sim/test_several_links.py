@@ -139,3 +139,10 @@ def test_a_chips_alert_counts_only_the_servers_on_it() -> None:
     assert {event.servers_affected for _, event in simulation.ledger.alerts if event.chip == 1 and not event.peer} == {
         5
     }
+
+
+def test_the_whole_switchs_part_has_its_own_rate_beside_a_bad_uplink() -> None:
+    whole = {"at": 0, "kind": "loss", "switch": TOR, "rate": 0.01, "direction": "down", "stage": "egress"}
+    last = told(14, link("leaf-0-0", 6, 0.3, direction="down"), whole)[-1]
+    [rate] = (part.share_lost for part in last.parts if not part.peer)
+    assert rate < 4 * 0.01, "it has the link's rate"

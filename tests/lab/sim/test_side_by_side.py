@@ -144,3 +144,9 @@ def test_nor_if_it_loses_far_less() -> None:
     leaf = {"at": 3, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.003, "direction": "across"}
     readings = [reading for reading in run(19, tor, leaf).coverage if 13 < reading.seen_at <= 19]
     assert all("leaf-0-0" in reading.not_healthy for reading in readings), "the leaf read healthy"
+
+
+def test_a_top_switch_that_eats_probes_is_not_put_on_the_sound_probers_link() -> None:
+    prober = {"at": 1, "kind": "prober_loss", "prober": "prober-0", "rate": 0.05, "direction": "down"}
+    top = {"at": 4, "kind": "loss", "switch": "border-0", "rate": 0.02, "direction": "down", "eats_mirror": True}
+    assert peers_named(run(15, prober, top), "border-0")[-1] is None, "it names a link"

@@ -52,6 +52,8 @@ def count_retest(evidence: Evidence, trial: Trial, now: float) -> None:
     right probes may have been sent in those."""
     assert trial.fault is not None
     is_first, seconds, trial.retested_at = np.isinf(trial.retested_at), min(now - trial.retested_at, 1.0), now
+    if is_first and trial.was_proved:
+        trial.large_missed = _large_missed(evidence, trial.node)
     if is_first or trial.clean_s < ACTIVE_S:
         trial.retest_odds = 0.0
     elif not trial.is_retested or _arrive_damaged(evidence, trial, now):
@@ -67,8 +69,8 @@ def _probes_a_second(evidence: Evidence, trial: Trial, fault: np.void, now: floa
         return None
     if like.port != NONE and evidence.is_drained(trial.node, like.port, now):
         return 0.0
-    if like.cell & LARGE and evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > LOSSY_MIRROR:
-        return 0.0  # the copies of large probes do not arrive, so their loss would not be placed
+    if like.cell & LARGE and _large_missed(evidence, trial.node) > trial.large_missed + LOSSY_MIRROR:
+        return 0.0  # the copies of large probes no longer arrive, so their loss would not be placed
     if evidence.site.rates.marked < WATCH_RATE:
         return None  # only the census is sent, which is not counted by port
     if like.port != NONE:
@@ -77,6 +79,10 @@ def _probes_a_second(evidence: Evidence, trial: Trial, fault: np.void, now: floa
     if like.cell & LARGE:
         cells = cells[(cells & LARGE > 0) & (cells & PINNED <= like.cell & PINNED)]
     return float(places.rates(at, now)[:, cells, PROBES].sum(axis=1).min())
+
+
+def _large_missed(evidence: Evidence, node: int) -> float:
+    return float(evidence.mirrors.shares[node, :, ANY_COPY] @ (-1, 1))
 
 
 def _arrive_damaged(evidence: Evidence, trial: Trial, now: float) -> bool:

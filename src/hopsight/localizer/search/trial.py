@@ -135,6 +135,7 @@ class Trial:
     clean: float = 0.0  # the odds that it has ended
     retest_odds: float = math.inf  # the same, by probes like those that it took: see retest.py
     retested_at: float = -math.inf
+    large_missed: float = 0.0  # how far more often large copies than small ones were missing, as it was first proved
     tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed; see `Trials.tally_of`
     tally_before: np.ndarray = field(default_factory=lambda: np.zeros(2))  # in the counts that are over
     _judged: tuple[np.void | None, bool] = field(default=(None, False), repr=False)  # a lead, and `is_promising`
