@@ -10,3 +10,5 @@ In the third the sound ToR was paged, with its bundles as the other cause.
 **Cause.** `evidence/members.py` puts all the runs that vanish at a switch on one bundle, or on none.
 
 **Left to try.** Share them out by what each bundle lacks. No single probe could then be listed as surely one bundle's.
+
+On four more seeds the second bundle was never paged.

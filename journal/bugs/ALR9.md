@@ -17,3 +17,5 @@ Neither was paged, and each read healthy for one or two readings, 11 s after it 
 So the test was wrong. It now shows that, and puts the same fault on each of the other two chips, where the spine must not read healthy. A sweep still reports the seed.
 
 **Left.** The new test needs about seven losses, so it shows a fault and does not bound one. It is not made where probers are busy, nor for a link between two cells.
+
+A link that by chance loses half of what is due still passes. That is an expected failure in `tests/localizer/test_healthy.py`; see [FULL1](FULL1.md).

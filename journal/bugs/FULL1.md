@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** wrong answer
-- **Test:** none yet
+- **Test:** in `tests/localizer/test_top_ups.py`, an expected failure
 
 **How it showed.** In three runs of `larkfield-production` at `fec32a2b`, four of 900 faults took 10.0 to 14.2 s; at `37749f4b` three did. On seed 63901, `tor-58-38` lost 0.1% towards its hosts and read healthy in one reading after its deadline.
 On seed 63902, where the host withheld as little CPU from both, p99 rose from 6.6 to 9.5 s and `partial` from 12 to 17%. [The scoreboard](../scoreboard.md) has every run.
@@ -10,3 +10,6 @@ On seed 63902, where the host withheld as little CPU from both, p99 rose from 6.
 **Cause.** Not traced. Three runs cannot tell a cost from chance. The check for echoes and the stricter `healthy` are new in these runs.
 
 **Fix.** None tried.
+
+**Since then.** `healthy` is a test that lets a due fault pass about once in 400, so one in 900 is to be expected. Doubling what each loss costs would take about 10% more probes. One other hole is mended: [WRG1](WRG1.md).
+On two simulated seeds of 1,200 switches at a lean pace, `partial` was 2.6% and 4.1% at 0.2.0, 2.4% and 2.7% at fd35bc44, and 2.5% and 2.4% after WRG1. It was not measured again at 12,000.

@@ -14,3 +14,5 @@
 | `crowded --seed 9971` | 49 notices with no cause. The six that were printed were `ambiguous_loss` at sound ToRs of one pod, for about a second, 3 s after another ToR there began to lose 0.1% with its copies |
 
 **Tried.** The whole of `crowded --seed 9971` was simulated at a1d2b46b, with its failing nodes. The drills' checks, which allow more than the audit's, found no false notice. [NOT2](NOT2.md) may have been one cause.
+
+**Since then.** Each kind of notice had a cause that is now mended: [WRG4](WRG4.md), [WRG5](WRG5.md) and [WRG6](WRG6.md). The audits were not run again, so these may not be the causes there. The wrongly listed probe remains.

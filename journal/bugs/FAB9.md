@@ -1,0 +1,9 @@
+# FAB9: At a headroom of 1, a server's port that drops all large packets is not paged
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** none yet
+
+**How it showed.** On real processes there was no page and no notice, and the ToR read healthy. The simulator gives no page either, for a port that drops all of 1,000 bytes or more.
+
+**Cause.** `prober/losses.py` counts a host's loss only with replies on both sides of it.

@@ -1,0 +1,11 @@
+# RIP3: A sound spine whose mirror cannot copy full-size packets is paged for another spine's link
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** none yet
+
+**How it showed.** One spine's link to a border dropped every full-size packet with its copy. Another spine's mirror could not copy such packets, and it was named.
+
+**Cause.** The fix for [FAB10](FAB10.md) takes a spine that copies none for their next hop, though only half of one spine's share is lost, and all after one border.
+
+**To try.** Require losses after most of the switches above it. In the simulator that ends the false page, but the faulty link is not paged.
