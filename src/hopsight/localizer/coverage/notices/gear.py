@@ -16,7 +16,7 @@ from hopsight.topology.graph import LOWER, NONE, ports_of
 
 LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests
 NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the smallest packets, and so no loopback
-OUT_OF_SERVICE = "routing from the probers goes round it: it is off, or all of its links towards them are shut"
+OUT_OF_SERVICE = "probes are routed round it: it is off, or all of its links towards the probers are shut"
 NO_DECAP = "it does not end IP-in-IP, so its east-west traffic is untested"
 NO_DECAP_OR_LOSS = "no loopback leaves it. No host is below it, so it may end no IP-in-IP, or drop everything"
 SHUT = "its link to {} is shut, and routing goes round it"
