@@ -1,6 +1,6 @@
 # PILE8: A switch that is off is paged as down for what its unlisted twin eats
 
-- **State:** fixed
+- **State:** open
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_piled_up_trouble.py`
 - **Found by:** [the search](../false-pages.md) of piled-up trouble
@@ -9,7 +9,4 @@
 
 **Cause.** Loopbacks die on their way to the listed spine, and as many routed probes vanish after the border as its death would take. Only the replies, which go round it, differ.
 
-**Fix.** A switch is not called dead while replies go round it: no reply dies on the links up to it, which stopped loopbacks when those from above did (`inference/stopped.py`).
-A dead one's links read so only for a moment, so that is a wait and no verdict. A border is exempt: behind policed mirrors a dead one waited for ever.
-
-**Not covered.** An unlisted twin that eats the replies too. Then all dies just as if the listed one were dead, and [no design can decide](../../docs/outcomes.md#what-no-design-can-decide) loss at a switch that the topology lacks.
+**Fix.** None tried. A switch that routing avoids on all its links from below could count as off; but a dead one's links read so for a moment too ([SRCH4](SRCH4.md)).
