@@ -296,7 +296,7 @@ def test_a_link_whose_far_end_is_renamed_pages_no_more(peer: str):
 @pytest.mark.usefixtures("no_tail")
 def test_a_tor_that_eats_probes_with_their_copies_is_paged_in_time_below_a_new_leaf():
     fault = loss(5, 10, "tor-1-1", 0.001) | {"eats_mirror": True}
-    for seed in (63500002, 63500006):
+    for seed in (63500002, 63500006, 63500013):
         fields = {"seed": seed, "duration": 15, "fabric": FABRIC, "cluster": {"analyzers": 1}, "topology_churn": {}}
         told = topology_of((run := Simulation(Scenario.model_validate(fields | {"events": [fault]}))).scenario)
         told.switches.sort(key=lambda switch: switch.name == "leaf-1-0")
