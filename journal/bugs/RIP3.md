@@ -8,4 +8,4 @@
 
 **Cause.** The fix for [FAB10](FAB10.md) takes a spine that copies none for their next hop, though only half of one spine's share is lost, and all after one border.
 
-**To try.** Require losses after most of the switches above it. In the simulator that ends the false page, but the faulty link is not paged.
+**Tried.** Requiring losses after most of the switches above it. In one simulated run nothing was then paged, and in another the sound border at the end of that link was.
