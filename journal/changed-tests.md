@@ -145,3 +145,18 @@ Not read by a second person: the expected failure of `test_simulation[every-kind
 `test_parts`' rack that is out of sight has no traffic in its `unknown` half; and `test_claims`' quiet bad link, unchanged, is an expected failure of [N4](bugs/N4.md) again.
 
 Since then `test_growth` has its former input, both of those expected failures are as they were at `a1d2b46b`, and the quiet chip's filter ends when the border is back. The excuse in `growth_is_said` stays: see [SRCH3](bugs/SRCH3.md).
+
+## After `fd35bc44`
+
+Two independent readings covered the changes up to `51a16fe7`.
+
+| what | verdict |
+| --- | --- |
+| `test_growth`, loss that becomes corruption; the quiet chip's filter | as strict as before `fd35bc44` again |
+| `checks/paging.growth_is_said` | keeps its excuse: without it, it demands the page that `growth_true` forbids |
+| DRN1's and U5's tests | replaced, and as strict. The old "shut" link went on carrying traffic |
+| `test_parts`, a rack that is out of sight | a looser rule; one real run with loss on that rack's uplink still answered `unknown` |
+| `test_simulation[every-kind]` | an expected failure only for `healthy_when_quiet` |
+
+Not read by a second person: four tests that passed are now expected failures, unchanged ([REG1](bugs/REG1.md), [REG2](bugs/REG2.md), [REG3](bugs/REG3.md), [REG5](bugs/REG5.md)), and N970's pattern also takes REG3's failure.
+OUT20's test passed once the draws moved, with nothing mended, so it has a third seed, the one of 16 that still shows the bug.

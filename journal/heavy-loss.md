@@ -60,3 +60,4 @@ At `fd35bc44`, before the mends of LOUD3 and LOUD13 to LOUD16:
 
 The last kind stops at the page, and finds a miss for about a fifth of the CPU time.
 The mends were tried on the seeds that showed them and on small scenarios. No sweep of unused seeds has counted the misses after them.
+At `fd35bc44`, 8 of 354 such faults were not paged in 10 s: 2 of 241 in 32 `loud` runs, 3 of 66 in 16 `real-gear`, and 3 of 47 in 8 `production`.
