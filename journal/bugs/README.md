@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (94)
+## Open, or partly fixed (112)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -11,44 +11,53 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue (partly fixed) | wrong answer | `lab/sim/test_production_seeds.py` |
 | [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | `lab/sim/test_open_details.py` |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
+| [BRK3](BRK3.md) | An api node that was paused files an alert over the time in which it was mitigated (partly fixed) | wrong answer | `api/repair/test_between.py` |
 | [BRP6](BRP6.md) | A new api node that returns pages again what a node of 0.2.0 had paged and cleared | wrong answer | `api/notify/test_distinct_pages.py` |
 | [BRP10](BRP10.md) | Beside an api node of 0.2.0, each new alert pages twice | other | `api/notify/test_distinct_pages.py` |
 | [BRP11](BRP11.md) | With clustered Alertmanagers, a page comes again after its all-clear (partly fixed) | wrong answer | `api/notify/test_clustered_peers.py` |
-| [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py` |
+| [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain (partly fixed) | wrong answer | `api/repair/test_wirings.py` |
+| [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
 | [CLI3](CLI3.md) | With a prober in a rack, an alert names the wrong servers and pages their teams (partly fixed) | wrong answer | `api/repair/test_wirings.py` |
-| [CLI7](CLI7.md) | A localizer's wrong clock moves its alerts on the timeline (partly fixed) | wrong answer | `api/repair/test_clocks.py` |
 | [CLI11](CLI11.md) | A bad uplink is not named beside quieter loss on its whole switch (partly fixed) | wrong answer | `lab/sim/test_several_links.py` |
-| [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR | late or missed | `lab/sim/test_two_faults.py` |
+| [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR (partly fixed) | late or missed | `lab/sim/test_two_faults.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
-| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_heavy_loss_still_missed.py` |
+| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
 | [CORE4](CORE4.md) | A page for outages lists probes that the switch's policer dropped (partly fixed) | wrong answer | `localizer/test_listing.py` |
 | [DET1](DET1.md) | A chip's or a switch's loss is put on single links (partly fixed) | wrong answer | `localizer/test_links_beside.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none | wrong answer | `lab/sim/test_open_details.py` |
-| [DRN1](DRN1.md) | The warning of a forced maintenance can miss a link that was just shut (partly fixed) | wrong answer | `api/notify/test_repair_desk.py` |
-| [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up (partly fixed) | wrong answer | `api/repair/test_parts.py` |
-| [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial | wrong answer | none yet |
+| [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up (partly fixed) | wrong answer | `api/repair/test_parts.py`, `api/repair/test_members.py` |
+| [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
+| [FAB9](FAB9.md) | At a headroom of 1, a server's port that drops all large packets is not paged | wrong answer | none yet |
+| [FAB10](FAB10.md) | A spine that drops every full-size packet is never paged, and reads healthy (partly fixed) | wrong answer | `lab/sim/test_full_size_packets.py` |
+| [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
+| [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | none yet |
+| [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
+| [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial | wrong answer | `localizer/test_top_ups.py` |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
+| [K9](K9.md) | A black hole that takes its switch's copies, and outages with no host below, get no page | late or missed | `lab/sim/test_unpaged_look_alikes.py` |
 | [K10](K10.md) | In both large audits, one reading was blind just as an api node failed | other | none yet |
+| [K11](K11.md) | In the large audits, three due notices and one alert never came | late or missed | none yet |
+| [K12](K12.md) | In the large audits, one fault in ten was alerted late, and too few switches read healthy | late or missed | none yet |
+| [K15](K15.md) | While a border eats all that comes from the probers, most lost probes are undecided | other | `lab/sim/test_old_leads.py` |
+| [K16](K16.md) | Among many faults, a sound leaf is paged as a ToR dies, and an alert lists others' probes | wrong answer | `lab/sim/test_old_leads.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py`, `lab/sim/test_lossy_prober.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of | other | none yet |
-| [LOUD1](LOUD1.md) | With two classes of traffic, a ToR from which nothing leaves is often not paged (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py`, `lab/sim/test_heavy_loss_still_missed.py` |
-| [LOUD3](LOUD3.md) | A ToR that eats all on one uplink is taken for switched off | late or missed | `localizer/test_avoided_switches.py` |
 | [LOUD8](LOUD8.md) | A dead spine is not paged where packets are sprayed, or large probes leave no copies (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD10](LOUD10.md) | Outages on a ToR's way to its hosts are not paged while those drop half | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD11](LOUD11.md) | Loss on the way to hosts that never answer is not paged where copies are interleaved | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD12](LOUD12.md) | Long outages are not paged at a ToR without IP-in-IP that copies before it drops | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
-| [LOUD13](LOUD13.md) | A ToR that eats all but the smallest packets on their way up is taken for links that flap | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
+| [LOUD16](LOUD16.md) | A chip that drops all but the smallest packets on two links is not paged (partly fixed) | late or missed | `lab/sim/test_heavy_loss_on_links.py` |
 | [MIL1](MIL1.md) | At a million NICs, a fifth of sound switches read partial | other | none yet |
 | [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind | late or missed | none yet |
 | [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | other | `lab/sim/test_claims.py` |
-| [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_policed_fabrics.py` |
+| [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [N110](N110.md) | Below leaves that end no IP-in-IP, large packets are not tested on their way up | late or missed | `lab/sim/test_look_alikes.py` |
 | [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
@@ -75,10 +84,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N918](N918.md) | One of an alert's listed probes was lost by another switch (partly fixed) | wrong answer | `localizer/test_listing.py` |
 | [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py`, `localizer/test_spells.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
-| [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | none yet |
-| [NET1](NET1.md) | After a change of topology, the alert for a dead prober's link is resolved (partly fixed) | wrong answer | `lab/sim/test_changing_topology.py`, `localizer/test_new_topology.py` |
+| [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | `lab/sim/test_quiet_loss_still_missed.py` |
 | [NET6](NET6.md) | A ToR without IP-in-IP that is back before its mirror and hosts is paged as surely dead (partly fixed) | wrong answer | `lab/sim/test_last_tor_of_a_pod.py` |
-| [NET7](NET7.md) | With no IP-in-IP and very few racks, a pod's only ToR dies without a page | late or missed | `lab/sim/test_last_tor_of_a_pod.py` |
+| [NOT4](NOT4.md) | A dead spine is called `out_of_service` just after a restart (partly fixed) | wrong answer | `lab/sim/test_true_notices.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | `ledger/store/test_early_second_failure.py` |
 | [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low | late or missed | `lab/sim/test_changing_topology.py` |
@@ -88,12 +96,22 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py` |
 | [PILE8](PILE8.md) | A switch that is off is paged as down for what its unlisted twin eats | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR is unseen (partly fixed) | wrong answer | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
-| [RED1](RED1.md) | A second restore brings back a pause or rule that was ended long before | lost data | `ledger/test_controls.py` |
+| [REG1](REG1.md) | Heavy loss on the way to stalled hosts gets no alert | late or missed | `lab/sim/test_stalled_hosts.py` |
+| [REG2](REG2.md) | Quiet loss of replies that come seconds late gets only a late warning | late or missed | `lab/sim/test_stalled_hosts.py` |
+| [REG3](REG3.md) | Without IP-in-IP, too many probes that a pod's only leaf drops are undecided | other | `lab/sim/test_total_loss.py` |
+| [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds | wrong answer | none yet |
+| [REG5](REG5.md) | A border that goes off as its twin dies, across a restart, is paged alone | wrong answer | `lab/sim/test_off_across_a_restart.py` |
+| [RIP3](RIP3.md) | A sound spine whose mirror cannot copy full-size packets is paged for another spine's link | wrong answer | none yet |
+| [RIP6](RIP6.md) | A dead spine is not paged if no reply is routed through it | wrong answer | none yet |
+| [RIP9](RIP9.md) | Where large copies never arrive, a mended fault of large packets keeps its alert (partly fixed) | late or missed | `lab/sim/test_retests.py` |
+| [RUN6](RUN6.md) | `preflight` passes a mirror that lacks one rule of one class, or one port (partly fixed) | wrong answer | `preflight/test_in_the_lab.py` |
+| [RUN8](RUN8.md) | After a ledger is founded anew, a webhook keeps its lost alerts, and lasting pages are cleared (partly fixed) | wrong answer | `api/notify/test_after_a_loss.py` |
 | [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [TRU17](TRU17.md) | Outages and heavy loss are called a black hole, and a whole switch is put on one link (partly fixed) | wrong answer | `localizer/test_black_holes.py` |
-| [U5](U5.md) | The warning of a maintenance that begins at once can miss a link that was just shut | wrong answer | `api/test_late_requests.py` |
 | [U9](U9.md) | A request without `as_of` that a proxy holds back can undo later maintenance | wrong answer | `api/test_late_requests.py` |
+| [U10](U10.md) | After a restore, probe IDs can repeat, and with an etcd of your own readers may not be told (partly fixed) | wrong answer | `ledger/test_probe_ids.py` |
+| [U11](U11.md) | The api nodes compact a shared etcd for all who use it (partly fixed) | other | `ledger/store/test_own_etcd.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
@@ -102,7 +120,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (790)
+## Fixed (858)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -135,8 +153,23 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ALR4](ALR4.md) | A drained link is paged in place of a dead member of another bundle | wrong answer | `lab/sim/test_bundles.py` |
 | [ALR5](ALR5.md) | Sound ToRs are paged for a faulty leaf that has left the topology | wrong answer | `lab/sim/test_unlisted_switch.py` |
 | [ALR6](ALR6.md) | A dead spine reads as switched off where no host answers | wrong answer | `lab/sim/test_untested_parts.py` |
-| [ALR8](ALR8.md) | A sound spine gets a warning where every switch loses the most that counts as background | wrong answer | `lab/sim/test_production_seeds.py` |
+| [ALR8](ALR8.md) | A sound spine gets a warning where every switch loses the most that counts as background | wrong answer | `localizer/test_proof.py` |
 | [ALR10](ALR10.md) | An alert for two links pages for the second after both have stopped losing | wrong answer | `lab/sim/test_production_seeds.py` |
+| [ARC1](ARC1.md) | One topology that cannot be archived keeps all older ones in the ledger | other | `ledger/archive/test_damaged_places.py` |
+| [ARC2](ARC2.md) | Damage to the archive's folder of alerts reads as an outage of the archive | other | `ledger/archive/test_damaged_places.py` |
+| [ARC3](ARC3.md) | After a restore, a topology that was used again leaves the archive before its outcomes | lost data | `ledger/archive/test_damaged_places.py` |
+| [ASK1](ASK1.md) | A ToR's only sound uplink is `safe` to drain once the ToR has any other alert | wrong answer | `api/repair/test_parts.py` |
+| [ASK2](ASK2.md) | The maintenance of one port holds back the page for the server's other port | wrong answer | `api/repair/test_two_ports.py` |
+| [ASK3](ASK3.md) | `verify` passes a link that was shut before the question, by an earlier verification's probes | wrong answer | `api/notify/test_repair_desk.py` |
+| [ASK4](ASK4.md) | A drain, `verify` and the server's page ignore `host_moved` | wrong answer | `api/repair/test_servers_ports.py` |
+| [ASK5](ASK5.md) | `verify` passes a server that is bonded to one ToR | wrong answer | `api/repair/test_servers_ports.py` |
+| [ASK6](ASK6.md) | The timeline lacks a mitigated alert's acknowledgement, and later forgets that it was mitigated | wrong answer | `api/repair/test_between.py` |
+| [ASK8](ASK8.md) | Both uplinks of a ToR are reserved as `safe`, if the second is down as it is asked | wrong answer | `api/repair/test_drains.py` |
+| [ASK9](ASK9.md) | A server's only sound ToR is `safe` to drain, while its other ToR loses what its hosts send | wrong answer | `api/repair/test_two_ports.py` |
+| [ASK10](ASK10.md) | `verify` passes a ToR in maintenance that is known to corrupt 5% | wrong answer | `api/repair/test_verdicts.py` |
+| [ASK12](ASK12.md) | A link's held-back alert pages as the link leaves the topology | wrong answer | `api/repair/test_servers_ports.py` |
+| [ASK13](ASK13.md) | `maintenance end 'GLOB'` skips a part that is out of the topology | wrong answer | `api/repair/test_ending.py` |
+| [ASK14](ASK14.md) | A chip's alert counts, lists and pages all of its ToR's servers | wrong answer | `lab/sim/test_several_links.py` |
 | [AUD1](AUD1.md) | With one damaged disk the stores restart slowly, and meanwhile advise giving up writes that they are saving | wrong answer | `ledger/store/test_log_read_again.py`, `ledger/store/test_store_rules.py` |
 | [B-F1](B-F1.md) | An api node replays every past alert as it starts | late or missed | `api/test_old_alerts.py` |
 | [B-F2](B-F2.md) | A ToR that cuts off its rack during maintenance is never paged, if a localizer restarts meanwhile | late or missed | `lab/sim/test_held_for_maintenance.py` |
@@ -167,6 +200,18 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [BRD2](BRD2.md) | A new file on every machine is never taken up | lost page | `ledger/test_confirmed_topology.py` |
 | [BRD3](BRD3.md) | An apply that was held up undoes a later, repeated one | lost data | `ledger/test_confirmed_topology.py` |
 | [BRD4](BRD4.md) | An analyzer that returns with its former file before the probers start applies it | lost data | `ledger/test_confirmed_topology.py` |
+| [BRK1](BRK1.md) | The Python client of 0.2.0 cannot start a maintenance while one of two api nodes is down | other | `api/test_late_requests.py` |
+| [BRK2](BRK2.md) | A server's maintenance moves to another server at a change of topology | wrong answer | `api/repair/test_two_ports.py` |
+| [BRK4](BRK4.md) | One api node's wrong clock takes an open alert off the other's timeline | wrong answer | `api/repair/test_clocks.py` |
+| [BRK5](BRK5.md) | Two racks' last shared leaf is reserved as `safe`, if its link is down as it is asked | wrong answer | `api/repair/test_drains.py` |
+| [BRK6](BRK6.md) | A correction of the fleet's clocks ends a maintenance at the api node's next restart | wrong answer | `ledger/test_countdown.py` |
+| [BRK7](BRK7.md) | Changes that 0.2.0 wrote are logged as made again, though none was lost | other | `ledger/test_any_order_of_restores.py` |
+| [BRK8](BRK8.md) | The timeline loses the time of a loss that was mitigated before any api node saw it | wrong answer | `api/repair/test_between.py` |
+| [BRK10](BRK10.md) | Beside an api node of 0.2.0, the maintenance of a server with two NICs holds back no page | wrong answer | `api/repair/test_two_ports.py` |
+| [BRK11](BRK11.md) | A hung Prometheus makes `maintenance start` fail at every api node | other | `api/test_hung_prometheus.py` |
+| [BRK12](BRK12.md) | Ending a maintenance right after a passed `verify` pages for the mended link | wrong answer | `api/notify/test_repair_desk.py` |
+| [BRK13](BRK13.md) | Taking one of a server's two ports out of the topology pages its held-back alert | wrong answer | `api/repair/test_two_ports.py` |
+| [BRK14](BRK14.md) | One alerted server's port makes every drain above its rack `unknown` | other | `lab/sim/test_beneath_an_alert.py` |
 | [BRP1](BRP1.md) | `import-containerlab` refuses a lab whose server has an address that it makes up | wrong answer | `topology/test_containerlab.py` |
 | [BRP2](BRP2.md) | SONiC's undo takes ports off a table that nobody widened | wrong answer | `cli/test_switches.py` |
 | [BRP3](BRP3.md) | SONiC's undo leaves a retired prober's tunnel | leak | `cli/test_switches.py` |
@@ -176,7 +221,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [BRP8](BRP8.md) | A `link_shut` warning never resolves if a switch has no mirror | other | `api/repair/test_warnings.py` |
 | [BRP9](BRP9.md) | One slow answer lets another api node send a webhook that switch's next event first | other | `api/notify/test_refused_switch.py` |
 | [BRS1](BRS1.md) | `verify` passes a prober's ToR that drops 30% to each of its servers | wrong answer | `api/repair/test_verdicts.py` |
-| [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain | wrong answer | `api/repair/test_wirings.py` |
 | [BRS3](BRS3.md) | A ToR without IP-in-IP is paged for what its last leaf drops in maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
 | [BRS4](BRS4.md) | A leaf that boots with no mirror and no IP-in-IP still counts as off | wrong answer | `api/repair/test_simulated.py`, `api/repair/test_parts.py` |
 | [BRS5](BRS5.md) | `verify` passes a link that drops east-west packets | wrong answer | `api/repair/test_verdicts.py` |
@@ -223,6 +267,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CLI4](CLI4.md) | Two drains pass that leave two pods joined only by the probers' own switch | wrong answer | `api/repair/test_wirings.py` |
 | [CLI5](CLI5.md) | An api node whose clock is ahead makes a past fault read `clear` | wrong answer | `api/repair/test_clocks.py` |
 | [CLI6](CLI6.md) | An api node that comes back with its clock ahead deletes a maintenance while the other is paused | wrong answer | `ledger/test_countdown.py` |
+| [CLI7](CLI7.md) | A localizer's wrong clock moves its alerts on the timeline | wrong answer | `api/repair/test_clocks.py` |
 | [CLI8](CLI8.md) | A page is routed by a label that was removed before its fault began | wrong answer | `api/notify/test_distinct_pages.py` |
 | [CLI9](CLI9.md) | A drain is `safe` over the unmeasured port of a server with a probing limit | wrong answer | `api/repair/test_parts.py` |
 | [CLI10](CLI10.md) | A drain is `safe` over the lossy uplink of a ToR that reads `loss_not_located` | wrong answer | `api/repair/test_parts.py` |
@@ -243,7 +288,16 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET2](DET2.md) | A right rate is cut to a quarter | wrong answer | `localizer/test_rise_to_critical.py` |
 | [DET4](DET4.md) | A black hole changes its kind 33 times in ten seconds | other | `localizer/test_rise_to_critical.py` |
 | [DOC1](DOC1.md) | A step of the deployment guide exits 2, and the changelog lacks the client's move | other | `cli/test_guide.py` |
+| [DRN1](DRN1.md) | The warning of a forced maintenance can miss a link that was just shut | wrong answer | `api/notify/test_repair_desk.py` |
 | [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details.py` |
+| [FAB1](FAB1.md) | A link to a prober gets an all-clear when that prober's NIC stops receiving | wrong answer | `lab/sim/test_untested_parts.py` |
+| [FAB2](FAB2.md) | A ToR that drops full-size packets gets its all-clear once their copies stop arriving | wrong answer | `lab/sim/test_retests.py` |
+| [FAB3](FAB3.md) | Loss on the link between one of two probers and a border is put on the prober | late or missed | `lab/sim/test_heavy_loss_on_links.py` |
+| [FAB5](FAB5.md) | Excluding a rack gives an all-clear for a leaf that drops its east-west traffic | wrong answer | `lab/sim/test_retests.py` |
+| [FAB6](FAB6.md) | A link that drops full-size packets gets its all-clear once the servers below are off | wrong answer | `lab/sim/test_retests.py` |
+| [FAB8](FAB8.md) | A link from a leaf to a ToR that drops every full-size packet is paged late | wrong answer | `lab/sim/test_full_size_packets.py` |
+| [FAB11](FAB11.md) | One spine's port that drops full-size packets pages the whole sound border | wrong answer | `lab/sim/test_full_size_packets.py` |
+| [FAB13](FAB13.md) | A spine that loses 0.3% of full-size packets gets only a warning, with too low a rate | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
@@ -306,12 +360,18 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LEAK1](LEAK1.md) | `mirror-config` binds the operator's SONiC mirror table to more ports | leak | `cli/test_switches.py` |
 | [LEAK2](LEAK2.md) | On EOS, `mirror-config` opens ways past the operator's ACLs | leak | `cli/test_switches.py` |
 | [LEAK3](LEAK3.md) | A revoked token stays valid if the configuration's file is a link that is switched | wrong answer | `security/test_switched_folder.py` |
+| [LEAK4](LEAK4.md) | On EOS, the guard on a port or subinterface can hide the operator's ACL on the other | leak | `cli/test_switches.py` |
+| [LOUD1](LOUD1.md) | With two classes of traffic, a ToR from which nothing leaves is often not paged | late or missed | `lab/sim/test_heavy_loss.py`, `lab/sim/test_stopped_tors.py` |
 | [LOUD2](LOUD2.md) | Outages at a ToR are taken for its policer of IP-in-IP and its hosts | late or missed | `lab/sim/test_heavy_loss.py` |
+| [LOUD3](LOUD3.md) | A ToR that eats all on one uplink is taken for switched off | late or missed | `localizer/test_avoided_switches.py`, `lab/sim/test_heavy_loss_on_links.py` |
 | [LOUD4](LOUD4.md) | Outages that eat loopbacks across a spine are taken for a policer, or for links that flap | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD5](LOUD5.md) | A quiet fault further on keeps outages from being told from a deep queue | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD6](LOUD6.md) | Loss across a spine from only one link is never proved | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD7](LOUD7.md) | A ToR that drops all large packets on their way up is not paged if it also polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD9](LOUD9.md) | A chip with two ports is not paged, since a fault on each link fits as well | late or missed | `localizer/test_own_links.py` |
+| [LOUD13](LOUD13.md) | A ToR that eats all but the smallest packets on their way up is taken for links that flap | late or missed | `lab/sim/test_heavy_loss_on_links.py` |
+| [LOUD14](LOUD14.md) | Late copies put off the page for a dead ToR without IP-in-IP | late or missed | `lab/sim/test_stopped_tors.py` |
+| [LOUD15](LOUD15.md) | Without IP-in-IP, a spine that eats all replies is not paged | late or missed | `lab/sim/test_heavy_loss_on_links.py` |
 | [M1](M1.md) | A line chip that drops on both of its sides is never alerted | late or missed | `localizer/test_loud_faults.py`, `lab/sim/test_simulation.py` |
 | [M2](M2.md) | Sound ToRs read `partial` for ten seconds beside a dead border | late or missed | `lab/sim/test_total_loss.py`, `lab/sim/test_simulation.py` |
 | [M3](M3.md) | A switch that drops all that leaves by one side is never alerted | late or missed | `lab/sim/test_total_loss.py` |
@@ -695,14 +755,15 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N996](N996.md) | A sound leaf gets an ambiguous_loss notice for 0.009% | wrong answer | `localizer/test_notices.py` |
 | [N997](N997.md) | While copies come late, silent hosts are called off | wrong answer | `localizer/test_notices.py` |
 | [N998](N998.md) | A mended ToR that ends no IP-in-IP pages again, for 100% loss | wrong answer | `localizer/test_rise_to_critical.py` |
+| [NET1](NET1.md) | After a change of topology, the alert for a dead prober's link is resolved | wrong answer | `lab/sim/test_changing_topology.py`, `localizer/test_new_topology.py` |
 | [NET2](NET2.md) | While a leaf is off, a pod's last ToRs die without a page | lost page | `lab/sim/test_last_tor_of_a_pod.py` |
 | [NET3](NET3.md) | A pod's only probed ToR gets no page if it dies in a reboot or a pause | lost page | `lab/sim/test_last_tor_of_a_pod.py` |
 | [NET4](NET4.md) | Renaming a server makes its port's alert page again | wrong answer | `lab/sim/test_changing_topology.py` |
 | [NET5](NET5.md) | Loss of east-west traffic at one port is taken for a full queue | late or missed | `lab/sim/test_heavy_loss.py` |
+| [NET7](NET7.md) | With no IP-in-IP and very few racks, a pod's only ToR dies without a page | late or missed | `lab/sim/test_last_tor_of_a_pod.py` |
 | [NOT1](NOT1.md) | A prober that wakes is called cut off, by what it knew before its pause | wrong answer | `localizer/test_notices.py` |
 | [NOT2](NOT2.md) | `ambiguous_loss` comes and goes, mostly at a switch that is already paged | wrong answer | `localizer/test_notices.py` |
 | [NOT3](NOT3.md) | A switch that passes nothing at all is said to end no IP-in-IP | wrong answer | `lab/sim/test_true_notices.py` |
-| [NOT4](NOT4.md) | A dead spine is called `out_of_service` just after a restart | wrong answer | `lab/sim/test_true_notices.py` |
 | [NOT5](NOT5.md) | One ToR's heavy loss is told as outages of its whole pod | wrong answer | `lab/sim/test_true_notices.py` |
 | [NOT6](NOT6.md) | What stalled hosts drop is told as `unobserved_loss` | wrong answer | `lab/sim/test_true_notices.py` |
 | [NOT7](NOT7.md) | Replies that a bonded ToR drops are told as `last_hop_loss` at its partner | wrong answer | `lab/sim/test_true_notices.py` |
@@ -783,7 +844,19 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REC5](REC5.md) | After Alertmanager restarts, a grown alert's earlier page is never resolved | other | `api/notify/test_distinct_pages.py` |
 | [REC6](REC6.md) | `verify` fails a sound ToR or cable for what its servers drop | wrong answer | `api/repair/test_simulated.py` |
 | [REC7](REC7.md) | A paged port vanishes from the past once its alert gets graver elsewhere | wrong answer | `api/repair/test_between.py` |
+| [RED1](RED1.md) | A second restore brings back a pause or rule that was ended long before | lost data | `ledger/test_controls.py`, `ledger/test_any_order_of_restores.py` |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | `api/repair/test_timeline_store.py` |
+| [RIP1](RIP1.md) | Shadows for the ToR of an empty rack raise an exception in the localizer | crash or hang | `lab/sim/test_fabric_files.py` |
+| [RIP2](RIP2.md) | A sound ToR is paged if its hosts go down as its mirror begins both to lag and to lose | wrong answer | `lab/sim/test_stopped_tors.py` |
+| [RIP4](RIP4.md) | Under policed mirrors, two bad links down from a leaf page the whole leaf | wrong answer | `lab/sim/test_policed_fabrics.py` |
+| [RIP7](RIP7.md) | A sound ToR is paged if its hosts go down as it begins to police IP-in-IP tightly | wrong answer | `lab/sim/test_stopped_tors.py` |
+| [RUN1](RUN1.md) | A restore puts a maintenance that has expired back in force | late or missed | `ledger/test_countdown.py` |
+| [RUN2](RUN2.md) | After a restore, a switch that was added since the backup gets an all-clear while it drops | wrong answer | `api/notify/test_kept_pages.py` |
+| [RUN3](RUN3.md) | `import-containerlab` swaps a two-homed server's addresses | wrong answer | `topology/test_containerlab.py` |
+| [RUN4](RUN4.md) | `import-netbox` takes a server's oldest VLAN, not its primary address | wrong answer | `topology/test_netbox_answers.py` |
+| [RUN5](RUN5.md) | After a restore, a node that was down at a `resume` pauses the fleet when it returns | lost data | `ledger/test_any_order_of_restores.py` |
+| [RUN7](RUN7.md) | Across an upgrade, a webhook's repeat has another `webhook-id` | other | `upgrade/test_webhook_ids.py` |
+| [RUN9](RUN9.md) | `hopsight compile` leaves out three loops, which a node then compiles on duty | late or missed | `cli/test_warm_up.py` |
 | [S1](S1.md) | A store with one flipped bit is never replaced | lost data | `ledger/store/test_spreading_damage.py` |
 | [S2](S2.md) | A restart spreads one flipped bit to all three disks | lost data | `ledger/store/test_spreading_damage.py` |
 | [S3](S3.md) | A restore that is overtaken undoes later writes at the next outage | lost data | `ledger/store/test_restore_races.py` |
@@ -821,6 +894,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SAFE11](SAFE11.md) | An api node whose clock is ahead ends another's verification early | late or missed | `api/repair/test_verify_results.py` |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one | late or missed | `prober/test_orders.py` |
 | [SCALE2](SCALE2.md) | Beside a late prober, a ToR whose outages eat their copies is paged late or never | late or missed | `analyzer/test_evidence.py`, `cluster/test_priority.py` |
+| [SHA1](SHA1.md) | Shadows give a sound leaf a warning for what its ToRs lose | wrong answer | `localizer/test_sightings.py` |
+| [SHA2](SHA2.md) | The trial of a prober that loses large probes raises an exception | crash or hang | `localizer/test_prober_as_suspect.py` |
 | [SIZE1](SIZE1.md) | A request that is too large for etcd is reported as a lost quorum | wrong answer | `ledger/test_large_requests.py` |
 | [SRCH1](SRCH1.md) | A spine that corrupts all that goes up raises an exception in the localizer | crash | `lab/sim/test_kinds.py` |
 | [SRCH2](SRCH2.md) | With a large fleet's rules, a ToR that ends no IP-in-IP is paged as a black hole | wrong answer | `lab/sim/test_searched_seeds.py` |
@@ -844,6 +919,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU14](TRU14.md) | A ToR's loss on all of one side is told as two bad links | wrong answer | `localizer/test_two_uplinks.py` |
 | [TRU15](TRU15.md) | A warning's rate is five times too high, and stays so | wrong answer | `localizer/test_rise_to_critical.py` |
 | [TRU16](TRU16.md) | A sound ToR is paged for a black hole of its whole leaf | wrong answer | `localizer/test_two_uplinks.py` |
+| [U5](U5.md) | The warning of a maintenance that begins at once can miss a link that was just shut | wrong answer | `api/test_late_requests.py` |
+| [U7](U7.md) | With the wrong ERSPAN type in the topology, a lasting fault is resolved | wrong answer | `lab/sim/test_clear_under_a_stall.py` |
+| [U13](U13.md) | Certificates expire without warning, and a renewal can rest on an authority that is about to | other | `security/test_expiry.py` |
 | [UI1](UI1.md) | A new alert shows the last repair's `Passed` | wrong answer | `api/web/test_agreement.py` |
 | [UI2](UI2.md) | A link's alert is missing at its far end | wrong answer | `api/web/test_agreement.py` |
 | [UI3](UI3.md) | The overview says that no server's link loses, under an alert for one | wrong answer | `api/web/test_agreement.py` |
@@ -881,6 +959,14 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [WIRE3](WIRE3.md) | Near a prober's own switches, an alert may name a link for a whole switch, or the reverse | wrong answer | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE4](WIRE4.md) | A dead member of a bundle is paged as a slight black hole, or a full queue | wrong answer | `lab/sim/test_fabric_files.py` |
 | [WIRE6](WIRE6.md) | A prober with one working leaf misses a far ToR's loss that takes the copies | late or missed | `lab/sim/test_fabric_files.py` |
+| [WRG1](WRG1.md) | A faulty switch reads healthy where the news of its losses is lost | wrong answer | `lab/sim/test_unheard_losses.py`, `localizer/test_unheard.py` |
+| [WRG2](WRG2.md) | A bonded ToR that only stops loopbacks is paged for what its partner eats | wrong answer | `lab/sim/test_bonded_pairs.py`, `lab/sim/test_piled_up_trouble.py` |
+| [WRG3](WRG3.md) | A leaf is paged for late replies that are given another probe's path | wrong answer | `analyzer/test_evidence.py` |
+| [WRG4](WRG4.md) | A sound pod gets `ambiguous_loss` for large packets of one class | wrong answer | `lab/sim/test_true_notices.py` |
+| [WRG5](WRG5.md) | Localizers that fail in turn hand on a notice for ever | wrong answer | `lab/sim/test_notices_at_a_takeover.py` |
+| [WRG6](WRG6.md) | A host that is switched off while it is stalled is called silent | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
+| [WRG7](WRG7.md) | A ToR reads healthy while one of its ports has `last_hop_loss` | wrong answer | `lab/sim/test_host_ports.py` |
+| [WRG8](WRG8.md) | A sound bundle is paged for a border's losses, because routing gives its plane less | wrong answer | `localizer/test_short_bundle.py` |
 | [X1](X1.md) | The localizer takes a minute for one second's work | crash or hang | `localizer/test_bounded_work.py` |
 | [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [X3](X3.md) | Stalled hosts and a lossy mirror page a sound ToR | wrong answer | `localizer/test_stalled_rack_lossy_mirror.py`, `lab/sim/test_sound_switches.py` |

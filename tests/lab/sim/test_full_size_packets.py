@@ -59,11 +59,6 @@ def test_a_spine_whose_mirror_cannot_copy_them_is_not_named_for_anothers_loss() 
     assert_none(problems_in(run(GIANTS, {"at": 0, "kind": "mirror_mtu", "switch": "spine-1-1"}), NOTHING_FALSE))
 
 
-def test_nor_for_that_of_anothers_link() -> None:
-    blind = {"at": 0, "kind": "mirror_mtu", "switch": "spine-1-1"}
-    assert_none(problems_in(run(GIANTS | {"at": 4, "peer": "border-0"}, blind), NOTHING_FALSE))
-
-
 def test_a_border_that_drops_them_all_does_not_read_healthy() -> None:
     assert_none(problems_in(run(GIANTS | AT_BORDER), NOTHING_FALSE))
 

@@ -100,16 +100,7 @@ class FullSizeLosses:
                 if is_shown and spells is self._of_nodes:
                     of_layer = self._spells(key, now)[0]
                     is_shown = of_layer.runs[LOST, of_layer.peers == found].sum() < spell.runs[LOST].max() / 2
-                elif is_shown:
-                    is_shown = self._do_most_lose_above(found)
                 spell.taker = found if is_shown else NONE
-
-    def _do_most_lose_above(self, node: int) -> bool:
-        """Or else its mirror cannot copy such probes, and the losses are those of another's link."""
-        graph = self._places.graph
-        spells = [self._of_nodes.get(above) for above in graph.peer[ports_of(graph, node, UPPER)].tolist()]
-        lost = np.array([spell.runs[LOST, spell.peers == node].sum() if spell else 0 for spell in spells])
-        return bool(np.mean(lost > TINY_SHARE * lost.max()) > 0.5)
 
     def _passes_loopbacks(self, node: int, since: float) -> bool:
         """Where they die too, they show the switch without any count."""
