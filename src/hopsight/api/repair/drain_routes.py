@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Collection
 from functools import partial
+from itertools import chain
 from typing import Annotated
 
 from anyio import move_on_after
@@ -16,7 +17,7 @@ from hopsight.api.readers.turns import CLIENT_GONE, LISTS, OUTSIDE, QUESTIONS
 from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
 from hopsight.api.repair.drains import at_last, check_drain, settled
-from hopsight.api.repair.ending import named_to_end
+from hopsight.api.repair.ending import left_of_hosts, named_to_end
 from hopsight.api.repair.members import UNKNOWN, Members, members_near
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.patterns import BadQuestion
@@ -172,10 +173,11 @@ def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
         places |= {port for port in recorded if by_its_host(port) in places}  # the host may have lost a NIC since
         # One record may stand for all of a host's ports.
         places |= {port for place in places for port in wiring.ports_in(place)}
-        places |= {by_its_host(place) for place in places}.intersection(read.in_force)
+        left = left_of_hosts(places, wiring, read.in_force)
+        places |= left.keys()
         if restarted := places & read.changed & read.in_force.keys():
             raise Overtaken(f"{Place(*min(restarted, key=str))} was put in maintenance meanwhile")
-        if change_works(etcd, read, deadline, (), places - read.changed):
+        if change_works(etcd, read, deadline, [*chain(*left.values())], places - read.changed):
             return
     raise LedgerUnavailable(BUSY)
 

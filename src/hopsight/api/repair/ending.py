@@ -1,10 +1,11 @@
 """Which records of maintenance a request ends. A part keeps its record while it is out of the topology. No I/O."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 
 from hopsight.api.repair.patterns import NAME_STEPS, Matcher, split_term
-from hopsight.api.repair.wiring import NotFound, Place, Wiring
+from hopsight.api.repair.wiring import NotFound, Place, Wiring, by_its_host
+from hopsight.base.repairs import Work
 
 
 def named_to_end(terms: Iterable[str], wiring: Wiring, recorded: Collection[Place]) -> set[Place]:
@@ -26,6 +27,23 @@ def named_to_end(terms: Iterable[str], wiring: Wiring, recorded: Collection[Plac
         else:
             present.append(term)
     return places.union(wiring.named(present, matcher))
+
+
+def left_of_hosts(
+    ended: set[Place], wiring: Wiring, in_force: Mapping[tuple[str, str | None], Work]
+) -> dict[Place, list[Work]]:
+    """Each record for all of a host's ports, of which only some are `ended`, and the records that take its place."""
+    left = {}
+    for host in {*map(by_its_host, ended)} - ended:
+        if host in in_force and not ended.isdisjoint(ports := wiring.ports_in(host)):
+            whole, others = in_force[host], (port for port in ports if port not in ended)
+            outlasted = (port for port in others if _end_of(in_force.get(port, whole)) <= _end_of(whole))
+            left[host] = [whole.model_copy(update={"peer": port.peer}) for port in outlasted]
+    return left
+
+
+def _end_of(work: Work) -> float:
+    return work.at + work.for_s
 
 
 def _among(by_ends: dict[str, dict[str, Place]], term: str, matcher: Matcher) -> set[Place]:

@@ -23,8 +23,8 @@ from hopsight.ledger.etcd.calls import (
     unchanged_since,
 )
 
-OPERATIONS_IN_GROUP = 100  # derived: etcd allows 128, less those of the enclosing transaction
-MOST_PARTS = 1000  # derived: at two operations each, twenty such groups
+OPERATIONS_IN_GROUP = 30  # derived: etcd allows 128, less those of the enclosing transactions, so these nest four deep
+MOST_PARTS = 1000  # chosen: for one request to start or check
 
 Place = tuple[str, str | None]  # a switch, and for a link its peer
 
@@ -61,13 +61,14 @@ def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[W
     writes = {(work.switch, work.peer): put(_key(work.switch, work.peer), codec.to_json(work)) for work in started}
     writes |= {place: delete(_key(*place)) for place in ended}
     operations = [*writes.values(), *(put(keys.named(keys.MAINTENANCE_CHANGED, _name(*place))) for place in writes)]
-    groups = [
-        rpc.RequestOp(request_txn=rpc.TxnRequest(success=operations[start : start + OPERATIONS_IN_GROUP]))
-        for start in range(0, len(operations), OPERATIONS_IN_GROUP)
-    ]
+    while len(operations) > OPERATIONS_IN_GROUP:
+        operations = [
+            rpc.RequestOp(request_txn=rpc.TxnRequest(success=operations[start : start + OPERATIONS_IN_GROUP]))
+            for start in range(0, len(operations), OPERATIONS_IN_GROUP)
+        ]
     untouched = unchanged_since(keys.MAINTENANCE_CHANGED, read.revision)
     untouched.range_end = end_of(keys.MAINTENANCE_CHANGED)
-    return bool(etcd.txn([untouched], [*groups, deadline]).succeeded)
+    return bool(etcd.txn([untouched], [*operations, deadline]).succeeded)
 
 
 def forget_old_works(etcd: Etcd) -> None:
