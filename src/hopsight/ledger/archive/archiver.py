@@ -201,12 +201,12 @@ class Archiver:
             self._swept_at = now
             if now - self._unlisted_since() >= self._settings.retention_days * SECONDS_PER_DAY:
                 self._drop_unlisted(now)
-                self._topologies.expire()  # one that a backup has as retired may have been used again since
 
     def _drop_unlisted(self, now: float) -> None:
         """A ledger that was restored from a backup does not list the files that were written after that.
 
         Their names have only their writers' wall clocks, so all of them stay for a whole retention from the restore.
+        While there is a younger one, which another cluster may have written, none goes.
         """
         (oldest,) = self._etcd.read(get_under(keys.SEGMENT, limit=1))
         listed_since = codec.from_json(Segment, oldest[0].value).archived_at if oldest else now
@@ -214,10 +214,14 @@ class Archiver:
         # By name, since a listed file whose writer's clock was behind looks just as old.
         in_hand = (codec.from_json(Segment, entry.value) for entry in newest)
         listed = {segment.file for segment in (*in_hand, *self._index.segments())}
-        for segment in present:
-            is_unlisted = segment.archived_at < int(listed_since) and segment.file not in listed
-            if is_unlisted and segment.is_older_than(self._settings.retention_days, now):
+        unlisted = [segment for segment in present if segment.file not in listed]
+        young = (segment for segment in unlisted if not segment.is_older_than(self._settings.retention_days, now))
+        if any(segment.archived_at <= time.time() for segment in young):
+            return
+        for segment in unlisted:
+            if segment.archived_at < int(listed_since) and segment.is_older_than(self._settings.retention_days, now):
                 self._index.archive.remove(segment)
+        self._topologies.expire()  # only now, since one that a backup has as retired may have been used again since
 
     def _unlisted_since(self) -> float:
         """By the archive's clock, when the ledger was founded or last lost writes."""

@@ -11,6 +11,7 @@ from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole, Seg
 from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, delete, get, get_under, put, rpc, written
 
 SEGMENTS_PER_READ = 2000
+QUIET_FILES = 3  # chosen: a ledger that has missed its turn for so many files no longer archives there
 
 
 class Expired(Exception):
@@ -29,6 +30,7 @@ class ArchiveIndex:
     def __init__(self, config: Config, etcd: Etcd) -> None:
         self.archive = Archive(config.archive)
         self._etcd, self._retention_days = etcd, config.archive.retention_days
+        self._quiet_s = QUIET_FILES * config.archive.file_seconds
         is_folder = (config.archive.url or "file:").startswith("file:")
         self._needs_two = is_folder and len(config.apis) > 1  # a path can mean another disk on each machine
 
@@ -52,9 +54,19 @@ class ArchiveIndex:
                 return self.found(api)
         if visible:
             return False
+        self._refuse_if_in_use()
         own, identity = [offer for offer in offers if offer.key == own_key], self.archive.new_identity(trimmed)
         self._etcd.txn([none_adopted, as_read(own_key, own)], [put(own_key, identity.encode())])
         return not self._needs_two and self.found(api)
+
+    def _refuse_if_in_use(self) -> None:
+        """Two ledgers would give their files the same names, and each would read the other's as from before a loss."""
+        (own,) = self._etcd.read(get(keys.LAST_SEGMENT, keys_only=True))
+        if not own and any(abs(time.time() - file.archived_at) < self._quiet_s for file in self.archive.segments()):
+            raise ArchiveUnavailable(
+                f"another ledger has written to {self.archive.location} in the last {self._quiet_s:g} s. "
+                "If its cluster still runs, give this one an archive of its own"
+            )
 
     def give_up(self) -> None:
         """Lets the api nodes adopt the place that they now share. The files that it lacks become holes."""
