@@ -300,6 +300,22 @@ def test_all_switches_get_their_files_or_none_does(site: Site) -> None:
         site.run("--all", "--out", out, "--running", out)
 
 
+def test_a_file_that_is_written_again_keeps_its_mode_and_a_link_stays_one(site: Site) -> None:
+    (out := site.folder / "out").mkdir()
+    (out / "spine.undo.sh").touch(0o700)
+    (out / "spine.json").symlink_to(deployed := site.folder / "deployed.json")
+    deployed.write_text("old")
+    site.run("--all", "--out", out)
+    assert (deployed.read_text(), (out / "spine.undo.sh").stat().st_mode & 0o777) == (site.run("spine").stdout, 0o700)
+
+
+def test_no_file_is_written_if_a_folder_is_in_the_place_of_one(site: Site) -> None:
+    (site.folder / "out" / "spine.json").mkdir(parents=True)
+    with pytest.raises(BadInput, match=r"spine\.json: is not a regular file"):
+        site.run("--all", "--out", site.folder / "out")
+    assert os.listdir(site.folder / "out") == ["spine.json"]
+
+
 def test_nor_does_any_when_the_disk_fills(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
     def filling(path: Path, text: str, **options: str) -> int:
         return write(Path("/dev/full") if path.name.endswith(".undo.sh") else path, text, **options)

@@ -2,17 +2,18 @@
 
 import sys
 from collections import defaultdict
+from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from enum import StrEnum
 from ipaddress import IPv4Address
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Annotated
 from urllib.parse import quote
 
 import typer
 
 from hopsight.base.config import Probing
+from hopsight.base.drafts import draft_of
 from hopsight.base.inputs import BadInput, blaming
 from hopsight.cli.gear import PANEL, ConfigFile, TopologyPath, probing_and_topology
 
@@ -173,14 +174,13 @@ def _write(folder: Path, system: System, printouts: dict[str, "Printout"]) -> No
     undo = ".undo.cfg" if system == System.eos else ".undo.sh"
     with blaming(str(folder)):
         folder.mkdir(parents=True, exist_ok=True)
-        with TemporaryDirectory(dir=folder) as drafts:
+        with ExitStack() as drafts:
             for name, printout in printouts.items():
                 files = {system.suffix: printout.config, ".decap.json": printout.decapsulation, undo: printout.undo}
                 for suffix, text in files.items():
                     if text:
-                        Path(drafts, _file_name(name) + suffix).write_text(f"{text}\n", encoding="utf-8")
-            for draft in [*Path(drafts).iterdir()]:
-                draft.replace(folder / draft.name)
+                        file = folder / (_file_name(name) + suffix)
+                        drafts.enter_context(draft_of(file, like=file)).write_text(f"{text}\n", encoding="utf-8")
     print(f"{folder}: has the files of {len(printouts)} {'switch' if len(printouts) == 1 else 'switches'}")
 
 

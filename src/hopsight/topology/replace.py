@@ -1,14 +1,13 @@
 """Putting an imported topology in the place of the one that a cluster is running on."""
 
 import os
-import stat
 from collections import Counter
-from contextlib import suppress
 from pathlib import Path
 
 import yaml
 from pydantic import RootModel
 
+from hopsight.base.drafts import draft_of
 from hopsight.base.inputs import BadInput, blaming, read_model
 from hopsight.topology.schema import TopologyFile
 
@@ -91,18 +90,7 @@ def _text(described: TopologyFile, suffix: str) -> str:
 
 def _write(path: Path, text: str, like: Path) -> None:
     """A node that starts meanwhile, or after a power cut, must find one whole file or the other."""
-    target = path.resolve()
-    draft = target.with_name(f".{target.name}.{os.getpid()}")
-    try:
-        with draft.open("w", encoding="utf-8") as file:
-            file.write(text)
-            file.flush()
-            if like.exists():  # the nodes may run as another user
-                old_file = like.stat()
-                with suppress(PermissionError):
-                    os.fchown(file.fileno(), old_file.st_uid, old_file.st_gid)
-                os.fchmod(file.fileno(), stat.S_IMODE(old_file.st_mode))
-            os.fsync(file.fileno())
-        draft.replace(target)
-    finally:
-        draft.unlink(missing_ok=True)
+    with draft_of(path, like) as draft, draft.open("w", encoding="utf-8") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
