@@ -40,8 +40,7 @@ def never_run() -> set[str]:
         body = ast.parse(inspect.getsource(module)).body if loops else []
         plain = (node for top in body if getattr(top, "name", "") not in loops for node in ast.walk(top))
         called = {node.func.id for node in plain if isinstance(node, ast.Call) and isinstance(node.func, ast.Name)}
-        kept = (name for name in called & loops.keys() if loops[name].stats.cache_path)
-        found |= {f"{module.__name__}.{name}" for name in kept if not loops[name].signatures}
+        found |= {f"{module.__name__}.{name}" for name in called & loops.keys() if not loops[name].signatures}
     return found
 
 

@@ -54,7 +54,7 @@ from hopsight.prober.shadows import shadows_of
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.topology.folding import Folding
-from hopsight.topology.graph import side_of, width
+from hopsight.topology.graph import LOWER, port_towards, side_of, width
 from hopsight.topology.load import build_fabric
 from hopsight.topology.renumbering import Renumbering
 from hopsight.topology.schema import Switch, TopologyFile
@@ -178,6 +178,7 @@ def warm_up_localizer() -> None:
     Merger(watch.evidence.site).joined(2 * [messages.Evidence(losses, none, np.zeros(0, np.int32), none, 0.0, 0.0)])
     for port in (np.int32(0), np.int64(0)):  # these steps are also called from Python, and are not kept on disk
         width(watch.evidence.site.graph, TOR, side_of(watch.evidence.site.graph, port))
+    port_towards(watch.evidence.site.graph, 0, LOWER, TOR)
     watch.screen.likeliest(TOR)
     watch.screen.forget_loud(TOR)
     watch.advance(1.0)
@@ -223,9 +224,10 @@ def warm_up_controls(evidence: Evidence) -> None:
 
 
 def warm_up_lookups() -> None:
-    """What an API node needs to say where a probe went."""
+    """What an API node needs to say where a probe went, and what its bytes were."""
     warm_up_changes()
-    PLAN.probes(rehearsal_site().routing, np.arange(PROBES))
+    PLAN.probes((site := rehearsal_site()).routing, np.arange(PROBES))
+    Writer(site, 0).packet_as_sent(PLAN, 0)
 
 
 def compile_kernels() -> None:
