@@ -14,7 +14,7 @@ from hopsight.base.records import AlertEvent, Notice, Reason
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import CLAIMS, Alert
 from hopsight.ledger.codec import NOTICES_CACHED
-from hopsight.ledger.repairs.happening import Happening
+from hopsight.ledger.repairs.happening import Happening, without
 from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.names import dotted, interface_of_nic
@@ -82,6 +82,14 @@ def acknowledgements(alert: Alert) -> str:
 
 def as_mitigated(alert: Happening, why: str, since: float, now: float) -> Happening:
     return alert._replace(tag=f"{alert.tag}/{MITIGATED}", kind=MITIGATED, text=why, spans=[[since, now]])
+
+
+def cut_out_mitigations(known: dict[tuple[str, str, str], Happening]) -> None:
+    """A node that was away files an open alert for all that time. Another may have seen it mitigated meanwhile."""
+    for seen in [each for each in known.values() if each.kind == MITIGATED]:
+        alert = known.get((seen.source, seen.switch, seen.tag.partition("/")[0]))
+        if alert and (spans := without(alert.spans, seen.spans)):
+            known[alert.key] = alert._replace(spans=spans)
 
 
 def is_in_service(happening: Happening) -> bool:

@@ -218,16 +218,18 @@ class Seen:
         until: float,
         matters: Callable[[Happening], object],
     ) -> None:
+        def is_within(each: Happening) -> bool:
+            return any(start <= until and since <= end for start, end in each.spans)
+
         remaining = iter(stretches)
         while batch := list(islice(remaining, ADDED_AT_ONCE)):
             self._add_switches(batch, which, since, until)
             for stretch in batch:
                 self.recorded = joined([*self.recorded, *stretch.seen])
                 self.untested |= dict.fromkeys(stretch.untested)
-                found = filter(matters, self._candidates(stretch))
-                add_happenings(
-                    self.happenings, (e for e in found if any(a <= until and since <= b for a, b in e.spans))
-                )
+                add_happenings(self.happenings, filter(is_within, filter(matters, self._candidates(stretch))))
+        happenings.cut_out_mitigations(self.happenings)
+        self.happenings = {key: each for key, each in self.happenings.items() if is_within(each)}
 
     def _add_switches(self, batch: list[Stretch], which: np.ndarray, since: float, until: float) -> None:
         own, slots = self.switches, np.array([[stretch.slots_of(since, until)] for stretch in batch])

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from hopsight.api.repair.happenings import cut_out_mitigations
 from hopsight.api.repair.schema import CoveragePoint, Event, TimelineReport
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.repairs.happening import ROW, Happening, Packed, add_happenings, hashes_of, joined, seconds_within
@@ -75,4 +76,5 @@ def _latest(candidates: list[tuple[Packed, np.ndarray]]) -> tuple[list[Event], i
     kept = keys[np.lexsort((-began, table["is_notice"][first]))[:MOST_EVENTS]]
     for packed, rows in candidates:
         add_happenings(found, packed.unpacked(rows[np.isin(packed.table["key"][rows], kept)].tolist()))
+    cut_out_mitigations(found)
     return [*map(Event.of, sorted(found.values(), key=lambda each: -each.spans[0][0]))], len(keys) - len(kept)

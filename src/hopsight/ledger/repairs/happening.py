@@ -48,6 +48,16 @@ def joined(spans: Iterable[Sequence[float]]) -> list[list[float]]:
     return merged
 
 
+def without(spans: Spans, gaps: Spans) -> Spans:
+    left, at = [], 0
+    for start, end in spans:
+        while at < len(gaps) and gaps[at][1] < end:
+            left.append([start, gaps[at][0]])
+            start, at = max(start, gaps[at][1]), at + 1
+        left.append([start, min(end, gaps[at][0]) if at < len(gaps) else end])
+    return [span for span in left if span[0] < span[1]]
+
+
 def seconds_within(spans: Spans, since: float, until: float) -> float:
     return sum(max(0.0, min(end, until) - max(start, since)) for start, end in spans)
 
