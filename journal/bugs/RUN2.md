@@ -10,3 +10,5 @@
 **Cause.** A lost alert's switch counted as watched unless the view listed it as unobserved, and a view lists only its own topology's.
 
 **Fix.** A switch or link that the topology lacks is not watched. Its page stays until an operator applies a topology, with it or without.
+
+**Webhooks** are told at once to close every lost alert, whether or not its switch is watched, with a note that it was lost and not mended. That is their contract (P50), so it is unchanged.

@@ -10,6 +10,9 @@
 
 **Fix.** Each api node keeps its ledger's first generation in its own folder. If the ledger lacks that, the node notes a loss before it serves or sends anything, and all goes on as after any other.
 
-**What remains.** If every api node's folder is lost too, nothing tells this from a first installation. Sending `ledger.recovered` to every new webhook would mend it. That was not built: it would be the first message of every installation, which 0.2.0's receivers were not told to expect.
+A page at Alertmanager that is older than the ledger's first generation is also kept as a lost one, even if no node knows of a loss
+(`test_kept_pages.py::test_so_is_a_page_from_before_the_ledger_was_founded_though_no_node_knows_of_a_loss`).
+
+**What remains.** If every api node's folder is lost too, a webhook is not told, since nothing tells this from a first installation. With an etcd of the operator's own, which has no first generation, pages are then still resolved. Sending `ledger.recovered` to every new webhook would mend it. That was not built: it would be the first message of every installation, which 0.2.0's receivers were not told to expect.
 
 **Cost.** An installation that is begun afresh on purpose, on api machines that keep their folders, pages `HopsightLostWrites` for an hour.

@@ -10,4 +10,6 @@ One that had not restarted went only one past its own epoch if that was under tw
 
 **Fix.** Each prober keeps its last epoch on its disk. If the ledger has lost that and is not well past it, the prober skips over a thousand.
 
-**Left.** If the probers' disks are lost too, only `--after-probe` tells. And an etcd of your own begins no generation when it is restored. Without `note-restore`, a reader's cursor then skips the events that take the lost ones' positions.
+An etcd of your own begins no generation when it is restored. So each api node keeps the ends of both feeds on its disk, once a second (`ledger/reached.py`). If it finds either shorter, it notes a loss before it gives or takes a cursor (`tests/api/test_unnoted_restore.py`).
+
+**Left.** If the probers' disks are lost too, only `--after-probe` tells. `note-restore` is still needed if the api nodes' folders are lost, or both feeds have grown back before one of them starts. Without it, a reader's cursor then skips the events that take the lost ones' positions.

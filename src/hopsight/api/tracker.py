@@ -182,9 +182,10 @@ class Tracker:
                 self._advice = None if self._has_quorum else ask_for_advice(self._config)
 
     def _save(self) -> None:
-        """Leaves in the ledger what the next api node to start will need."""
+        """Leaves in the ledger, and on the disk, what the next api node to start will need."""
         while not self._stopped.wait(SAVE_S):
             with suppress(LedgerUnavailable):
+                self._ledger.rollbacks.keep_ends()
                 alerts = self.alerts  # first, since its generation must be no newer than the curves
                 self._history.alert_reader.summarize(alerts)
                 self.curves.save(self._ledger.etcd, alerts.lineage.current.id)

@@ -85,7 +85,9 @@ class Ledger:
     def __init__(self, config: Config, least_epoch: Callable[[], int] = int, node: str = "") -> None:
         """A prober's `least_epoch` is `epochs.by_calendar`. A `node` gives its name, to be a `controls.Witness`."""
         self.etcd = Etcd(config.etcd_endpoints, credentials(config.security.tls))
-        self.rollbacks = Rollbacks(self.etcd, config.state_dir / node / "founding" if node in config.apis else None)
+        founding = config.state_dir / node / "founding" if node in config.apis else None
+        reached = founding.with_name("reached") if founding and config.etcd else None
+        self.rollbacks = Rollbacks(self.etcd, founding, reached)
         self.controls = controls.ControlStore(self.etcd, controls.Witness.of(config, node))
         self._archive = config.archive
         self._least_epoch = least_epoch

@@ -3,7 +3,7 @@
 That can happen only while the stores have no quorum, and they begin a generation before they serve again: see
 `lineage`. If it begins at a revision which a client had already seen, the writes from there on are gone.
 A ledger that was founded anew cannot know that it replaces another. So each api node keeps its ledger's first
-generation on its own disk.
+generation on its own disk. With an etcd of the operator's own, which begins none, it keeps the feeds' ends: `reached`.
 """
 
 import random
@@ -32,9 +32,11 @@ from hopsight.ledger.etcd.calls import (
 )
 from hopsight.ledger.kept_number import keep_number, read_number
 from hopsight.ledger.lineage import Generation, Lineage
+from hopsight.ledger.reached import Reached
 
 ID_SPREAD = 1_000_000  # if the clock is behind the last generation, chance keeps two that follow it apart
 FOUNDED_ANEW = "the stores have lost all confirmed writes: their ledger was founded anew"
+UNNOTED_RESTORE = "etcd has lost confirmed writes: it was restored or emptied, and `note-restore` was not run"
 
 log = structlog.get_logger()
 
@@ -108,10 +110,31 @@ def in_generation(generation: int) -> Message:
 class Rollbacks:
     """Watches for them. Thread-safe. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, etcd: Etcd, founding_file: Path | None = None) -> None:
+    def __init__(self, etcd: Etcd, founding_file: Path | None = None, reached_file: Path | None = None) -> None:
         self.lineage = Lineage()  # as last read, by any thread
         self.loss: LostWrites | None = None  # the last that anyone has noted in the ledger
         self._etcd, self._founding_file, self._founding = etcd, founding_file, read_number(founding_file)
+        self._reached_file, self._reached, self._is_compared = reached_file, Reached.read(reached_file), False
+
+    def keep_ends(self) -> None:
+        """For one thread, which may wait for the disk."""
+        if self._reached_file and (reached := self._compare_ends()) != self._reached:
+            reached.keep(self._reached_file)
+            self._reached = reached
+
+    def _compare_ends(self) -> Reached:
+        """Notes a loss if a feed is shorter than this node has seen it."""
+        while True:
+            earlier = self._reached
+            current, alerts, seals = self._etcd.read(
+                *map(get, (keys.GENERATION, keys.ALERT_COUNTER, keys.SEAL_COUNTER))
+            )
+            reached = Reached(keys.number_held(current), times_written(alerts), times_written(seals))
+            if not reached.is_short_of(earlier):
+                self._is_compared = True
+                return reached
+            if _try_to_note(self._etcd, current, LostWrites(text=UNNOTED_RESTORE), after=earlier.generation):
+                log.error(UNNOTED_RESTORE)
 
     def check(self) -> Lineage:
         """As of a moment during the call. First notes a loss that this client has seen, and the stores could not."""
@@ -119,6 +142,9 @@ class Rollbacks:
 
     def lineage_of(self, current: Sequence[Message]) -> Lineage:
         """As `check`, for one who has just read `keys.GENERATION`. If that has changed since, it is a later one."""
+        if self._reached_file and not self._is_compared:
+            self._compare_ends()
+            return self.check()
         lineage = self.lineage
         if lineage.current.id == keys.number_held(current) and len(self._etcd.seen) <= 1:
             return lineage

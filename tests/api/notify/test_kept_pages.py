@@ -142,3 +142,23 @@ def test_nor_while_the_restore_has_taken_its_switch_or_link_out_of_the_topology(
     assert after(60, restored) == {"new-tor", "tor-0-0"}
     assert applied.apply(etcd, desk.fabric, Signed(by="ada", at=0), [], loss.revision, 0)
     assert after(40, restored) == set()
+
+
+def test_so_is_a_page_from_before_the_ledger_was_founded_though_no_node_knows_of_a_loss(tools, monkeypatch):
+    peer, now = tools.alertmanager(tools.receiver()), [0.0]
+    monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=["dead"], pause=None)
+    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+
+    def after_a_start(seconds: int, alerts: AlertState) -> set[str | None]:
+        notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
+        tracker.confirmed_alerts = lambda: alerts
+        for _ in range(seconds):
+            now[0] += 1
+            notifier._step()
+        return set(peer.alerts())
+
+    after_a_start(1, AlertState().followed_by([event("dead"), event("mended")]))
+    founded = AlertState(lineage=Lineage((Generation(), Generation(id=time.time_ns() // 10**6))))
+    assert after_a_start(28, founded) == {"dead", "mended"}
+    assert after_a_start(33, founded) == {"dead"}

@@ -58,7 +58,7 @@ from hopsight.ledger.alerts.summaries import PAGE
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import GIVE_UP_S
 from hopsight.ledger.history import History
-from hopsight.ledger.lineage import Generation
+from hopsight.ledger.lineage import Generation, Lineage
 
 REPEAT_S = 5.0  # so also how long a restarted Alertmanager may be without the open alerts
 FIRING_LIFE_S = 86_400.0  # long, or our being down would read as every switch being clean again
@@ -250,7 +250,7 @@ class AlertmanagerNotifier(Notifier):
     def _kept(self, pages: Pages) -> set[str]:
         """The switches whose alert at the peer is newer than what the ledger has gone back to."""
         alerts, held = pages.alerts, [*pages.held.values()]
-        if not (loss := alerts.lineage.last_loss):
+        if not (loss := alerts.lineage.last_loss or _founding_since(held, alerts.lineage)):
             return set()
         if alerts.cursor > PAGE:  # so an alert that is not in memory may have ended before this node started
             for switch in {alert["labels"].get("switch") for alert in held}.difference(alerts.last):
@@ -265,7 +265,8 @@ class AlertmanagerNotifier(Notifier):
         if watched and self._repairs:
             parts = {Place(page["labels"].get("switch", ""), page["annotations"].get("peer")) for page in held}
             watched -= self._repairs.taken_out(parts, loss)
-        for switch in lost if self._tracker.loss else lost - watched:  # an old loss counts only for what is out of view
+        is_news = self._tracker.loss or not loss.lost
+        for switch in lost if is_news else lost - watched:  # an old loss counts only for what is out of view
             self._watched_s.setdefault(switch, 0.0)
         for switch in watched & self._watched_s.keys():
             self._watched_s[switch] += min(now - stepped_at, REPEAT_S)
@@ -400,6 +401,12 @@ def endpoint_of(peer: Alertmanager) -> tuple[str, dict[str, str]]:
 def clock_of(headers: httpx.Headers) -> float:
     date = headers.get("date")
     return parsedate_to_datetime(date).timestamp() if date else time.time()
+
+
+def _founding_since(held: list[Posted], lineage: Lineage) -> Generation | None:
+    """The ledger's first generation, if a page is older. That ledger replaces one of which no node knows."""
+    first = next(iter(lineage.after(0)), None)
+    return first if first and any(unix_s(page["startsAt"]) < first.id / 1000 for page in held) else None
 
 
 def _is_lost(pages: Pages, held: Posted, loss: Generation) -> bool:
