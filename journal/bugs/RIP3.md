@@ -1,8 +1,8 @@
 # RIP3: A sound spine whose mirror cannot copy full-size packets is paged for another spine's link
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** none yet
+- **Test:** `tests/lab/sim/test_full_size_packets.py::test_nor_for_that_of_anothers_link_which_is_paged_in_time`
 
 **How it showed.** One spine's link to a border dropped every full-size packet with its copy. Another spine's mirror could not copy such packets, and it was named.
 
@@ -11,3 +11,8 @@
 **Tried.** Requiring losses after most of the switches above it. In one simulated run nothing was then paged, and in another the sound border at the end of that link was.
 
 `ff5ed72f` asked that most switches above lose towards it. That failed its own test, and was reverted.
+
+**Fix.** That was half of it. Seen from the border, two of its links carried no copied full-size probe, so neither was named, and the losses fell to the border.
+A spine is now taken only if the switches that send it three quarters of its probes lose towards it. And a spine that copies none from anywhere is left out before one border's links are compared.
+
+In four simulated runs the sound border, and then its link to the sound spine, had been paged. Now the bad link is, after 1.1 to 2.1 s.

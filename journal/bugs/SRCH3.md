@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_searched_seeds.py::test_a_fault_whose_first_rate_was_far_too_low_pages_once`, `tests/localizer/test_growth.py::test_what_only_puts_an_alert_right_does_not_page`; expected to fail: `tests/localizer/test_growth.py::test_a_rate_that_rises_only_since_large_probes_are_now_sent_does_not_page`
+- **Test:** `tests/lab/sim/test_searched_seeds.py::test_a_fault_whose_first_rate_was_far_too_low_pages_once`, `tests/localizer/test_growth.py::test_what_only_puts_an_alert_right_does_not_page`, `::test_rates_from_a_few_outages_must_be_further_apart_to_page_again`; expected to fail: `tests/localizer/test_growth.py::test_a_rate_that_rises_only_since_large_probes_are_now_sent_does_not_page`
 
 **How it showed.** The new check `growth_true` failed in 6 of 100 runs of the wider search. Each such page also voids the acknowledgement.
 
@@ -20,9 +20,18 @@ The three seeds then paged once, as did `production:61000041`. Drills and pinned
 **Second fix.** That first rule also silenced corruption which took the place of as much plain loss. Corruption is now a new name only if the first page's proof held damaged probes, or if no listed damaged probe got to its end, as with bit errors.
 A loss of over half whose interval reached 90% may become a black hole without a page (`real-gear:64200008`).
 
+**Third fix: short outages.** At full size, 1% in outages of 2 ms paged again in two runs of three. Those runs' events were not kept, so the cause is inferred from 224 such faults on 48 ToRs, by the rules for a large fleet.
+None paged twice there, but their rates read from 0.16% to 2.3%, which is fourteen times apart, and the lowest gave an interval that ended at 0.26%. Each lost run had counted as a sample, though one outage takes dozens.
+
+- The interval for outages is now that of the number of moments in which runs were lost (`inference/undercount.py`).
+- A rise of ten times pages only if the new interval begins 1.5 times above the old one's end. One of forty times always does.
+
+`loud:65000000` (outages) and `production:65000005` (two rates from five or six losses) then paged once. The cost: outages that truly grow ten to forty times may update their alert without a page. It was not run again at full size.
+
 **What is left.**
 
 - Bit errors that are first measured on small probes read ten times higher once large ones are sent, and page again (`real-gear:63200000`).
-- At full size, 1% in outages of 2 ms paged again in two runs of three. That was not traced.
+- A first rate can be far too low if its count began well before a loud fault (`production:64400126`, `:65000019`, `real-gear:65000014`).
+- Outages both ways can first be told as one way, and page again for their scope (`production:65000013`).
 - A whole switch's fault can be told as one link, and page again as it widens (`real-gear:64200012` and `:64200015` at `fd35bc44`).
 - A page for a link *or* its switch becomes the switch without a page, and `growth_is_said` excuses that. Without the excuse it would demand the page that `growth_true` forbids. It was needed in one of 63 runs, `production:64200002`.

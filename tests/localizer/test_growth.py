@@ -140,6 +140,16 @@ def test_the_worst_is_what_happened_and_not_a_first_guess(timeline, worst):
     assert (found.kind, found.peer, found.loss) == (worst.kind, worst.peer, worst.loss)
 
 
+def test_rates_from_a_few_outages_must_be_further_apart_to_page_again():
+    def rough(rate: float) -> Part:
+        return part(rate, loss=Loss.measured(3, 3 / rate))
+
+    assert alert_of({0: rough(0.0018), 1: ACK, 4: rough(0.02)}).state == ACK
+    assert alert_of({0: rough(0.01), 1: ACK, 4: rough(0.0018), 8: rough(0.02)}).state == ACK
+    assert alert_of({0: rough(0.0018), 1: ACK, 4: part(0.02)}).last.grew == "loss"
+    assert alert_of({0: rough(0.0018), 1: ACK, 4: part(0.1, loss=Loss.measured(1, 10))}).last.grew == "loss"
+
+
 def test_a_rate_that_rises_only_since_large_probes_are_now_sent_does_not_page(bench):
     routes, parts = bench.to_hosts("tor-1-1"), []
     bench.drop("tor-1-1", 0.1, behind="leaf-*", large_only=True)

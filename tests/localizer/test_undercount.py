@@ -93,3 +93,16 @@ def test_losses_that_are_told_late_and_by_themselves_are_no_sudden_rise(bench, m
     proof = bench.verdict(SPINE)
     assert proof.extent.undercount.likely < 1.5 and told(bench, SPINE).estimate < 0.004
     assert told(bench, SPINE).high < 0.005
+
+
+def test_the_interval_for_outages_is_as_wide_as_their_number_makes_it(bench):
+    routes = bench.loopbacks("spine-0-*") + bench.to_hosts("tor-*")
+    for _ in range(5):
+        for _ in bench.rounds(0.125):
+            bench.drop(SPINE, 1, behind="border-*", shape="whole")
+            bench.send(routes, 100)
+        bench.drops.clear()
+        bench.probe(routes, 0.375, 96_000)
+    loss = told(bench, SPINE)
+    assert 0.25 < loss.low / loss.estimate < 0.4
+    assert 2 < loss.high / loss.estimate < 3

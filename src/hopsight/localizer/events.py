@@ -114,7 +114,8 @@ class Events:
             event.congestion_ruled_out = False
         if event.loss and self._may_be_dead(proof):
             event.loss.high = 1.0  # its count may have begun before it stopped
-        event.direction = direction_for(event.kind, self._direction(proof))  # type: ignore[assignment]
+        direction = self._direction(proof, is_link=bool(event.peer and not event.may_be_whole_switch))
+        event.direction = direction_for(event.kind, direction)  # type: ignore[assignment]
         event.chip = self.chip_of(proof) if fault["precise"] > 2 * PRECISE_ODDS else None
         return event
 
@@ -375,9 +376,10 @@ class Events:
             return False
         return bool(is_on.mean() > 0.5) or loses_alone(self._evidence, link, proof.at)
 
-    def _direction(self, proof: Proof) -> str:
+    def _direction(self, proof: Proof, is_link: bool) -> str:
         """One way through it is named only if the ways that share a side with it were probed as much. Loopbacks
-        that turn back at it come from above and leave upwards, so they show a direction only for a link."""
+        that turn back at it come from above and leave upwards, so they show a direction only for a link that is
+        named alone."""
         fault, way = proof.fault, int(proof.rows[-1]["path"][proof.hops[-1]]["way"])
         if fault["slot"] & ~1 == BY_WHOLE_CHIP:
             return "any"
@@ -385,7 +387,7 @@ class Events:
             stage = fault["slot"] & 1
             is_down = (way & 1 if stage else way >> 1) == stage
             # East-west probes alone show none: what goes up or down over the same link may be spared.
-            ways = [DOWN if is_down else UP, *[BOUNCE] * bool(fault["port"] != NONE)]
+            ways = [DOWN if is_down else UP, *[BOUNCE] * is_link]
             lost = float(proof.extent.lost[ways].sum())
             is_shown = lost >= LEAST_EVENTS / 2 and proof.extent.is_one_way
             is_shown = is_shown and odds_against(lost, BACKGROUND * max(fault["probed"], 1), lost) > CLEAR_ODDS

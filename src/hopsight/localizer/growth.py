@@ -5,7 +5,7 @@ An alert *grows* when one of its parts is not covered by anything that the alert
 - `scope`: another link, another chip, the whole switch after a part of it, or traffic that was said to be spared;
 - `severity`: a warning becomes critical;
 - `kind`: it becomes a black hole, corruption or a dead switch, or a fault after congestion;
-- `loss`: it loses ten times the lowest estimate since it last paged.
+- `loss`: it loses ten times the lowest estimate since it last paged, and the two intervals are well apart.
 
 What merely puts an alert right is no growth: a rate near its interval, the whole switch where that was listed as a
 cause, or a better name for the same loss.
@@ -24,6 +24,7 @@ from hopsight.localizer.tuning import QUIET_S, WIDE_MARGIN
 
 LOSS_GROWTH = 10  # chosen: an estimate may be out by a factor of 4, so a smaller rise may be only a correction
 NARROWING_GROWTH = 100  # chosen: the same losses are a far larger share of one link's packets than of its switch's
+INTERVAL_GAP = 1.5  # chosen: an alert is measured many times, and one interval in twenty misses the true rate
 SETTLING_S = 10.0  # given: the time that a page has to become precise
 GRAVEST_FIRST: tuple[Growth | None, ...] = (*get_args(Growth), None)
 
@@ -119,7 +120,16 @@ def _growth(old: Part, new: Part, is_new: bool, is_belied: bool, aliases: list[s
     if is_graver_kind or old.kind == "congestion" != new.kind:
         return "kind"
     factor = NARROWING_GROWTH if old.width > new.width else LOSS_GROWTH
-    return "loss" if new.share_lost >= factor * _paged_loss(old) > 0 else None
+    has_risen = new.share_lost >= factor * _paged_loss(old) > 0
+    return "loss" if has_risen and _is_rise_shown(old, new) else None
+
+
+def _is_rise_shown(old: Part, new: Part) -> bool:
+    """Two rates from a few losses, or a few outages, may be ten times apart by chance. The interval of the rate that
+    was paged is taken to have been as wide as the last. A far greater rise pages however rough the two are."""
+    if not (old.loss and new.loss) or new.share_lost >= WIDE_MARGIN * LOSS_GROWTH * _paged_loss(old):
+        return True
+    return new.loss.low > INTERVAL_GAP * old.loss.high * _paged_loss(old) / _told_loss(old)
 
 
 def _is_renamed(old: Part, new: Part, is_new: bool, aliases: list[str]) -> bool:

@@ -59,6 +59,12 @@ def test_a_spine_whose_mirror_cannot_copy_them_is_not_named_for_anothers_loss() 
     assert_none(problems_in(run(GIANTS, {"at": 0, "kind": "mirror_mtu", "switch": "spine-1-1"}), NOTHING_FALSE))
 
 
+@pytest.mark.parametrize("at", [3, 4])
+def test_nor_for_that_of_anothers_link_which_is_paged_in_time(at: int) -> None:
+    record = run(GIANTS | {"at": at, "peer": "border-0"}, {"at": 0, "kind": "mirror_mtu", "switch": "spine-1-1"})
+    assert_none(problems_in(record, [*NOTHING_FALSE, detection.alerts_in_time]))
+
+
 def test_a_border_that_drops_them_all_does_not_read_healthy() -> None:
     assert_none(problems_in(run(GIANTS | AT_BORDER), NOTHING_FALSE))
 

@@ -1,4 +1,4 @@
-"""Seeds of earlier sweeps in which something false is still said."""
+"""Seeds of earlier sweeps in which something false was said."""
 
 from known_bugs import assert_none
 
@@ -24,3 +24,7 @@ def test_an_alert_for_corruption_lists_only_its_own_probes() -> None:
 
 def test_a_leaf_is_no_black_hole_just_after_a_tor_below_it_has_died() -> None:
     assert_holds(evidence.no_false_alerts, 9300008, 44)
+
+
+def test_a_leaf_gets_no_warning_for_the_large_probes_that_a_leaf_of_another_pod_drops() -> None:
+    assert_holds(evidence.no_false_alerts, 64200001, 47)

@@ -2,7 +2,7 @@
 
 from known_bugs import assert_none
 
-from hopsight_lab.checks import detection, evidence, paging
+from hopsight_lab.checks import detection, evidence, paging, precision
 from hopsight_lab.checks.catalogue import Check, problems_in
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.campaigns import draw_scenario
@@ -45,3 +45,7 @@ def test_a_top_switch_that_is_switched_off_just_after_another_died_is_not_paged(
 
 def test_a_racked_probers_pod_is_watched_while_that_prober_is_down() -> None:
     assert_holds(detection.alerts_in_time, draw_scenario("racked-probers", 62000007), 15)
+
+
+def test_loopbacks_that_a_tor_eats_as_they_turn_show_no_direction() -> None:
+    assert_holds(precision.alert_details_true, draw_scenario("production", 65000017), 22)

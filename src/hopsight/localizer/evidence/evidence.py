@@ -69,7 +69,7 @@ class Evidence:
         self.starved, self._stragglers = StarvedRacks(self.mirrors, self.links.reached_at), Stragglers(site)
         self._nearly_dead = NearlyDead(site, self.mirrors, self.places, self.known.is_nearly_dead, now)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
-        self.full_size = FullSizeLosses(self.known, self.mirrors.in_view, len(site.fabric))
+        self.full_size = FullSizeLosses(self.known, self.mirrors.in_view, self.links.ancestors, len(site.fabric))
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.members = Members(site, self.places, self.mirrors.in_view, self.links)
         self.upper_hosts = UpperHosts(site, self.places)

@@ -13,10 +13,11 @@ import numpy as np
 from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SORTS, UNMARKED
 from hopsight.localizer.evidence.known import Known
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, WAY, Places
 from hopsight.localizer.evidence.uplinks import count_at
-from hopsight.localizer.tuning import ALERT_ODDS, ENOUGH, RECENT_S, SILENT_S, SMALL_SHARE, TINY_SHARE
-from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ports_of
+from hopsight.localizer.tuning import ALERT_ODDS, ENOUGH, LARGE_SHARE, RECENT_S, SILENT_S, SMALL_SHARE, TINY_SHARE
+from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, is_above, ports_of
 
 LOST, BY_OTHERS, SMALL, SMALL_BY_OTHERS = COLUMNS = range(4)
 NAMED_MARGIN = 1.1  # derived: counts are faded in steps, and so are up to a sixteenth out
@@ -39,6 +40,9 @@ class Spell:
         runs = RECENT_S * self._places.rates(self._counted, now)[..., RUNS]
         return np.array([runs[size, :, size::SORTS].sum(axis=1) for size in (0, LARGE)])
 
+    def lost_towards(self, peer: int) -> float:
+        return float(self.runs[LOST, self.peers == peer].sum())
+
     def idle_peers(self, now: float) -> list[int]:
         """Counts what has passed since the last call. Returns those that lack as many as have been lost."""
         before = self._recent * math.exp((self._reviewed_at - now) / RECENT_S)
@@ -53,14 +57,15 @@ class Spell:
 
 
 class FullSizeLosses:
-    def __init__(self, known: Known, in_view: np.ndarray, switches: int) -> None:
+    def __init__(self, known: Known, in_view: np.ndarray, ancestors: np.ndarray, switches: int) -> None:
         self._known, self._places, self._in_view, self._switches = known, known.places, in_view, switches
+        self._ancestors = ancestors
         # By the layer of links that they were to cross, counted at each switch, as the census is; and by the node that
         # they had left, counted at each of its ports.
         self._of_layers, self._of_nodes = dict[int, Spell](), dict[int, Spell]()
 
     def name(self, losses: np.ndarray, now: float) -> np.ndarray:
-        """The same losses, with that switch as their next hop."""
+        """The same losses, with that switch as the next hop of those whose rack lies below it."""
         known, (which, nodes) = self._known, _find_vanished(losses, self._switches)
         for node in {*nodes.tolist()}:
             is_large = losses["large"][which] > 0
@@ -68,16 +73,23 @@ class FullSizeLosses:
             marked = losses[those[losses["flags"][those] & UNMARKED == 0]]
             of_layer, own = spells = self._spells(node, now)
             for spell in spells:
-                spell.runs[LOST], spell.lost_at = spell.runs[LOST] + marked["runs"].sum(), now
+                spell.runs[LOST] += self._lead_on(spell.peers, marked) @ marked["runs"].astype(float)
+                spell.lost_at = now
             is_explained = known.faults["rate"][[node, *own.peers]].any() or known.beside[own.peers, LOWER].any()
             of_layer.unexplained += len(those) - of_any_size / TINY_SHARE
             of_layer.unexplained = 0 if is_explained else max(of_layer.unexplained, 0)
             if (taker := own.taker if of_layer.taker == NONE else of_layer.taker) in own.peers:
-                losses = losses.copy()
+                those, losses = those[self._lead_on(np.array([taker]), losses[those])[0]], losses.copy()
+                marked = losses[those[losses["flags"][those] & UNMARKED == 0]]
                 losses["path"][those, (losses["last"][those] >> 1) + 1] = taker
                 count_at(self._places, self._in_view, taker, UPPER, marked, now)
                 of_layer.named[of_layer.peers == taker] += marked["runs"].sum()
         return losses
+
+    def _lead_on(self, peers: np.ndarray, losses: np.ndarray) -> np.ndarray:
+        """By peer and loss: whether routing could have sent it that way. A leaf gets no probe for another pod."""
+        tors = losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1]
+        return np.asarray(_are_above(self._places.graph, self._ancestors, peers.astype(int), tors.astype(int)))
 
     def _spells(self, node: int, now: float) -> tuple[Spell, Spell]:
         places, ports = self._places, ports_of(self._places.graph, node, LOWER)
@@ -95,12 +107,24 @@ class FullSizeLosses:
                 if now - spell.lost_at > SILENT_S:
                     del spells[key]
                     continue
-                found, *others = spell.idle_peers(now) or [NONE]
-                is_shown = found != NONE and not others and self._passes_loopbacks(found, spell.since)
-                if is_shown and spells is self._of_nodes:
+                idle = spell.idle_peers(now)
+                if spells is self._of_nodes:
                     of_layer = self._spells(key, now)[0]
-                    is_shown = of_layer.runs[LOST, of_layer.peers == found].sum() < spell.runs[LOST].max() / 2
+                    idle = [peer for peer in idle if of_layer.lost_towards(peer) < spell.lost_towards(peer) / 2]
+                found, *others = idle or [NONE]
+                is_shown = found != NONE and not others and self._passes_loopbacks(found, spell.since)
+                is_shown = is_shown and (spells is self._of_nodes or self._is_lost_from_all_above(found, now))
                 spell.taker = found if is_shown else NONE
+
+    def _is_lost_from_all_above(self, node: int, now: float) -> bool:
+        """Whether the switches that send it nearly all its probes each lose their share. If not, its mirror may be
+        unable to copy such probes, and the losses those of another's link."""
+        places, graph = self._places, self._places.graph
+        ports = np.array(ports_of(graph, node, UPPER))
+        above = graph.peer[ports[self._known.links["state"][graph.far_port[ports]] != State.shut]]
+        sent = places.rates(places.first[above] + WAY + DOWN, now)[:, ::SORTS, RUNS].sum(axis=1)
+        lost = np.array([self._of_nodes[at].lost_towards(node) if at in self._of_nodes else 0 for at in above.tolist()])
+        return bool(sent[lost > TINY_SHARE * lost.max(initial=0)].sum() >= LARGE_SHARE * sent.sum())
 
     def _passes_loopbacks(self, node: int, since: float) -> bool:
         """Where they die too, they show the switch without any count."""
@@ -113,6 +137,15 @@ class FullSizeLosses:
         for spell in self._of_layers.values():
             if now - spell.since > SILENT_S and spell.unexplained > ENOUGH:
                 yield from spell.peers.tolist() if spell.taker == NONE else [spell.taker]
+
+
+@kernel
+def _are_above(graph, ancestors, peers, tors):
+    found = np.zeros((len(peers), len(tors)), np.bool_)
+    for row, peer in enumerate(peers):
+        for column, tor in enumerate(tors):
+            found[row, column] = is_above(graph, ancestors, peer, tor)
+    return found
 
 
 @kernel

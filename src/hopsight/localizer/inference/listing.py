@@ -12,6 +12,7 @@ from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import GROSS_LOSS, LARGE_FLEET, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
+from hopsight.topology.fabric import EGRESS_NONE
 
 MOMENT_S = 0.125  # chosen: a proof's losses span at least two of these
 
@@ -39,7 +40,8 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
         LEAST_EVENTS - 1, int(np.count_nonzero(np.cumsum(np.sort(doubts[is_fit])[:MOST_LISTED]) < STRAY_SHAPE / 2))
     )
     by_known = rows["explained"] / (rows["explained"] + weighing.fault["rate"])
-    doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known + _way_left(rows))
+    is_early = rows["at"] < _likely_onset(rows["at"][is_fit])
+    doubts += (1 - SURE) * (is_early / 2 + by_known + _way_left(evidence.site.fabric.egress, rows))
     doubts += (1 - SURE) / 2 * _lacks_witness(weighing) * (weighing.fault["pattern"] == RANDOM)  # whole runs have none
     best = every[is_fit][np.argsort(doubts[is_fit], kind="stable")]
     if evidence.site.scope.fleet_nodes > LARGE_FLEET:
@@ -71,10 +73,12 @@ def _spread_in_time(best: np.ndarray, moments: np.ndarray, doubts: np.ndarray) -
     return best[np.argsort(doubts + STRAY_SHAPE * is_repeat, kind="stable")]
 
 
-def _way_left(rows: np.ndarray) -> np.ndarray:
-    """For damaged probes, the share of their way on which they may have been lost too, by another switch."""
+def _way_left(egress: np.ndarray, rows: np.ndarray) -> np.ndarray:
+    """For damaged probes, the share of their way on which they may have been lost too, by another switch. The way
+    to a host ends with the last copy that its ToR makes."""
     losses = rows["loss"]
-    end = np.where(losses["nic"] < 0, 2 * losses["hops"], 2 * losses["outward_hops"] - 2)
+    is_seen_leaving = egress[losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1]] != EGRESS_NONE
+    end = np.where(losses["nic"] < 0, 2 * losses["hops"], 2 * losses["outward_hops"] - 2 + is_seen_leaving)
     return np.asarray((losses["flags"] & CORRUPTED > 0) * (1 - losses["first_lost_after"] / end).clip(0))
 
 

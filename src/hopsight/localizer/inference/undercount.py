@@ -11,14 +11,15 @@ import numpy as np
 from hopsight.base.records import Loss
 from hopsight.cluster.messages import HELD, SCATTERED, SLOW_HOST, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.flows import MOMENT_S
 from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take
 from hopsight.localizer.evidence.places import ALL, PROBES
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
-from hopsight.localizer.inference.patterns import RANDOM
+from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import KNOWN_MARGIN, LARGE_FLEET, LEAST_EVENTS, RECENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import GROSS_LOSS, KNOWN_MARGIN, LARGE_FLEET, LEAST_EVENTS, RECENT_S, WIDE_MARGIN
 
 MOST_AT_ENDS = 2  # derived: in runs of two, as many losses are of a run's last probe as of any other
 # Chosen: losses that no copy placed raise the estimate by this factor, if they are that many. They may be a
@@ -33,12 +34,15 @@ class Undercount(NamedTuple):
     likely: float = 1.0
     most: float = 1.0
     samples: float = np.inf  # the count is as precise as one of so many single losses
+    is_in_outages: bool = False  # then chance may as well have put it too high
 
     def loss_of(self, fault: np.void) -> Loss:
         """The interval runs from what surely was the fault's, less chance, to all that may have been, plus chance."""
         rate, samples = min(self.likely * fault["rate"], 1), min(self.samples, fault["events"])
         loss = Loss.measured(fault["events"], fault["events"] / rate)
         loss.high = max(loss.high, Loss.measured(samples, samples / (self.most * fault["rate"])).high)
+        if self.is_in_outages:
+            loss.low = Loss.measured(samples, samples / rate).low
         probed = max(fault["probed"], fault["events"])
         loss.lost, loss.of = round(rate * probed), round(probed)
         return loss
@@ -48,6 +52,8 @@ def undercount_of(evidence: Evidence, weighing: Weighing, worst: np.void) -> Und
     """Of `worst`, which is the fault as it is to be told. The ends of runs raise only a large fleet's estimate: there
     most marked loopbacks go in runs of two. A late onset is too unsure to raise more than the interval."""
     fault, lost = weighing.fault, weighing.rows["loss"]["probes"] * weighing.shares
+    if fault["pattern"] == OUTAGE and worst["rate"] < GROSS_LOSS:
+        return Undercount(samples=_count_outages(weighing), is_in_outages=True)
     if fault["pattern"] != RANDOM:
         return Undercount()
     (logged, _, logged_unplaced), (unweighed, at_ends, unplaced) = (
@@ -64,6 +70,14 @@ def undercount_of(evidence: Evidence, weighing: Weighing, worst: np.void) -> Und
         likely = max(likely, FOR_UNPLACED)
     most = max((logged + unweighed) / probed / fault["rate"], with_ends * (since_onset if odds > ONSET_ODDS else 1))
     return Undercount(float(likely), float(max(most, likely)), float(lost.sum() ** 2 / (lost @ lost)))
+
+
+def _count_outages(weighing: Weighing) -> float:
+    """One outage takes all the runs that meet it, so its rate is only as sure as the number of outages makes it. The
+    losses of one moment count as one, and for less where a few moments had most of them."""
+    moments = np.unique(weighing.rows["sent_by"] // MOMENT_S, return_inverse=True)[1]
+    lost = np.bincount(moments, weighing.rows["loss"]["runs"] * weighing.shares)
+    return float(lost.sum() ** 2 / (lost @ lost))
 
 
 def is_placed_at(fault: np.void, rows: np.ndarray) -> np.ndarray:
