@@ -28,6 +28,21 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 9ffa64ad, against 37749f4b, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails,** since over 5% of the switches read `partial`; all but one also have a late fault.
+**The host withheld 2 to 4 cores in five runs of the six,** and `partial` follows that. At equal withholding the new code had more of it, 62% against 47%, in one pair with different seeds.
+Five faults of 900 were late, against seven. None had a false alert or a needless second page.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | CPU-seconds withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 37749f4b | 65901 | 297 | 3.3, 9.6, 11.3 | 53% | 22.2 | 17.1 | 828 |
+| 37749f4b | 65902 | 297 | 3.6, 9.7, 10.4 | 47% | 21.6 | 16.9 | 620 |
+| 37749f4b | 65903 | 299 | 3.5, 7.6, 10.3 | 48% | 23.8 | 17.5 | 431 |
+| 9ffa64ad | 65901 | 296 | 4.0, 10.2, 12.9 | 67% | 17.0 | 17.2 | 1,003 |
+| 9ffa64ad | 65902 | 299 | 3.0, 8.1, 11.0 | 13% | 28.5 | 19.5 | 3 |
+| 9ffa64ad | 65903 | 300 | 3.6, 8.2, 9.1 | 62% | 20.2 | 18.1 | 620 |
+
 ### 093fb3be, against 37749f4b, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails,** since over 5% of the switches read `partial`; all but one also have a late fault. None had a false alert, or called an overdue fault healthy.

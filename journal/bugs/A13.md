@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/topology/test_reload_failures.py::test_a_check_that_could_not_be_started_is_tried_again`
+- **Test:** `tests/topology/test_reload_failures.py::test_a_check_that_could_not_be_started_or_hung_is_tried_again`
 
 **How it showed.** That node never took up a new file again.
 
