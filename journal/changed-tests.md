@@ -160,3 +160,16 @@ Two independent readings covered the changes up to `51a16fe7`.
 
 Not read by a second person: four tests that passed are now expected failures, unchanged ([REG1](bugs/REG1.md), [REG2](bugs/REG2.md), [REG3](bugs/REG3.md), [REG5](bugs/REG5.md)), and N970's pattern also takes REG3's failure.
 OUT20's test passed once the draws moved, with nothing mended, so it has a third seed, the one of 16 that still shows the bug.
+
+## After `51a16fe7`
+
+Read by someone who wrote none of these changes. Up to `9ffa64ad`, no other test lost or changed a line.
+
+| what | verdict |
+| --- | --- |
+| OUT20's third seed | stricter: both former seeds stay, with the same assertion, and all three must pass |
+| `test_two_ports::test_each_is_verified_by_itself` | as strict again since `51a16fe7`. For a while it compared the product's names with the product's own; it now spells out both ports. It is newer than `37749f4b` |
+| `checks/paging.growth_is_said` | newer than `37749f4b`. It needs its excuse, but that was **too wide**: any update between a new fault and the widening hid the missing page. It now counts from the last page. The product does miss that page: [TRU21](bugs/TRU21.md) |
+| N124's pattern | stricter: `every-kind` may no longer have a late alert |
+| N970's pattern | **looser:** it took REG3's failure too |
+| REG1, REG2, REG3 and REG5 as expected failures | the tests are unchanged. They were regressions, each filed with its own pattern |

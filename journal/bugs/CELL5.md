@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_listing.py`, `tests/lab/drill/test_end_of_record.py`. Neither case has been made to come again
+- **Test:** `tests/localizer/test_listing.py`, `tests/lab/drill/test_end_of_record.py`. Neither case has been made to come again. They showed only at full size, so there is no expected failure
 
 **How it showed.** Once each in six runs of `benchmarks/cell_owners.py` on `larkfield-production`, both at seed 4001. [The runs](../cell-ownership.md). The records were not kept.
 

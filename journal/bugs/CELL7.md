@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** none yet. `benchmarks/cell_owners.py` on `larkfield-production` shows it
+- **Test:** none. It has shown only at full size on a full machine: `benchmarks/cell_owners.py` on `larkfield-production`
 - **Known issue:** At 12,000 switches on a full machine, with an analyzer's machine failing every 19 s, up to 4 faults in 249 are not paged in 10 s.
 
 **How it showed.** Three runs paged 249, 248 and 245 of 249 in time. The faults that began under a failing owner were all in time.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_listing.py::test_a_page_for_outages_lists_no_loopback_that_an_unknown_policer_may_have_taken`
+- **Test:** `tests/localizer/test_listing.py::test_a_page_for_outages_lists_no_loopback_that_an_unknown_policer_may_have_taken`; expected to fail: `tests/localizer/test_listing.py::test_the_rate_of_outages_leaves_out_what_an_unknown_policer_took`
 - **Known issue:** If a switch with outages also polices IP-in-IP, its first page can give too high a rate.
 
 **How it showed.** In [a simulated audit](../scarce-copies.md#the-audits-misses-had-other-causes) on seed 9600001, `tor-3-40` lost 1% on its way up, in outages of 2 ms. It also ended at most 6,000 packets of IP-in-IP a second.
@@ -14,3 +14,5 @@ It was seen on the branch `large-fleet-weighing`. That weighing had under 20 cau
 **Fix.** A policer cuts some runs short, and outages seldom do. Once one such run is among the losses, routed probes are listed before loopbacks, as they are where the policer is known. The test fails without that.
 
 **What is left.** The first rate still counts the policer's drops. The audit's seed was not run again.
+
+**Its test** is built by hand: outages of 2%, and a policer that takes 1% of the loopbacks. The page gives 2.4 to 2.5%, where it gives 1.9% without the policer. Small simulations of the case got no page at all: [TRU20](TRU20.md).

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_links_beside.py`
+- **Test:** `tests/localizer/test_links_beside.py`; expected to fail: `tests/lab/sim/test_on_some_seeds.py::test_that_chip_is_not_told_as_one_of_its_links`
 - **Found by:** a sweep of simulated campaigns
 
 **How it showed.** A bad chip was told as two links in `loud:61000001`, `:61000015` and `production:61000035`. In `bundles:62000016` a sound link was listed beside a bad bundle.
@@ -26,3 +26,5 @@ The three chips' runs then said nothing false of them. [The decision](../tested-
 A first page for a link now waits, for up to 2.5 s, while the links beside it lose as much and far more than their far ends are known to (`beside.may_be_wider`).
 
 **What is left.** A first page can still name only a part of a switch, and page again as it widens: see [SRCH3](SRCH3.md).
+
+In [LOUD16](LOUD16.md)'s scenario that happened on one seed of 13, 65400007: the chip was paged as one of its two links, and again for the other. The expected failure tries 30 seeds from that one.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** other
-- **Test:** none yet
+- **Test:** none. It has shown only in audits of 1,200 switches or more on real processes, which need 20 to 32 idle cores
 - **Found by:** the outside check of the promises
 
 **How it showed.** 1 of 257 readings, a second after an api node's pause; and 1 of 377, as one was cut off. See [the check](../promise-check.md#the-last-check).

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** none yet
+- **Test:** none. It has shown only in audits of 1,200 switches or more on real processes, which need 20 to 32 idle cores
 
 **How it showed.** In [the outside check](../promise-check.md#the-last-check), with policed mirrors and failing nodes. At `91ab07e6`, `larkfield --seed 9970` lacked one notice and the alert for a host's faulty port, and a maintenance began 2.9 s late as the stores' leader was cut off. `crowded --seed 9971` lacked two notices.
 

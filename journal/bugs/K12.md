@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** none yet
+- **Test:** none. It has shown only in audits of 1,200 switches or more on real processes, which need 20 to 32 idle cores
 
 **How it showed.** In [the outside check](../promise-check.md#the-last-check), with policed mirrors and failing nodes. At `91ab07e6`, 48 of 54 faults were alerted in time at 12,000 switches, where five ToRs took 13 to 22 s; and 46 of 51 at 1,200, where 72% read healthy and one all-clear took 92 s. The audits' other failures are [OUT21](OUT21.md), [K10](K10.md) and [K11](K11.md). The promises from P51 on, which they hardly checked, now have [a record](../independent-record.md).
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** other
-- **Test:** none; `hopsight drill drills/tenth.yaml --wire veth`, as root
+- **Test:** none; `hopsight drill drills/tenth.yaml --wire veth`, as root. It depends on real load, so there is no expected failure
 
 **How it showed.** In [one run on three cores](../packet-kernels.md#veths), 4 of 60 faults were paged in time, and none falsely. The lab's sockets dropped 6.6 million packets.
 Of the 293,050 sampled probes that the lab never saw, 22 read `network_timeout`. The judge calls those invented, since a probe that never left can only be `insufficient_evidence`.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** other
-- **Test:** none yet
+- **Test:** none. It has shown only at a million NICs on 42 machines, and in the simulator computing takes no time
 
 **How it showed.** In all four runs of `million` on 42 machines, 16 to 20% of undisturbed switches read `partial`, where 5% is allowed. So did the borders. [The runs](../million.md).
 

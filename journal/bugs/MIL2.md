@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** none yet
+- **Test:** none. It has shown only at a million NICs on 42 machines, and in the simulator computing takes no time
 
 **How it showed.** In three of four runs of `million`, the drill's one reader got outcomes after 10 s: in the last, 43% of them, and up to 29 s. None was lost. [The runs](../million.md).
 

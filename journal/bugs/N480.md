@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_no_ip_in_ip.py::test_a_dead_spine_is_alerted_where_no_switch_has_it`, `::test_one_that_only_falls_silent_there_is_not`, `::test_a_dead_link_to_a_spine_is_alerted_there_too`
+- **Test:** `tests/lab/sim/test_no_ip_in_ip.py::test_a_dead_spine_is_alerted_where_no_switch_has_it`, `::test_one_that_only_falls_silent_there_is_not`, `::test_a_dead_link_to_a_spine_is_alerted_there_too`; expected to fail: `tests/lab/sim/test_heavy_loss_still_missed.py::test_a_dead_spine_is_paged_without_ip_in_ip_though_its_twin_is_faulty_too[loses half]`, `tests/lab/sim/test_heavy_loss_still_missed.py::test_a_dead_spine_is_paged_without_ip_in_ip_though_its_twin_is_faulty_too[dies with it]`
 - **Found by:** trying the fix of N354 on other faults
 - **Known issue:** Where no switch ends IP-in-IP, a dead spine is not alerted if another of its plane was already losing much, or stops with it.
 

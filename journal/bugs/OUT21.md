@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** wrong answer
-- **Test:** none yet
+- **Test:** none. It has shown only in audits of 1,200 switches or more on real processes, which need 20 to 32 idle cores
 
 **How it shows.** In the audits at `91ab07e6`, after [OUT16](OUT16.md) was mended. None was traced.
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** other
-- **Test:** none yet
+- **Test:** none. It shows only on the record of an audit at full size
 
 **How it shows.** In `larkfield --seed 9970` the audit's process had grown to 37 GB in the check `outcomes_are_true`, and was stopped to save the runs beside it. That check alone takes 32 GB.
 

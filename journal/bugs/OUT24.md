@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_cut_seeds.py::test_the_answer_is_right`
+- **Test:** `tests/lab/sim/test_cut_seeds.py::test_the_answer_is_right`; expected to fail: `tests/lab/sim/test_on_some_seeds.py::test_a_black_hole_for_replies_is_put_on_the_whole_leaf_though_that_ends_no_ip_in_ip`
 
 **How it shows.** The drill below, on real processes at `91ab07e6`, paged five sound ToRs, each for a `blackhole` on its link with a leaf that is faulty on all its links. At `7ede5a3d` it paged two.
 Three of the five end no IP-in-IP and lie below two such leaves; their rates read 38 to 49% for 20%, and one listed only one true probe of three. The other two lie below one such leaf, which itself ends no IP-in-IP.
@@ -42,3 +42,6 @@ The other three paged `tor-1-2`, whose queue drops everything. The drill's own c
       - {at: 26, for: 18, kind: blackhole, switch: leaf-0-0, direction: up, rate: 0.2, eats_mirror: true, expect: either}
       - {at: 26, for: 18, kind: blackhole, switch: leaf-0-1, direction: up, rate: 0.2, eats_mirror: true, expect: either}
       - {at: 26, for: 18, kind: congestion, switch: tor-1-2, direction: up, rate: 0.1, drop: 1.0, expect: either}
+
+**At `9ffa64ad`,** in the scenario `leaf-known-on-one-link`, the leaf without IP-in-IP was first paged for one link on each of seeds 65400000-2, with the whole leaf listed as a cause. Only one page had been widened when its run ended; one had then stood for 11 s.
+With that fault alone in one pod, 1 of 19 first pages named a link.

@@ -1,8 +1,8 @@
 # TRU17: Outages and heavy loss are called a black hole, and a whole switch is put on one link
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** the last three of `tests/localizer/test_black_holes.py`
+- **Test:** the last three of `tests/localizer/test_black_holes.py`; `tests/lab/sim/test_on_some_seeds.py::test_a_leafs_outages_are_no_black_hole_above_tors_without_ip_in_ip`
 
 **How it showed.** Each alert named the right switch.
 
@@ -19,4 +19,5 @@ In `loud:61000008` 28 of 244 repeats died in outages of 9%, which looked random 
 
 **Cost.** A black hole for nearly all flows needs about 200 repeats, and is `loss` until then.
 
-**What is left.** The first row was not run again. Its leaf that was put on one link is [OUT24](OUT24.md).
+**Run again at `9ffa64ad`,** in the simulator. In [OUT24](OUT24.md)'s drill of seven faults the leaf's outages stayed `loss`, which the last test pins. `production:9600046` had no wrong kind or part, though its draws have moved since.
+A whole switch that is put on one link has other causes, and stays open as OUT24 and [DET1](DET1.md).

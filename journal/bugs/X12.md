@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** other
-- **Test:** `tests/lab/sim/test_simulation.py::test_a_random_scenario_keeps_the_promises[every-kind]`, which is [N124](N124.md)'s; no small scenario was found for the figures below
+- **Test:** none of its own. It shows only at full size, where the probers are short of CPU; no small scenario was found for the figures below. [N124](N124.md) has the working day
 - **Known issue:** Where a full-size fleet's probers can send under about 30 million probes a second, as beside its lab on 23 fast cores, up to 70% of sound switches read `partial` during a fault at a border; under 24 million, most always do. So did 70% in a rolling upgrade with ERSPAN I.
 
 [Room to spare on a full machine](../full-machine.md) and [Sending evenly](../even-sending.md) have the present causes and runs. What follows is older.

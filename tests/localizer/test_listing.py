@@ -2,8 +2,11 @@
 
 import numpy as np
 
+from hopsight.localizer.events import Events
 from hopsight.localizer.inference import listing
 from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.search.trial import Aim
+from hopsight.topology.graph import UP
 
 TOR = "tor-1-1"
 
@@ -43,6 +46,17 @@ def test_a_page_for_outages_lists_no_loopback_that_an_unknown_policer_may_have_t
         bench.drop(TOR, 0.001, behind="leaf-*", ahead="leaf-*", shape="tail")
         bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks(TOR) * 2 + bench.loopbacks("tor-1-*"), run=4)
         assert (bench.verdict(TOR).rows["loss"]["nic"] >= 0).all()
+
+
+def test_the_rate_of_outages_leaves_out_what_an_unknown_policer_took(new_bench) -> None:
+    for seed in range(4):
+        bench = new_bench(seed=seed)
+        bench.drop(TOR, 0.02, ahead="leaf-*", shape="whole")
+        bench.drop(TOR, 0.01, behind="leaf-*", ahead="leaf-*", shape="whole")
+        bench.drop(TOR, 0.001, behind="leaf-*", ahead="leaf-*", shape="tail")
+        bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks(TOR) * 2 + bench.loopbacks("tor-1-*"), 4, run=4)
+        loss = Events(bench.evidence).of(bench.verdict(TOR), Aim(UP, 0), bench.now).loss
+        assert loss.estimate < 0.023, "the policer's drops are counted"
 
 
 def test_nor_is_one_listed_whose_own_copies_between_were_lost_amid_a_run(bench, monkeypatch) -> None:

@@ -44,10 +44,12 @@ def _far_ends(cause: Episode[Any], switch: str) -> frozenset[str]:
 
 def growth_is_said(record: Record) -> Iterator[str]:
     """An update pages only if it says that it `grew`. It must when it becomes critical, or names a further link. The
-    whole switch is no further if it was listed as a cause, and no other fault has begun."""
+    whole switch is no further if it was listed as a cause, and no other fault has begun since the last page."""
     for said, update in _updates(record):
         links, now = ({part.peer for alert in each for part in alert.parts or [alert]} for each in (said, [update]))
-        if _lists_whole_switch(said[-1]) and causes_of(record, update) == causes_of(record, said[-1]):
+        paged_at = next((alert for alert in reversed(said) if alert.grew), said[0]).seen_at
+        paged_for = [cause for cause in causes_of(record, said[-1]) if cause.start <= paged_at]
+        if _lists_whole_switch(said[-1]) and causes_of(record, update) == paged_for:
             now -= {None}
         if not update.grew and (_rose(said[-1], update) or (None not in links and now - links)):
             yield f"{update} grew, and does not say so"

@@ -394,6 +394,16 @@ def test_a_link_may_become_its_switch_without_a_page_only_if_that_was_listed_and
     assert bool(complaints(record, "growth_is_said")) == (has_spread or not is_listed)
 
 
+def test_an_update_in_between_does_not_excuse_a_fault_that_has_spread_without_a_page():
+    record, either = sound_record(), Either(causes=[Cause(kind="fault", switches=[FAULTY], text="")])
+    for index in (0, 1):
+        change(record.alerts, index, peer=LEAF, either=either)
+    happen(record, "loss", 15, switch=FAULTY, rate=0.1)
+    update(record, 16)
+    record.alerts[3:] = [replace(record.alerts[2], seq=4, seen_at=18, peer=None, either=None)]
+    assert complaints(record, "growth_is_said")
+
+
 def test_a_second_fault_may_page_again():
     record = sound_record()
     happen(record, "loss", 15, switch=FAULTY, rate=0.1)

@@ -1,5 +1,7 @@
 """Loss of 1% or more that is still paged late, or not at all. tests/known_failures/ lists each."""
 
+import pytest
+
 from tests.lab.sim.test_heavy_loss import LATE_COPIES, NO_EGRESS, NO_IP_IN_IP, SPRAYING, loss, pages
 
 TOR, ONE_ANALYZER = "tor-0-1", {"analyzers": 1}
@@ -40,3 +42,26 @@ def test_loss_on_the_way_to_silent_hosts_is_paged_where_copies_are_interleaved()
 def test_long_outages_are_paged_at_a_tor_without_ip_in_ip_that_copies_before_it_drops() -> None:
     gear = NO_IP_IN_IP | {"switch": "tor-*"}, {"at": 0, "kind": "early_egress_copy", "switch": "tor-*"}
     assert pages({"erspan": 2}, *gear, loss(TOR, 0.17, at=5, stage="egress", burst_ms=20), duration=16) == [TOR]
+
+
+def test_all_leaves_of_a_pod_that_lose_alike_on_their_way_down_are_paged() -> None:
+    leaves = ["leaf-0-0", "leaf-0-1"]
+    faults = [loss(leaf, 0.05, direction="down", stage="egress") for leaf in leaves]
+    assert pages(WIDER | {"tors_per_pod": 2}, *faults, cluster=ONE_ANALYZER, noise=LATE_COPIES) == leaves
+
+
+@pytest.mark.parametrize(
+    "twin",
+    [loss("spine-0-1", 0.5, at=1, eats_mirror=True), {"at": 5, "kind": "switch_down", "switch": "spine-0-1"}],
+    ids=["loses half", "dies with it"],
+)
+def test_a_dead_spine_is_paged_without_ip_in_ip_though_its_twin_is_faulty_too(twin: dict) -> None:
+    fabric = WIDER | {"tors_per_pod": 2, "spines_per_plane": 3}
+    dead = {"at": 5, "kind": "switch_down", "switch": "spine-0-0"}
+    assert pages(fabric, NO_IP_IN_IP, twin, dead, cluster=ONE_ANALYZER, noise=LATE_COPIES, duration=16)
+
+
+def test_outages_on_the_way_up_are_paged_at_a_tor_that_polices_ip_in_ip() -> None:
+    policer, fault = NO_IP_IN_IP | {"switch": TOR, "per_second": 6000}, loss(TOR, 0.03, direction="up", burst_ms=2)
+    for seed in range(65400000, 65400004):
+        assert pages(WIDER, policer, fault, cluster=ONE_ANALYZER, noise=LATE_COPIES, seed=seed) == [TOR]

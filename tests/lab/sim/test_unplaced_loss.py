@@ -101,3 +101,12 @@ def test_a_mended_leaf_is_cleared_though_its_twin_eats_replies_above_tors_withou
     mended = {"at": 3, "for": 3, "kind": "loss", "switch": "leaf-1-0", "rate": 0.02, "direction": direction}
     twin = {"at": 8, "kind": "loss", "switch": "leaf-1-1", "rate": 0.1, "direction": "up", "eats_mirror": True}
     assert states(46 if direction == "down" else 66, no_ip_in_ip, mended, twin) == ["firing", "firing", "resolved"]
+
+
+def test_so_is_one_that_had_eaten_replies_itself() -> None:
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "tor-*", "per_second": 0}
+    eats = {"kind": "loss", "rate": 0.1, "direction": "up", "eats_mirror": True}
+    mended, twin = eats | {"at": 3, "for": 5, "switch": "leaf-0-0"}, eats | {"at": 10, "switch": "leaf-0-1"}
+    told = states(69, no_ip_in_ip, mended, twin)
+    assert told[:2] == ["firing", "firing"]
+    assert told[2:] == ["resolved"], "it stays open"

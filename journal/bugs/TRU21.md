@@ -1,0 +1,19 @@
+# TRU21: After a page for a link or its switch, new loss on the whole switch does not page
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_on_some_seeds.py::test_a_fault_that_spreads_to_the_whole_tor_pages_though_that_was_listed_as_a_cause`
+- **Found by:** a second reading of the excuse in `growth_is_said`
+
+**How it shows.** A ToR loses 0.1% on one uplink, and its other leaf loses as much, so the page lists the whole ToR as a second cause ([N123](N123.md)). The whole ToR then begins to lose 0.4%.
+At `9ffa64ad` that paged in none of six simulations (65400000-5) in the 5 s that it lasted, so an acknowledgement would have stood (P53).
+
+| runs | what the alert did |
+| --- | --- |
+| 1 | named the whole ToR, without `grew` |
+| 2 | went on listing both causes |
+| 3 | dropped the whole ToR as a cause, and named only the link |
+
+In one of them an update of the leaf's alert also listed three probes that the leaf had not lost.
+
+**Cause.** For the first row, `growth.py` takes a listed cause that comes true for a correction ([SRCH3](SRCH3.md)), unless the loss is ten times as high. At `37749f4b` it paged for every such widening. The other rows were not traced.
