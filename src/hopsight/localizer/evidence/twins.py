@@ -39,8 +39,8 @@ class Twins:
         self._apart, self._both_used = set[Pair](), set[Pair]()
         self._dead_since: dict[int, float] = {}  # the review in which a link to each that has stopped first read dead
         self._may_be_off: dict[Pair, list[int]] = {}  # of each, by the order in which they stopped
-        self._waiting: list[int] = []  # those that stopped just after their twin died, or whose twin is just back
-        self._left_at: dict[int, float] = {}  # when each one's twin came back, if the two were in doubt until then
+        self._waiting: list[int] = []  # those that stopped just after their twin died, and those of `_left_at`
+        self._left_at: dict[int, float] = {}  # when it or its twin came back, if the two were in doubt until then
         self.losing_at = np.full(site.nodes, -np.inf)  # when each was last of a pair that may not both have been off
 
     def nodes(self) -> list[int]:
@@ -109,12 +109,12 @@ class Twins:
             table["odds"][ports] = table["odds"][ports].clip(min=0)
 
     def _judge_afresh(self, now: float) -> None:
-        """The deaths that made a switch's links read as dead may all have been its twin's. So once that is back they
-        are forgotten, with those that are still to be told of."""
+        """The deaths that made a switch's links read as dead may all have been its twin's. So once either is back
+        they are forgotten, with those that are still to be told of."""
         graph, table = self._site.graph, self._links.table
         for pair in self.in_doubt:
-            if len(left := self.stopped_at.keys() & {*pair}) == 1:
-                self._left_at[left.pop()] = now
+            if not self.stopped_at.keys() >= {*pair}:
+                self._left_at |= dict.fromkeys(pair, now)
         self._left_at = {node: at for node, at in self._left_at.items() if now < at + TOLD_S}
         for node in self._left_at:
             ports = np.append(ports_of(graph, node), graph.far_port[ports_of(graph, node)])
