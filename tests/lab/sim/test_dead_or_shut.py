@@ -30,3 +30,11 @@ def test_a_dead_tor_is_not_taken_for_off_since_its_leaves_copy_large_loopbacks_a
     scenario.events = [event for event in scenario.events if event.at < 4]
     monkeypatch.setattr(Simulation, "_length_s", lambda _: 4)
     assert ("tor-0-7", "down") in {(alert.switch, alert.kind) for alert in Simulation(scenario).run().claims}
+
+
+@pytest.mark.parametrize("silent_at", [0, 2])
+def test_a_dead_spine_is_paged_though_no_reply_is_routed_through_it(silent_at: float) -> None:
+    dead = {"at": 2, "kind": "switch_down", "switch": "spine-0-0"}
+    shut = {"at": 2, "kind": "link_down", "switch": "spine-0-0", "peer": "leaf-0-0"}
+    hosts = {"at": silent_at, "kind": "host_down", "rack": "tor-1-*"}
+    assert {alert.switch for alert in run(12, dead, shut, hosts, borders=2).firing} == {"spine-0-0"}

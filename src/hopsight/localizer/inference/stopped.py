@@ -23,10 +23,11 @@ from hopsight.localizer.tuning import (
     LEAST_EVENTS,
     RECENT_S,
     SHUT_S,
+    SILENT_S,
     SURE,
     WIDE_MARGIN,
 )
-from hopsight.topology.graph import ACROSS, DOWN, NONE, ports_of, side_of
+from hopsight.topology.graph import ACROSS, DOWN, LOWER, NONE, UPPER, ports_of, side_of
 
 
 def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
@@ -114,7 +115,22 @@ def is_switched_off(evidence: Evidence, fault: np.void) -> bool:
     ends, links = _ends_of(evidence, fault), evidence.links
     # Below switches that end no IP-in-IP every link looks shut.
     avoided = [end for end in np.intersect1d(ends, links.avoided()).tolist() if not links.steady.lead_down_to(end)]
-    return bool(np.isin(ends, [*avoided, *evidence.twins.nodes()]).any())
+    is_avoided = np.isin(ends, [*avoided, *evidence.twins.nodes()]).any()
+    return bool(is_avoided) or any(_do_replies_go_round(evidence, end) for end in ends if end in evidence.lifeless)
+
+
+def _do_replies_go_round(evidence: Evidence, node: int) -> bool:
+    """Whether replies are seen to avoid every link up to a switch, and those stopped loopbacks when the ones from above
+    did. A dead switch takes both. No copy shows where the probes went that die on their way down: it may be to a switch
+    that the topology lacks."""
+    graph, links = evidence.site.graph, evidence.links
+    if node >= evidence.site.fabric.first_tor or graph.level[node] == 0:
+        return False
+    down, up = (graph.far_port[ports_of(graph, node, side)] for side in (UPPER, LOWER))
+    below = links.table[up[~links.is_hostless[graph.owner[up]]]]
+    is_avoided = (below["deaths"] > 0) & (below["died_at"] > links.table["died_at"][down].max() - SILENT_S)
+    is_avoided &= (below["odds"] < -DEAD_ODDS / 2) & (below["shown"] >= LEAST_EVENTS)
+    return bool(len(below) > 1 and is_avoided.all())
 
 
 def _ends_of(evidence: Evidence, fault: np.void) -> list[int]:
