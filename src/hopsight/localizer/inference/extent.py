@@ -343,6 +343,6 @@ def _within_runs(fault: np.void, weighing: Weighing, hops: np.ndarray) -> np.voi
     if fault["pattern"] != RANDOM or len(runs) < LEAST_EVENTS or not is_spread:
         return fault
     lost, probed = (float(runs[count].sum()) - len(runs) for count in ("together", "arrived"))  # each has lost one
-    if lost / probed > max(2 * fault["rate"], GROSS_LOSS):
+    if lost / probed > max(fault["rate"], GROSS_LOSS):
         fault["rate"], fault["probed"] = lost / probed, probed
     return fault

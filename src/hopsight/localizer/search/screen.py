@@ -10,7 +10,18 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel, signed
-from hopsight.cluster.messages import CORRUPTED, HELD, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, TAIL, UNMARKED
+from hopsight.cluster.messages import (
+    CORRUPTED,
+    HELD,
+    LARGE,
+    PINNED,
+    SCATTERED,
+    SILENT_HOST,
+    SLOW_HOST,
+    SORTS,
+    TAIL,
+    UNMARKED,
+)
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.link_counts import worst_link
@@ -345,15 +356,28 @@ def _share(test, gap):
     return min(WIDE_MARGIN * gap * max(test["noise"], SOUGHT[LOUDER]), 1.0)
 
 
+@inner
+def _rate_by_hosts(row):
+    """How often a host that is slow or silent leaves such a trace, though no switch lost anything. Several probes that
+    end above their ToR, amid a run that got there, must each lack all of that ToR's copies."""
+    loss = row["loss"]
+    if loss["flags"] < SLOW_HOST or loss["limit"] != 2 * loss["hops"]:  # or it never left its ToR
+        return 0.0
+    is_amid_run = loss["flags"] < SILENT_HOST and loss["flags"] & SCATTERED and loss["together"] > LEAST_EVENTS / 2
+    if not is_amid_run or row["seen_at"] + 1 != loss["outward_hops"]:
+        return 1.0
+    return float(row["path"][loss["outward_hops"]]["weights"][HOST]) ** 2
+
+
 @hot
 def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead):
     for number, row in enumerate(rows):
         loss, path = row["loss"], row["path"][: row["hops"]]
         is_policed = loss["flags"] & TAIL and loss["together"] > 1
-        is_hosts = loss["flags"] >= SLOW_HOST and loss["limit"] == 2 * loss["hops"]  # or it never left its ToR
-        if not is_steady[number] or is_hosts or is_policed or worst_link(known.links, row):
+        by_hosts = _rate_by_hosts(row)
+        if not is_steady[number] or by_hosts > LOUD / WIDE_MARGIN or is_policed or worst_link(known.links, row):
             continue
-        causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)), 0.0
+        causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row) + by_hosts), 0.0
         least, most, is_noise = 1.0, BACKGROUND, loss["flags"] & (UNMARKED | HELD) != 0
         (at_nic, of_rack), at_port = _noise_at_nic(known.places.graph, tables.at_nics, row), BACKGROUND
         for hop in path:
