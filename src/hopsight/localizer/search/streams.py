@@ -38,6 +38,7 @@ from hopsight.localizer.tuning import (
     LOUD,
     QUIET_S,
     SEARCH_STEP,
+    SILENT_S,
     SMALL_SHARE,
     SOUGHT,
     TEST_RATE,
@@ -48,6 +49,7 @@ from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
 CONTROL_TORS = 4  # chosen: racks to which routed controls are sent
+TOR_DRAWS = 8  # chosen: tries for a rack that probes still reach
 # To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn; from
 # it by way of a switch above, over that one's port; down to it, and routed home.
 ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR, HOMEWARD = range(6)
@@ -222,6 +224,8 @@ class Streams:
             return FULL_RATE / SEARCH_STEP
         if self._trials.is_crowded and self._site.graph.level[trial.node] <= 0 and not trial.is_promising:
             return WATCH_RATE  # the census and all other trials cross it too
+        if self._is_tor(trial.node) and self._evidence.is_missed[trial.node]:
+            return 2 * WATCH_RATE  # it takes them all, so more would show no more
         if trial.stage is Stage.quiet:
             return FULL_RATE / (1 if trial.is_promising else 2)
         if self._trials.is_crowded and not trial.is_promising and now - trial.began_at > FIRST_DOSE_S:
@@ -324,7 +328,9 @@ class Streams:
             if trial and not aim.cell & PINNED:
                 is_pinned &= not any(it is not None and it["sort"] == FULL_SIZE for it in (trial.lead, trial.fault))
             if not is_pinned:
-                return Stream(ROUTED, self._tor_below(node), rate, aim.cell, run, aim.port if is_at_host else NONE)
+                is_weak = trial and trial.stage in (Stage.quiet, Stage.lingering)
+                tor = self._reached_tor_below(node) if is_weak else self._tor_below(node)
+                return Stream(ROUTED, tor, rate, aim.cell, run, aim.port if is_at_host else NONE)
         is_above = aim.way == BOUNCE or self._is_tor(node)
         port = aim.port if aim.port != NONE and (not is_above or side_of(graph, aim.port) == UPPER) else NONE
         return Stream(BOUNCED if is_above else CROSSING, node, rate, aim.cell, run, port)
@@ -436,6 +442,14 @@ class Streams:
         while node < self._site.fabric.first_tor:
             node = int(self._random.choice(self._site.graph.peer[ports_of(self._site.graph, node, LOWER)]))
         return node
+
+    def _reached_tor_below(self, node: int) -> int:
+        """If it finds one. Probes for a rack that is cut off neither show quiet loss above it, nor rule it out."""
+        reached_at = self._evidence.links.reached_at
+        for _ in range(TOR_DRAWS):
+            if reached_at[tor := self._tor_below(node)] >= reached_at.max() - SILENT_S:
+                break
+        return tor
 
     def of_watch(self, node: int, way: int, traffic: int) -> list[Stream]:
         """Single large probes, each of which counts in full towards `healthy`. A ToR whose hosts seldom answer cannot
