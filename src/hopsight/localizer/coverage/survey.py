@@ -333,6 +333,8 @@ class Surveyor:
         # Beside a loud fault unmarked probes earn little, and what they earned before will soon be out of date.
         if (self._evidence.known.faults["rate"][: self._site.fabric.first_tor] > LOUD).any():
             is_wanted |= (self._bounds.outlook() > -1.5 * needed) & (odds[1] > -2 * needed)
+        # Stalled hosts answer seconds late, so their ToR's watch cannot wait until its old odds have faded.
+        is_wanted[self._evidence.stalled_tors(now), :, 0] = True
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
         tests = np.argwhere(is_wanted)[
             np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_WATCHES]

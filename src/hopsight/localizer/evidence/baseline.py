@@ -192,6 +192,14 @@ class Baselines:
         hosts = self.hosts[tor - self._tors.start]
         return bool(hosts[ANSWERED] < self.passing * MUTE_SHARE * hosts[SENT] - 1)
 
+    def newly_mute(self, now: float) -> list[int]:
+        """The ToRs of the racks that were so in their probers' last reports. `is_mute` takes two seconds to follow."""
+        return [
+            self._tors.start + told.first_rack + int(rack)
+            for told in self.fresh(now).values()
+            for rack in np.flatnonzero(told.hosts[:, ANSWERED] < self.passing * MUTE_SHARE * told.hosts[:, SENT] - 1)
+        ]
+
     def has_late_replies(self) -> np.ndarray:
         return self.hosts[:, ANSWERED_SLOWLY] > SLOW_SHARE * self.hosts[:, SENT]
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel
 from hopsight.cluster import messages
-from hopsight.cluster.messages import LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
+from hopsight.cluster.messages import DELIVERED, LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.cuts import Cuts
 from hopsight.localizer.evidence.flows import Flows
@@ -30,7 +30,7 @@ from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.evidence.upper_hosts import UpperHosts
 from hopsight.localizer.evidence.ways_home import WaysHome
-from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LOUD, SILENT_S, SMALL_SHARE, TEST_RATE
+from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, SILENT_S, SMALL_SHARE, TEST_RATE
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
@@ -179,6 +179,11 @@ class Evidence:
     def has_silent_host(self, port: int, now: float) -> bool:
         graph = self.site.graph
         return port != NONE and graph.far_port[port] == NONE and port in graph.nic_port[self.baselines.silent_nics(now)]
+
+    def stalled_tors(self, now: float) -> list[int]:
+        """Those whose racks are mute just now, and whose egress copies show that they pass the probes on."""
+        unanswered = self.mirrors.tallies[:, DELIVERED]
+        return [tor for tor in self.baselines.newly_mute(now) if unanswered[tor] > LEAST_EVENTS]
 
     def needs_replies(self, fault: np.void) -> bool:
         """Whether it is a ToR's, and only a missing reply shows that it took a probe for a host. Numbered copies show
