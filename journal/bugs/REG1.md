@@ -23,3 +23,5 @@ The screen counts a run that lost three or more so, against the chance that thei
 **An attempt that failed.** The screen's part alone made a suspect after 4.5 s, whose rate read a sixth of the truth. It was never proved.
 
 Quiet loss there is [N121](N121.md).
+
+On 80 new seeds with stalled hosts below a sound ToR, whose mirror was lossy, policed, late or flickering, there was no alert.
