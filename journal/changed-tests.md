@@ -171,5 +171,6 @@ Read by someone who wrote none of these changes. Up to `9ffa64ad`, no other test
 | `test_two_ports::test_each_is_verified_by_itself` | as strict again since `51a16fe7`. For a while it compared the product's names with the product's own; it now spells out both ports. It is newer than `37749f4b` |
 | `checks/paging.growth_is_said` | newer than `37749f4b`. It needs its excuse, but that was **too wide**: any update between a new fault and the widening hid the missing page. It now counts from the last page. The product does miss that page: [TRU21](bugs/TRU21.md) |
 | N124's pattern | stricter: `every-kind` may no longer have a late alert |
-| N970's pattern | **looser:** it took REG3's failure too |
+| N970's pattern | **looser:** it took REG3's failure too. Since REG3 was mended it has its former pattern |
+| `test_warm_up.never_run`, changed after `9ffa64ad` | stricter: it also counts the steps that are not cached |
 | REG1, REG2, REG3 and REG5 as expected failures | the tests are unchanged. They were regressions, each filed with its own pattern |

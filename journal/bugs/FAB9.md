@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** wrong answer
-- **Test:** none yet
+- **Test:** `tests/lab/sim/test_heavy_loss_still_missed.py::test_a_servers_port_that_drops_all_large_packets_is_paged_at_a_headroom_of_1`
 
 **How it showed.** On real processes there was no page and no notice, and the ToR read healthy. The simulator gives no page either, for a port that drops all of 1,000 bytes or more.
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_a_page_for_one_without_ip_in_ip_lists_its_mirror_and_hosts`
+- **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_a_page_for_one_without_ip_in_ip_lists_its_mirror_and_hosts`; expected to fail: `tests/lab/sim/test_last_tor_of_a_pod.py::test_a_sound_one_without_ip_in_ip_is_not_paged_if_it_is_back_before_its_mirror_and_hosts`
 - **Known issue:** A sound ToR that ends no IP-in-IP, below leaves that do, is paged as `down` if it comes back about 5 s before both its mirror and its hosts. The page lists that cause.
 - **Found by:** a search for sound look-alikes of [NET3](NET3.md), in the simulator
 

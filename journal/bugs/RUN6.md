@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/preflight/test_in_the_lab.py::test_so_is_one_that_lacks_it_for_one_class_or_port`
+- **Test:** `tests/preflight/test_in_the_lab.py::test_so_is_one_that_lacks_it_for_one_class_or_port`; expected to fail: `tests/preflight/test_in_the_lab.py::test_a_port_that_a_mirror_lacks_is_found_without_ip_in_ip`
 
 **How it showed.** An independent test of `preflight` took single filters off Open vSwitch. In four cases of four it asked for no change.
 

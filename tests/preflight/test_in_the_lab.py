@@ -227,3 +227,15 @@ def test_so_is_one_that_lacks_it_for_one_class_or_port(
     assert [(each.names, said in each.text) for each in findings if each.kind == "mirror_incomplete"] == [
         ([switch], True)
     ]
+
+
+def test_a_port_that_a_mirror_lacks_is_found_without_ip_in_ip(monkeypatch: pytest.MonkeyPatch) -> None:
+    def without_that_port(probes: list[bytes], seconds: float) -> tuple[list[bytes], list[bytes]]:
+        answers, copies = Lab.exchange(lab, probes, seconds)
+        read = ((packet, decoder.decode(0, packet)) for packet in copies)
+        return answers, [packet for packet, copy in read if (copy.switch, copy.source_mac) != port]
+
+    lab = Lab({"kind": "decap_limit", "switch": "*", "per_second": 0})
+    decoder, port = Decoder(Probing().port, build_fabric(lab.listed)), ("tor-0-1", lab.switches["leaf-0-1"].mac)
+    monkeypatch.setattr(lab, "exchange", without_that_port)
+    assert "mirror_incomplete" in changes(lab.preflight()), "the port is missed"

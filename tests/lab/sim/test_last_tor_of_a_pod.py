@@ -92,3 +92,7 @@ def test_a_dead_one_is_paged_without_any_ip_in_ip_though_no_proof_comes() -> Non
 def test_so_is_its_pods_only_one(pods: int, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setitem(FABRIC, "pods", pods)
     assert paged(20, EXCLUDED, NO_IP_IN_IP | {"switch": "*"}, event(8, "switch_down", TOR)) == [TOR]
+
+
+def test_a_sound_one_without_ip_in_ip_is_not_paged_if_it_is_back_before_its_mirror_and_hosts() -> None:
+    assert not paged(28, NO_IP_IN_IP, event(7, "switch_off", TOR, until=14), *dark(7)), "a sound ToR is paged"
