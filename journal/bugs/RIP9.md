@@ -11,4 +11,6 @@
 
 **Fix.** They count unless more of their copies are missing than when the fault was proved.
 
-**What is left.** By reading, a localizer that only adopted the alert does not know that, and keeps it open.
+**What is left.** A localizer that only adopted the alert does not know that, and keeps it open. `test_a_new_localizer_knows_whether_the_fault_was_proved_without_large_copies` shows this.
+
+**Tried.** A remembered flag for faults that were proved with over three quarters of their large copies missing. The leaf in that test misses only half, so the share itself must be kept.

@@ -71,3 +71,19 @@ def test_a_mended_fault_is_cleared_though_large_copies_have_never_arrived(monkey
     simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
     monkeypatch.setattr(simulation, "_length_s", lambda: 60)
     assert simulation.run().alerts[-1].state == "resolved", "it stays open"
+
+
+@pytest.mark.parametrize(("copies_stop_at", "is_mended"), [(0, True), (8, False)])
+def test_a_new_localizer_knows_whether_the_fault_was_proved_without_large_copies(
+    copies_stop_at: float, is_mended: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    mended = {"for": 9, "switch": "leaf-0-0", "min_bytes": 1000}
+    loss = FULL_SIZE | {"at": 3, "rate": 0.05} | (mended if is_mended else {})
+    restart = {"at": 6 if is_mended else 12, "for": 1, "kind": "kill", "process": "analyzer-0"}
+    events = [{"at": copies_stop_at, "kind": "mirror_mtu", "switch": "*"}, loss, restart]
+    fields = {"seed": 1, "duration": 66, "fabric": FABRIC | {"pods": 1}, "cluster": {"analyzers": 1}, "noise": NOISE}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
+    monkeypatch.setattr(simulation, "_length_s", lambda: 66)
+    states = [alert.state for alert in simulation.run().alerts]
+    assert "firing" in states
+    assert ("resolved" in states) == is_mended

@@ -1,0 +1,12 @@
+# LIFE1: A second fault's end gives an all-clear for a first that no probe can meet
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_unmet_faults.py::test_its_all_clear_waits_until_it_is_back_in_use`
+- **Found by:** an independent test of alerts on real processes
+
+**How it showed.** A bad link was paged and shut. Its switch then lost 1% as a whole for 6 s, and 30 s later the alert was resolved. The same happens if a host or a rack is off.
+
+**Cause.** `Trials._accept` overwrites the trial's fault, though nothing has shown that one to be mended.
+
+**Tried.** Keeping such a link as a part of the alert, and following a wider fault again once the second has ended. That passed these tests. It was not compared on unused seeds, and is not included.
