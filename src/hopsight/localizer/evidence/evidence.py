@@ -19,7 +19,7 @@ from hopsight.localizer.evidence.members import Members
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.nearly_dead import NearlyDead
 from hopsight.localizer.evidence.other_ways import put_on_partners
-from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY, add_crossings, build_places
+from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, PROBES, SIDE, WAY, add_crossings, build_places
 from hopsight.localizer.evidence.pods import Pods
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
@@ -168,8 +168,18 @@ class Evidence:
         if (peer in self.unreachable and self.is_away(peer, now)) or self.is_dead(now, peer):
             return True
         if not self.can_loop[[node, peer]].all():
-            return False  # a link to a switch that ends no IP-in-IP only looks shut
+            return self._is_reached_only_unseen(node, now)  # a link to a switch that ends no IP-in-IP only looks shut
         return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
+
+    def _is_reached_only_unseen(self, node: int, now: float) -> bool:
+        """Whether it is a ToR whose probes all come by switches with silent mirrors. Those that get through are
+        counted, but those that it drops with their copies are not put on it."""
+        graph = self.site.graph
+        ports = np.array(ports_of(graph, node, UPPER), np.int64)
+        if node < self.site.fabric.first_tor or (is_heard := self.mirrors.is_heard(now)[graph.peer[ports]]).all():
+            return False
+        rates = self.places.summed_rates(self.places.of_port[ports[is_heard], 0] + ENTERING, PROBES, now)
+        return bool(rates.sum() < 1)
 
     def leads_to_idle_prober(self, port: int, now: float) -> bool:
         """Whether the prober at a top switch's port has stopped or is deaf, so that nothing tests their link."""
