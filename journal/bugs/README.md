@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (112)
+## Open, or partly fixed (113)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -11,13 +11,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue (partly fixed) | wrong answer | `lab/sim/test_production_seeds.py` |
 | [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | `lab/sim/test_open_details.py` |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
-| [BRK3](BRK3.md) | An api node that was paused files an alert over the time in which it was mitigated (partly fixed) | wrong answer | `api/repair/test_between.py` |
 | [BRP6](BRP6.md) | A new api node that returns pages again what a node of 0.2.0 had paged and cleared | wrong answer | `api/notify/test_distinct_pages.py` |
 | [BRP10](BRP10.md) | Beside an api node of 0.2.0, each new alert pages twice | other | `api/notify/test_distinct_pages.py` |
 | [BRP11](BRP11.md) | With clustered Alertmanagers, a page comes again after its all-clear (partly fixed) | wrong answer | `api/notify/test_clustered_peers.py` |
 | [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain (partly fixed) | wrong answer | `api/repair/test_wirings.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py`, `lab/sim/test_quiet_loss_still_missed.py` |
-| [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
@@ -27,11 +25,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
 | [CORE4](CORE4.md) | A page for outages lists probes that the switch's policer dropped (partly fixed) | wrong answer | `localizer/test_listing.py` |
-| [DET1](DET1.md) | A chip's or a switch's loss is put on single links (partly fixed) | wrong answer | `localizer/test_links_beside.py` |
+| [DET1](DET1.md) | A chip's or a switch's loss is put on single links (partly fixed) | wrong answer | `localizer/test_links_beside.py`, `lab/sim/test_on_some_seeds.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none | wrong answer | `lab/sim/test_open_details.py` |
 | [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up (partly fixed) | wrong answer | `api/repair/test_parts.py`, `api/repair/test_members.py` |
 | [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
-| [FAB9](FAB9.md) | At a headroom of 1, a server's port that drops all large packets is not paged | wrong answer | none yet |
+| [FAB9](FAB9.md) | At a headroom of 1, a server's port that drops all large packets is not paged | wrong answer | `lab/sim/test_heavy_loss_still_missed.py` |
 | [FAB10](FAB10.md) | A spine that drops every full-size packet is never paged, and reads healthy (partly fixed) | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | none yet |
@@ -43,17 +41,21 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [K11](K11.md) | In the large audits, three due notices and one alert never came | late or missed | none yet |
 | [K12](K12.md) | In the large audits, one fault in ten was alerted late, and too few switches read healthy | late or missed | none yet |
 | [K15](K15.md) | While a border eats all that comes from the probers, most lost probes are undecided | other | `lab/sim/test_old_leads.py` |
-| [K16](K16.md) | Among many faults, a sound leaf is paged as a ToR dies, and an alert lists others' probes | wrong answer | `lab/sim/test_old_leads.py` |
+| [KEEP3](KEEP3.md) | Two clusters with one archive delete each other's outcomes (partly fixed) | lost data | `ledger/archive/test_shared_archive.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py`, `lab/sim/test_lossy_prober.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of | other | none yet |
+| [LIFE1](LIFE1.md) | A second fault's end gives an all-clear for a first that no probe can meet | wrong answer | `lab/sim/test_unmet_faults.py` |
+| [LIFE3](LIFE3.md) | Without IP-in-IP, congestion gives a lasting black hole its all-clear | wrong answer | none yet |
+| [LIFE4](LIFE4.md) | A ToR's congestion hides 1% loss on its uplink | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
+| [LIFE5](LIFE5.md) | Beside a shut link, a mended link never leaves the alert | wrong answer | `lab/sim/test_unmet_faults.py` |
 | [LOUD8](LOUD8.md) | A dead spine is not paged where packets are sprayed, or large probes leave no copies (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD10](LOUD10.md) | Outages on a ToR's way to its hosts are not paged while those drop half | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD11](LOUD11.md) | Loss on the way to hosts that never answer is not paged where copies are interleaved | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD12](LOUD12.md) | Long outages are not paged at a ToR without IP-in-IP that copies before it drops | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
-| [LOUD16](LOUD16.md) | A chip that drops all but the smallest packets on two links is not paged (partly fixed) | late or missed | `lab/sim/test_heavy_loss_on_links.py` |
+| [LOUD16](LOUD16.md) | A chip that drops all but the smallest packets on two links is not paged (partly fixed) | late or missed | `lab/sim/test_heavy_loss_on_links.py`, `lab/sim/test_on_some_seeds.py` |
 | [MIL1](MIL1.md) | At a million NICs, a fifth of sound switches read partial | other | none yet |
 | [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind | late or missed | none yet |
 | [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | other | `lab/sim/test_claims.py` |
@@ -63,13 +65,13 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N116](N116.md) | Outages are not alerted at a switch whose deep queues are full too | late or missed | `lab/sim/test_look_alikes.py` |
 | [N121](N121.md) | With ERSPAN I, quiet loss on the way to stalled hosts is never alerted | late or missed | `lab/sim/test_stalled_hosts.py` |
-| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | other | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py` |
+| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | other | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py`, `lab/sim/test_on_some_seeds.py` |
 | [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
 | [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
-| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py` |
+| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py`, `lab/sim/test_on_some_seeds.py` |
 | [N429](N429.md) | A ToR without a mirror that drops all replies on one uplink gets no notice | late or missed | `lab/sim/test_side_by_side.py` |
 | [N464](N464.md) | A policer of IP-in-IP is taken to allow a third of what it does | late or missed | `localizer/test_policed_mirrors.py` |
-| [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py` |
+| [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [N516](N516.md) | Without root, an analyzer's UDP capture overflows in a burst or a pause (partly fixed) | late or missed | `wire/test_spool.py` |
 | [N517](N517.md) | While just two analyzers are cut off from each other, sound switches read `partial` | other | `lab/sim/test_stutters.py` |
 | [N527](N527.md) | A top switch that eats probes is not paged beside a prober that loses more (partly fixed) | late or missed | `lab/sim/test_side_by_side.py` |
@@ -77,9 +79,10 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
 | [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `api/notify/test_slow_peer.py` |
-| [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py` |
+| [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `api/notify/test_awkward_receivers.py` |
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
+| [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended (partly fixed) | other | `api/notify/test_kept_pages.py`, `api/notify/test_present_state.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
 | [N918](N918.md) | One of an alert's listed probes was lost by another switch (partly fixed) | wrong answer | `localizer/test_listing.py` |
 | [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py`, `localizer/test_spells.py` |
@@ -93,22 +96,20 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT21](OUT21.md) | While nodes fail in a large fabric, a few notices are still false | wrong answer | none yet |
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [OUT23](OUT23.md) | The audit's checks need over 37 GB at 12,000 switches | other | none yet |
-| [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py` |
-| [PILE8](PILE8.md) | A switch that is off is paged as down for what its unlisted twin eats | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR is unseen (partly fixed) | wrong answer | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
-| [REG1](REG1.md) | Heavy loss on the way to stalled hosts gets no alert | late or missed | `lab/sim/test_stalled_hosts.py` |
-| [REG2](REG2.md) | Quiet loss of replies that come seconds late gets only a late warning | late or missed | `lab/sim/test_stalled_hosts.py` |
-| [REG3](REG3.md) | Without IP-in-IP, too many probes that a pod's only leaf drops are undecided | other | `lab/sim/test_total_loss.py` |
+| [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds | wrong answer | none yet |
-| [REG5](REG5.md) | A border that goes off as its twin dies, across a restart, is paged alone | wrong answer | `lab/sim/test_off_across_a_restart.py` |
-| [RIP3](RIP3.md) | A sound spine whose mirror cannot copy full-size packets is paged for another spine's link | wrong answer | none yet |
-| [RIP6](RIP6.md) | A dead spine is not paged if no reply is routed through it | wrong answer | none yet |
 | [RIP9](RIP9.md) | Where large copies never arrive, a mended fault of large packets keeps its alert (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [RUN6](RUN6.md) | `preflight` passes a mirror that lacks one rule of one class, or one port (partly fixed) | wrong answer | `preflight/test_in_the_lab.py` |
 | [RUN8](RUN8.md) | After a ledger is founded anew, a webhook keeps its lost alerts, and lasting pages are cleared (partly fixed) | wrong answer | `api/notify/test_after_a_loss.py` |
 | [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
-| [TRU17](TRU17.md) | Outages and heavy loss are called a black hole, and a whole switch is put on one link (partly fixed) | wrong answer | `localizer/test_black_holes.py` |
+| [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
+| [TRU18](TRU18.md) | Alertmanager does not always get the present state at once | late or missed | `api/notify/test_present_state.py` |
+| [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `api/notify/test_present_state.py` |
+| [TRU20](TRU20.md) | Outages on the way up are not paged at a ToR that polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
+| [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page | wrong answer | `lab/sim/test_on_some_seeds.py` |
 | [U9](U9.md) | A request without `as_of` that a proxy holds back can undo later maintenance | wrong answer | `api/test_late_requests.py` |
 | [U10](U10.md) | After a restore, probe IDs can repeat, and with an etcd of your own readers may not be told (partly fixed) | wrong answer | `ledger/test_probe_ids.py` |
 | [U11](U11.md) | The api nodes compact a shared etcd for all who use it (partly fixed) | other | `ledger/store/test_own_etcd.py` |
@@ -117,10 +118,10 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE8](WIRE8.md) | While a racked prober is down, its pod is not watched | late or missed | `lab/sim/test_searched_seeds.py` |
-| [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
+| [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (858)
+## Fixed (871)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -202,6 +203,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [BRD4](BRD4.md) | An analyzer that returns with its former file before the probers start applies it | lost data | `ledger/test_confirmed_topology.py` |
 | [BRK1](BRK1.md) | The Python client of 0.2.0 cannot start a maintenance while one of two api nodes is down | other | `api/test_late_requests.py` |
 | [BRK2](BRK2.md) | A server's maintenance moves to another server at a change of topology | wrong answer | `api/repair/test_two_ports.py` |
+| [BRK3](BRK3.md) | An api node that was paused files an alert over the time in which it was mitigated | wrong answer | `api/repair/test_between.py` |
 | [BRK4](BRK4.md) | One api node's wrong clock takes an open alert off the other's timeline | wrong answer | `api/repair/test_clocks.py` |
 | [BRK5](BRK5.md) | Two racks' last shared leaf is reserved as `safe`, if its link is down as it is asked | wrong answer | `api/repair/test_drains.py` |
 | [BRK6](BRK6.md) | A correction of the fleet's clocks ends a maintenance at the api node's next restart | wrong answer | `ledger/test_countdown.py` |
@@ -251,7 +253,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [C25](C25.md) | A test of the web page does not find "Busy or silent hosts" among an alert's ruled-out causes | other | `api/web/test_night_shift.py` |
 | [C26](C26.md) | A stranger could hold connections to an api node for ever | security | `api/test_strangers.py` |
 | [C27](C27.md) | Switches that are never probed were missing from `/switches`, the metrics and the console's count | wrong answer | `api/web/test_left_out.py` |
-| [C28](C28.md) | The console's guide said that peers' loss is over five minutes | other | see its file |
+| [C28](C28.md) | The console's guide said that peers' loss is over five minutes | other | none yet |
 | [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `api/notify/test_monitoring.py` |
 | [CELL2](CELL2.md) | With several cells, a sound ToR was paged | wrong answer | `localizer/test_shown_details.py` |
 | [CELL4](CELL4.md) | At full size, an alert named the wrong classes | wrong answer | `localizer/test_shown_details.py` |
@@ -260,7 +262,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `ledger/test_confirmed_topology.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late | late or missed | `prober/test_caps.py` |
-| [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | `cluster/test_versions.py` |
+| [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | `cluster/test_versions.py`, `lab/sim/test_changing_topology.py` |
 | [CHG7](CHG7.md) | An update gave a quiet fault nine times its rate, just after its prober had died | wrong answer | `localizer/test_undercount.py` |
 | [CLI1](CLI1.md) | A drain is `safe` over a lossy uplink, if the ToR's alert is for the whole switch | wrong answer | `api/repair/test_parts.py` |
 | [CLI2](CLI2.md) | `verify` passes a switch in maintenance that drops east-west packets on one link | wrong answer | `api/repair/test_verdicts.py` |
@@ -298,6 +300,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB8](FAB8.md) | A link from a leaf to a ToR that drops every full-size packet is paged late | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB11](FAB11.md) | One spine's port that drops full-size packets pages the whole sound border | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB13](FAB13.md) | A spine that loses 0.3% of full-size packets gets only a warning, with too low a rate | wrong answer | `lab/sim/test_full_size_packets.py` |
+| [FALS1](FALS1.md) | A ToR's loss on the way up is said to be on the way down | wrong answer | `lab/sim/test_searched_seeds.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
@@ -337,6 +340,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [K6](K6.md) | Two machines' clocks decide whether a page is held back, or an all-clear repeated | late or missed | `api/notify/test_distinct_pages.py` |
 | [K7](K7.md) | One switch's refused events delay every other's at a webhook | late or missed | `api/notify/test_refused_switch.py` |
 | [K14](K14.md) | Expired maintenance stays for ever, and is parsed every second | other | `ledger/test_countdown.py` |
+| [K16](K16.md) | Among many faults, a sound leaf is paged as a black hole, and an alert lists others' probes | wrong answer | `lab/sim/test_old_leads.py` |
+| [KEEP1](KEEP1.md) | Ending one port's maintenance ends its whole server's | lost data | `api/repair/test_ending_at_a_node.py` |
+| [KEEP2](KEEP2.md) | The maintenance of over 1,350 parts cannot be ended at once | other | `api/repair/test_ending_at_a_node.py` |
+| [KEEP4](KEEP4.md) | `mirror-config --out` replaces a link, and loses a file's mode | other | `cli/test_switches.py` |
+| [KEEP5](KEEP5.md) | Two steps are compiled on duty | late or missed | `cli/test_warm_up.py` |
 | [L1](L1.md) | Every border is paged for a prober's own loss | wrong answer | `lab/sim/test_lone_prober.py` |
 | [L2](L2.md) | A sound leaf is paged above ToRs that police IP-in-IP | wrong answer | `localizer/test_policed_neighbours.py` |
 | [L3](L3.md) | Acknowledging a warning can cancel its page for good | late or missed | `localizer/test_rise_to_critical.py` |
@@ -361,6 +369,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LEAK2](LEAK2.md) | On EOS, `mirror-config` opens ways past the operator's ACLs | leak | `cli/test_switches.py` |
 | [LEAK3](LEAK3.md) | A revoked token stays valid if the configuration's file is a link that is switched | wrong answer | `security/test_switched_folder.py` |
 | [LEAK4](LEAK4.md) | On EOS, the guard on a port or subinterface can hide the operator's ACL on the other | leak | `cli/test_switches.py` |
+| [LIFE6](LIFE6.md) | Beside a leaf with a silent mirror, a ToR's alert is narrowed to one link and then resolved | wrong answer | `lab/sim/test_beside_a_dark_leaf.py` |
 | [LOUD1](LOUD1.md) | With two classes of traffic, a ToR from which nothing leaves is often not paged | late or missed | `lab/sim/test_heavy_loss.py`, `lab/sim/test_stopped_tors.py` |
 | [LOUD2](LOUD2.md) | Outages at a ToR are taken for its policer of IP-in-IP and its hosts | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD3](LOUD3.md) | A ToR that eats all on one uplink is taken for switched off | late or missed | `localizer/test_avoided_switches.py`, `lab/sim/test_heavy_loss_on_links.py` |
@@ -688,7 +697,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N902](N902.md) | If one switch goes off and its twin dies within one gap of hopsight's own, they cannot be told apart | late or missed | `lab/sim/test_off_across_a_restart.py` |
 | [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `api/notify/test_kept_pages.py` |
 | [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
-| [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended | other | `api/notify/test_kept_pages.py` |
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
 | [N919](N919.md) | On real interfaces a prober falls behind while it waits for the kernel to hand over replies | late or missed | `prober/test_held_messages.py` |
 | [N920](N920.md) | A moment's gap in the copies leaves a switch `partial` for many seconds | late or missed | `localizer/test_healthy.py` |
@@ -774,7 +782,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
 | [O4](O4.md) | A bad link pages a second time, from its other end, when the leading analyzer dies | wrong answer | `localizer/test_explained_alert.py` |
 | [O6](O6.md) | HopsightLostWrites pages 31 s late | late or missed | `api/notify/test_after_a_loss.py` |
-| [O7](O7.md) | The earlier localizer gives wrong details in its alerts | wrong answer | see its file |
+| [O7](O7.md) | The earlier localizer gives wrong details in its alerts | wrong answer | none yet |
 | [O8](O8.md) | A store leader that stutters blinds the cluster | late or missed | `ledger/store/test_stutter.py` |
 | [O9](O9.md) | False notices after a takeover, and after a ToR's return | wrong answer | `localizer/test_notices.py` |
 | [O10](O10.md) | The return of a cut-off leading analyzer blinds hopsight | other | `lab/sim/test_blindness.py` |
@@ -804,8 +812,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT13](OUT13.md) | At an api node that starts just after probing resumes, `between` is clear for a host that is off | wrong answer | `api/repair/test_gaps.py` |
 | [OUT14](OUT14.md) | `drain-check` lets all the links of a prober's ToR be drained, though it has servers | wrong answer | `api/repair/test_drains.py` |
 | [OUT15](OUT15.md) | Sound leaves get `ambiguous_loss` where their ToRs police IP-in-IP harshly | wrong answer | `lab/sim/test_policed_fabrics.py` |
-| [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | `localizer/test_undercount.py`, `localizer/test_notices.py`, `lab/sim/test_notices_at_a_takeover.py` |
-| [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | `lab/test_relay_process.py` |
+| [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | `localizer/test_undercount.py`, `lab/sim/test_notices_at_a_takeover.py`, `localizer/test_notices.py`, `localizer/test_rise_to_critical.py` |
+| [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | `lab/test_relay_process.py`, `lab/checks/test_strict.py` |
 | [OUT19](OUT19.md) | For 12 s after spines are added, a sound switch can be paged, and a faulty one late | wrong answer | `lab/sim/test_changing_topology.py` |
 | [PAGE1](PAGE1.md) | An alert never reaches the pager if Alertmanager missed the end of the one before | late or missed | `api/notify/test_distinct_pages.py` |
 | [PAGE3](PAGE3.md) | `probing pause` pages a critical `HopsightBlind` through Prometheus | wrong answer | `api/notify/test_distinct_pages.py` |
@@ -820,6 +828,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PILE5](PILE5.md) | A queue that has drained is paged for the late replies that it dropped | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PILE6](PILE6.md) | Sound ToRs are paged where no loopback gets to a leaf with a lossy mirror | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PILE7](PILE7.md) | A leaf's alert for a dead link gains a sound link | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PILE8](PILE8.md) | A switch that is off is paged as down for what its unlisted twin eats | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PILE9](PILE9.md) | A spine whose queue drops most of what meets it is paged for quiet loss | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PORT1](PORT1.md) | Port counters can be those of another switch with a like name | wrong answer | `api/repair/test_counters_by_name.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
@@ -845,10 +854,15 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REC6](REC6.md) | `verify` fails a sound ToR or cable for what its servers drop | wrong answer | `api/repair/test_simulated.py` |
 | [REC7](REC7.md) | A paged port vanishes from the past once its alert gets graver elsewhere | wrong answer | `api/repair/test_between.py` |
 | [RED1](RED1.md) | A second restore brings back a pause or rule that was ended long before | lost data | `ledger/test_controls.py`, `ledger/test_any_order_of_restores.py` |
+| [REG1](REG1.md) | Heavy loss on the way to stalled hosts gets no alert | late or missed | `lab/sim/test_stalled_hosts.py` |
+| [REG3](REG3.md) | Without IP-in-IP, too many probes that a pod's only leaf drops are undecided | other | `lab/sim/test_total_loss.py` |
+| [REG5](REG5.md) | A border that goes off as its twin dies, across a restart, is paged alone | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | `api/repair/test_timeline_store.py` |
 | [RIP1](RIP1.md) | Shadows for the ToR of an empty rack raise an exception in the localizer | crash or hang | `lab/sim/test_fabric_files.py` |
 | [RIP2](RIP2.md) | A sound ToR is paged if its hosts go down as its mirror begins both to lag and to lose | wrong answer | `lab/sim/test_stopped_tors.py` |
+| [RIP3](RIP3.md) | A sound spine whose mirror cannot copy full-size packets is paged for another spine's link | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [RIP4](RIP4.md) | Under policed mirrors, two bad links down from a leaf page the whole leaf | wrong answer | `lab/sim/test_policed_fabrics.py` |
+| [RIP6](RIP6.md) | A dead spine is not paged if no reply is routed through it | wrong answer | `lab/sim/test_dead_or_shut.py` |
 | [RIP7](RIP7.md) | A sound ToR is paged if its hosts go down as it begins to police IP-in-IP tightly | wrong answer | `lab/sim/test_stopped_tors.py` |
 | [RUN1](RUN1.md) | A restore puts a maintenance that has expired back in force | late or missed | `ledger/test_countdown.py` |
 | [RUN2](RUN2.md) | After a restore, a switch that was added since the backup gets an all-clear while it drops | wrong answer | `api/notify/test_kept_pages.py` |
@@ -904,7 +918,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [STOP2](STOP2.md) | A request of 2 kB takes gigabytes of an api node's memory | crash | `api/test_largest_requests.py` |
 | [STOP3](STOP3.md) | A query of the outcomes hangs now and then | other | `ledger/archive/test_table.py` |
 | [TRU1](TRU1.md) | A policed mirror whose copies all come seconds late reads healthy | wrong answer | `localizer/test_healthy.py` |
-| [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU3](TRU3.md) | An all-clear that the ledger refuses begins its clean spell again | late or missed | `localizer/test_rise_to_critical.py` |
 | [TRU4](TRU4.md) | Outages that take 1% are paged after 6 to 15 s | late or missed | `localizer/test_deep_queue.py` |
 | [TRU5](TRU5.md) | A switch whose alert named one link, and was long clean, is told as two bad links | wrong answer | `localizer/test_all_clear.py` |
@@ -919,6 +932,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU14](TRU14.md) | A ToR's loss on all of one side is told as two bad links | wrong answer | `localizer/test_two_uplinks.py` |
 | [TRU15](TRU15.md) | A warning's rate is five times too high, and stays so | wrong answer | `localizer/test_rise_to_critical.py` |
 | [TRU16](TRU16.md) | A sound ToR is paged for a black hole of its whole leaf | wrong answer | `localizer/test_two_uplinks.py` |
+| [TRU17](TRU17.md) | Outages and heavy loss are called a black hole, and a whole switch is put on one link | wrong answer | `localizer/test_black_holes.py`, `lab/sim/test_on_some_seeds.py` |
 | [U5](U5.md) | The warning of a maintenance that begins at once can miss a link that was just shut | wrong answer | `api/test_late_requests.py` |
 | [U7](U7.md) | With the wrong ERSPAN type in the topology, a lasting fault is resolved | wrong answer | `lab/sim/test_clear_under_a_stall.py` |
 | [U13](U13.md) | Certificates expire without warning, and a renewal can rest on an authority that is about to | other | `security/test_expiry.py` |
@@ -983,14 +997,15 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [XDP2](XDP2.md) | With zero copy, a full-size frame can come in two parts | wrong answer | `wire/test_xdp.py` |
 | [XDP3](XDP3.md) | An analyzer takes ERSPAN that is addressed to another machine | other | `wire/test_xdp.py` |
 
-## Shown to be no bug, or gone with their code (7)
+## Shown to be no bug, or gone with their code (8)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
-| [BRD5](BRD5.md) | A configuration that shares the default archive folder starts no upgraded node | other | none yet |
+| [BRD5](BRD5.md) | A configuration that shares the default archive folder starts no upgraded node | other | see its file |
+| [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
 | [EXP1](EXP1.md) | By experiments, a black hole or outage on the way up is never paged without IP-in-IP | late or missed | see its file |
 | [EXP2](EXP2.md) | By experiments, sound parts are paged | wrong answer | see its file |
 | [EXP3](EXP3.md) | By experiments, a switch with a faulty link reads healthy | wrong answer | see its file |
-| [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | see its file |
-| [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | see its file |
+| [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | none yet |
+| [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | none yet |
 | [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |

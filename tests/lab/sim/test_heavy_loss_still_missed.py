@@ -70,3 +70,8 @@ def test_outages_on_the_way_up_are_paged_at_a_tor_that_polices_ip_in_ip() -> Non
 def test_a_servers_port_that_drops_all_large_packets_is_paged_at_a_headroom_of_1() -> None:
     fault = loss(TOR, 1, peer="host-0-1-0", stage="egress", min_bytes=1000)
     assert pages(WIDER, fault, cluster=ONE_ANALYZER, probing={"headroom": 1}), "it is not paged"
+
+
+def test_one_percent_on_the_uplink_of_a_congested_tor_is_paged() -> None:
+    congestion = {"at": 2, "kind": "congestion", "switch": TOR, "rate": 0.02}
+    assert TOR in pages({}, congestion, loss(TOR, 0.01, at=12, peer="leaf-0-0"), duration=24)
