@@ -4,6 +4,8 @@ The audit **fails** at 12,000 switches and at 1,200: 48 of 54 and 46 of 51 fault
 In the audits no page was false, no node crashed, and nothing that a disk had kept was lost or changed. 20 of 22 acceptance drills pass on new seeds; the other two have one late page each.
 Drills written to break it **paged sound switches**, in two ways. One is mended ([OUT19](bugs/OUT19.md)) and one is not ([OUT24](bugs/OUT24.md)).
 
+A later, independent [record of one hour](hours-record.md) at 1,200 switches has its own table.
+
 ## The last check
 
 **The question.** Do the promises hold for outside clients while nodes fail, on the final code, at 12,000 and 1,200 switches, and do the small drills pass on new seeds? That needs 32 cores with nothing else on them.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (113)
+## Open, or partly fixed (116)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -35,6 +35,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | none yet |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial | wrong answer | `localizer/test_top_ups.py` |
+| [HOUR1](HOUR1.md) | While a prober stutters, a busy host can get `hosts_silent` | wrong answer | none yet |
+| [HOUR3](HOUR3.md) | At 1,200 switches, 0.01% loss at a ToR seldom gets its warning | late or missed | none yet |
+| [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour | other | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [K9](K9.md) | A black hole that takes its switch's copies, and outages with no host below, get no page | late or missed | `lab/sim/test_unpaged_look_alikes.py` |
 | [K10](K10.md) | In both large audits, one reading was blind just as an api node failed | other | none yet |
