@@ -49,3 +49,7 @@ def test_a_racked_probers_pod_is_watched_while_that_prober_is_down() -> None:
 
 def test_loopbacks_that_a_tor_eats_as_they_turn_show_no_direction() -> None:
     assert_holds(precision.alert_details_true, draw_scenario("production", 65000017), 22)
+
+
+def test_a_policer_that_lets_one_probe_through_amid_a_run_is_no_nearly_dead_tor() -> None:
+    assert_holds(evidence.no_false_alerts, draw_scenario("production", 65000034), 2)

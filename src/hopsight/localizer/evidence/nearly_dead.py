@@ -19,7 +19,7 @@ from hopsight.plan.rounds import RUN
 from hopsight.plan.site import Site
 from hopsight.topology.graph import UPPER, ports_of
 
-SPARED_FIRST, SPARED_OTHER = range(2)
+SPARED_FIRST, SPARED_OTHER, FIRST_OF_TWO, SECOND_OF_TWO = COLUMNS = range(4)
 
 
 class NearlyDead:
@@ -28,7 +28,7 @@ class NearlyDead:
         self._mirrors, self._places, self._is_so, self._reviewed_at = mirrors, places, is_so, now
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self._lost = np.zeros(site.nodes)  # loopbacks that were last copied there, fading as those that passed do
-        self._runs = np.zeros((site.nodes, 2))  # fading: long runs of which it spared a probe or two, by which ones
+        self._runs = np.zeros((site.nodes, len(COLUMNS)))  # fading: runs of which it spared a probe or two, by which
         self._swallowed = np.zeros(site.nodes)  # since the last review: see `is_swallowed`
         self._excess = np.zeros(site.nodes)[self._tors]  # a cumulative sum of those, less the other runs with a reply
 
@@ -38,8 +38,11 @@ class NearlyDead:
     def review(self, now: float) -> None:
         """Call it before `Links.review`, which clears the count of replies."""
         seconds, self._reviewed_at, tors = now - self._reviewed_at, now, self._tors
-        lost, passed, (first, other) = self._lost[tors], self._mirrors.tallies[tors, LOOPED], self._runs[tors].T
+        lost, passed = self._lost[tors], self._mirrors.tallies[tors, LOOPED]
+        first, other, first_of_two, second_of_two = self._runs[tors].T
         is_no_policer = other > WIDE_MARGIN * first + np.where(self._is_so[tors], 1, LEAST_EVENTS)
+        # An empty policer may gain room for one packet amid a long run, but seldom between two probes.
+        is_no_policer &= first_of_two < WIDE_MARGIN * (second_of_two + LEAST_EVENTS)
         excess = self._excess + 2 * self._swallowed[tors] - self._mirrors.tallies[tors, REPLIED]
         self._excess, self._swallowed[:] = excess.clip(0, ENOUGH), 0
         for rack in np.flatnonzero(self._excess >= LEAST_EVENTS).tolist():
@@ -63,6 +66,8 @@ def _count(rows, lost, runs, swallowed):
         if loss["nic"] >= 0 or loss["flags"] & (UNMARKED | CORRUPTED):
             continue
         lost[node] += loss["probes"]
+        if loss["arrived"] == 2 and loss["together"] == 1:
+            runs[node, FIRST_OF_TWO if loss["flags"] & TAIL else SECOND_OF_TWO] += loss["probes"]
         if loss["arrived"] > RUN / 2:
             runs[node, SPARED_FIRST] += loss["probes"] / loss["together"] * (loss["flags"] & TAIL != 0)
             if loss["flags"] & SCATTERED and loss["together"] > SURE * loss["arrived"]:
