@@ -28,7 +28,7 @@ class Parts:
                 link.has_changed = True
         trial.links = waiting | {
             port: trial.links.get(port)
-            or OtherLink(*self._events.read_signature(trial.node, part), self._evidence.log.end, now)
+            or OtherLink(*self._events.read_signature(trial.node, part), self._evidence.log.end, now, unused_at=now)
             for port, part in told.items()
             if port not in (NONE, weighed)
         }
@@ -84,7 +84,10 @@ class Parts:
 
 
 def _is_explained(link: OtherLink, trial: Trial) -> bool:
-    """By a fault of the whole switch that loses about as much, or more."""
+    """By a fault of the whole switch that loses about as much, or more. One that came while the link was out of use
+    says nothing of it, and a new localizer takes some seconds to learn of that."""
+    if trial.lost_at < link.unused_at + 2 * ACTIVE_S:
+        return False
     fault = trial.fault
     is_wide = fault is not None and fault["port"] == NONE and trial.bad_chip is None
     return bool(is_wide and fault is not None and CHANGE * fault["rate"] > link.fault["rate"])

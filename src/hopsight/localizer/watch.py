@@ -36,6 +36,7 @@ class Watch:
             case messages.Evidence() if message.age_s < WINDOW_S and len(rows := evidence.add(message, now)):
                 self.bounds.add_losses(rows, is_steady := self.screen.add(rows, now))
                 self.surveyor.uneven_links.add(rows, is_steady)
+                self.surveyor.uneven_twins.add(rows)
                 self.surveyor.notices.add(rows)
                 self.surveyor.lossy_links.add(rows)
             case messages.Boosted(crossings):
@@ -76,6 +77,7 @@ class Watch:
         by_way[:] = baselines.counts[:] = 0
         baselines.review(now)
         self.surveyor.lossy_links.review(now)
+        self.surveyor.uneven_twins.review()
         if self._changes != (changes := (self.trials.changes, len(self.evidence.links.troubled))):
             self._changes = changes
             self.bounds.revise()

@@ -14,8 +14,10 @@ from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.notices.notices import Notices
 from hopsight.localizer.coverage.traffic import Traffic
 from hopsight.localizer.coverage.uneven_links import UnevenLinks
+from hopsight.localizer.coverage.uneven_twins import UnevenTwins
 from hopsight.localizer.coverage.upper_hosts import UpperHostTest
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
+from hopsight.localizer.evidence.damage import reached_damaged
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE, LONE_COPY, LOSSY_SHARE
@@ -64,6 +66,7 @@ class Surveyor:
         self._was_lossy = np.zeros(self._site.nodes, bool)  # in the last view
         self._were_off: set[int] = set()  # likewise
         self._overrun_at = self._silent_at.copy()
+        self._damaged_at = self._silent_at.copy()  # when most probes last got to it damaged
         self._captures, self._upper_hosts = Captures(), UpperHostTest(evidence)
         self._with_unreached_chips = cached_method(self._find_unreached_chips, 1)
         self._all_probed = set[str](), -np.inf  # by which probers every rack last was, and when
@@ -72,6 +75,7 @@ class Surveyor:
         self.traffic, self._alerted = Traffic(evidence), list[int]()  # the second as in the last view
         self.notices = Notices(evidence, trials, self.traffic.routed_at, now)
         self.lossy_links, self.uneven_links = LossyLinks(evidence, now), UnevenLinks(evidence)
+        self.uneven_twins = UnevenTwins(evidence)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
 
     def streams(self) -> np.ndarray:
@@ -104,6 +108,8 @@ class Surveyor:
         self.spells.review(alerted, now)
         self._alerted = alerted
         odds[0, self._with_unreached_chips(avoided.spared)] = np.inf
+        if any(trial.is_corrupting for trial in trials.values()):
+            self._damaged_at[reached_damaged(self._evidence, now)] = now
         may_be_lossy, is_lossy = self._lossy_mirrors(now)
         reasons = self._reasons(odds, clean, may_be_lossy, alerted, maintenance, now)
         self._choose_watched(odds, clean, reasons, now)
@@ -121,6 +127,7 @@ class Surveyor:
         # nothing. More probes would not tell the two apart, so this comes after the watches are chosen.
         of_tors, was_mute = reasons[site.fabric.first_tor :], now - self._evidence.baselines.muted_at < WINDOW_S
         of_tors[was_mute & (of_tors == Reason.watched)] = Reason.hosts_not_answering
+        reasons[(now - self._damaged_at[: len(reasons)] < ACTIVE_S) & (reasons == Reason.watched)] = Reason.masked
         losing = np.array([site.fabric.number[it.switch] for it in notices if it.kind == "last_hop_loss"], int)
         reasons[losing[reasons[losing] == Reason.watched]] = Reason.last_hop_loss  # it may be that port's
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
@@ -233,6 +240,7 @@ class Surveyor:
         beside = [peer for node in unseen for peer in graph.peer[ports_of(graph, node)] if peer < len(fabric)]
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
+            (Reason.loss_not_located, self.uneven_twins.lossy),
             (Reason.members_untested, evidence.links.is_hostless & self._site.is_bundled_upwards),
             (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
             (Reason.loss_not_located, self._tors_cleared_unseen(odds)),

@@ -20,10 +20,10 @@ from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
 from hopsight.localizer.inference.several_links import ports_beside
 from hopsight.localizer.inference.undercount import is_placed_at
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.search.other_links import OtherLink
+from hopsight.localizer.search.other_links import OtherLink, is_out_of_use
 from hopsight.localizer.search.retest import only_port
 from hopsight.localizer.search.screen import LOUDER, QUIETER
-from hopsight.localizer.search.trial import Aim, Trial, is_promising
+from hopsight.localizer.search.trial import Aim, Trial, Unmet, is_promising
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     CLEAR_ODDS,
@@ -227,4 +227,16 @@ def put_by(evidence: Evidence, trial: Trial, now: float) -> None:
     assert trial.fault is not None
     aim, row = trial.fault_aim or trial.aim, evidence.log.end
     link = OtherLink(trial.fault, aim, row, now, clean_s=trial.clean_s, clean=trial.clean)
+    link.unused_at = now if is_out_of_use(evidence, link.fault, now) else -math.inf
     trial.links[int(trial.fault["port"])], trial.second_at = link, -math.inf
+
+
+def keep_if_unmet(evidence: Evidence, trial: Trial, new: np.void, now: float) -> None:
+    """Its fault is about to give way to a `new` one. If no probe can meet it, nothing has shown it to be mended."""
+    old = trial.fault
+    if old is None or old["pattern"] == QUEUE or now - trial.placed_at < ACTIVE_S or old["port"] in trial.links:
+        return
+    if old["port"] != new["port"] and is_out_of_use(evidence, old, now):
+        put_by(evidence, trial, now)
+    elif old["port"] == NONE and (old["place"], old["sort"]) != (new["place"], new["sort"]) and trial.is_unmet(now):
+        trial.unmet = trial.unmet or Unmet(old, trial.fault_aim or trial.aim, trial.takes_small)

@@ -13,6 +13,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, QUIET_S
+from hopsight.topology.graph import NONE
 
 if TYPE_CHECKING:
     from hopsight.localizer.search.trial import Aim
@@ -20,6 +21,12 @@ if TYPE_CHECKING:
 OVER_ODDS = 3 * CLEAR_ODDS  # as for an alert: see `Trial.is_over`
 COUNTED_LOSSES = 12  # derived: so many give a rate that is out by CHANGE less than once in 1,000
 CHANGE = 4  # given: the factor to which an alert's rate is right
+
+
+def is_out_of_use(evidence: Evidence, fault: np.void, now: float) -> bool:
+    """Whether it is on a link that is shut, or on the port of a host that is off."""
+    node, port = int(fault["node"]), int(fault["port"])
+    return port != NONE and (evidence.is_drained(node, port, now) or evidence.has_silent_host(port, now))
 
 
 @dataclass
@@ -33,6 +40,7 @@ class OtherLink:
     clean_s: float = 0.0  # as in Trial
     clean: float = 0.0
     has_changed: bool = False  # it loses far more, or far less, than was proved, so it must be weighed again
+    unused_at: float = -math.inf  # when it was last out of use, or may have been
     tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed, towards COUNTED_LOSSES
 
     @property
@@ -41,6 +49,7 @@ class OtherLink:
 
     def count(self, evidence: Evidence, sought: float, now: float) -> None:
         """Adds the probes since the last call to a cumulative-sum test of the `sought` loss against background."""
+        self.unused_at = now if is_out_of_use(evidence, self.fault, now) else self.unused_at
         rows, self.row = evidence.log.since(self.row), evidence.log.end
         is_own = could_lose(evidence.places, self.fault, rows) & (rows["loss"]["flags"] & (SLOW_HOST | UNMARKED) == 0)
         lost = float(rows["loss"]["probes" if self.fault["pattern"] == RANDOM else "runs"] @ is_own)
@@ -59,11 +68,8 @@ class OtherLink:
 
     def _share_told(self, evidence: Evidence, now: float) -> float:
         """Of the probes that cross it just now, those whose loss would be told."""
-        node, port = int(self.fault["node"]), int(self.fault["port"])
-        if evidence.has_no_copies(now) or not evidence.mirrors.is_heard(now, node):
+        if evidence.has_no_copies(now) or not evidence.mirrors.is_heard(now, int(self.fault["node"])):
             return 0.0
-        if evidence.is_drained(node, port, now) or evidence.has_silent_host(port, now):
-            return 0.0
-        if evidence.only_looks_shut(self.fault):
+        if is_out_of_use(evidence, self.fault, now) or evidence.only_looks_shut(self.fault):
             return 0.0
         return evidence.share_answering(self.fault, now) if evidence.needs_replies(self.fault) else 1.0

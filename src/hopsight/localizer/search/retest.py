@@ -7,22 +7,19 @@ is off or a link is shut, the other probes show nothing, and the alert stays ope
 
 import numpy as np
 
-from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED
+from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.localizer.evidence.damage import reached_damaged
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, PROBES
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.search.trial import Aim, Trial
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     CLEAR_ODDS,
-    LARGE_SHARE,
     LEAST_EVENTS,
     LOSSY_MIRROR,
-    RECENT_S,
-    SILENT_S,
     SURE,
     WATCH_RATE,
 )
@@ -87,13 +84,4 @@ def _large_missed(evidence: Evidence, node: int) -> float:
 
 def _arrive_damaged(evidence: Evidence, trial: Trial, now: float) -> bool:
     """Whether most probes get to a corrupting switch with damage from an earlier one, which hides its own."""
-    if not trial.is_corrupting:
-        return False
-    rows = evidence.log.since(0)
-    rows = rows[np.searchsorted(rows["at"], now - SILENT_S) :]
-    rows = take(rows, rows["loss"]["flags"] & CORRUPTED > 0)
-    is_later = np.arange(rows["path"].shape[1]) > rows["seen_at"][:, None]
-    visits = ((rows["path"]["node"] == trial.node) & is_later).sum(axis=1)
-    damaged = np.exp((rows["at"] - now) / RECENT_S) @ (visits * rows["loss"]["probes"]) / RECENT_S  # as counts fade
-    crossed = evidence.places.summed_rates(np.array([evidence.places.first[trial.node] + ALL]), PROBES, now)[0]
-    return bool(damaged > LARGE_SHARE * crossed)
+    return trial.is_corrupting and trial.node in reached_damaged(evidence, now)

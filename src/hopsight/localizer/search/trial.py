@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 from enum import Enum
+from typing import NamedTuple
 
 import numpy as np
 
@@ -23,6 +24,7 @@ from hopsight.localizer.tuning import (
     RECENT_S,
     SILENT_S,
     SOUGHT,
+    TINY_SHARE,
 )
 from hopsight.topology.graph import NONE
 
@@ -63,6 +65,14 @@ class Aim:
     to_prober: int = NONE  # a top switch's port, if all that it lost came from the prober there or went to it
     maybe_to_probers: tuple[int, ...] = ()  # any of which may be that port, if an alert of 0.2.0 does not say which
     only_port: int = NONE  # any port that nearly all its losses used, if the fault that fits best is wider
+
+
+class Unmet(NamedTuple):
+    """What a trial needs to follow a fault again."""
+
+    fault: np.void
+    aim: Aim
+    takes_small: bool
 
 
 @dataclass
@@ -107,6 +117,7 @@ class Trial:
     links: dict[int, OtherLink] = field(default_factory=dict)  # its other bad links, by port
     aside: np.void | None = None  # a fault on one port or chip, while `fault` is another and not both are links
     link_proof: Proof | None = None  # the latest that was of one port
+    unmet: Unmet | None = None  # an earlier fault, which no probe could meet when `fault` took its place
     aside_aim: Aim | None = None
     aside_lost_at: float = -math.inf  # when it was last seen going on, if the alert gives its rate
     second_at: float = -math.inf  # when such another fault last seemed likely
@@ -302,7 +313,21 @@ class Trial:
         is_near = QUIET_S + ACTIVE_S < self.clean_s < LONGEST_QUIET_S + 2 * ACTIVE_S
         return self.fault is not None and is_near and self.clean < 3 * CLEAR_ODDS
 
+    def is_unmet(self, now: float) -> bool:
+        """Whether for some seconds no probe has been like those that its fault took."""
+        is_unprobed = 0 < self.probed[1] < now - ACTIVE_S
+        return is_unprobed or (self.clean_s > ACTIVE_S + SILENT_S and self.retest_odds < TINY_SHARE)
+
+    def turn_to_unmet(self) -> None:
+        """The whole switch has just had a clean spell, so that fault needs only a short one of its own."""
+        assert self.unmet is not None
+        (self.fault, self.aim, self.takes_small), self.fault_aim, self.unmet = self.unmet, self.unmet.aim, None
+        self.clean_s, self.clean, self.retest_odds, self.gaps = QUIET_S - ACTIVE_S, 0.0, 0.0, (0.0, 0.0)
+
     def is_over(self, now: float) -> bool:
+        return self.unmet is None and self.has_ended(now)
+
+    def has_ended(self, now: float) -> bool:
         """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is
         enough that the promised loss is ruled out as surely as for `healthy`. So it is for congestion, which takes the
         most probes to rule out, and is only a warning. A flapping fault may have shown in a gap, so after one the

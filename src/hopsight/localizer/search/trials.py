@@ -43,6 +43,7 @@ from hopsight.localizer.search.leads import (
     is_of_another_kind,
     is_of_slow_hosts,
     is_past_burst,
+    keep_if_unmet,
     may_be_worse_for_large,
     needs_far_end,
     note_recurrence,
@@ -580,6 +581,7 @@ class Trials(dict[int, Trial]):
             trial.links or trial.clean_s < ACTIVE_S or trial.is_active(now)
         ):
             put_by(self._evidence, trial, now)
+        keep_if_unmet(self._evidence, trial, fault, now)
         trial.links.pop(int(fault["port"]), None)
         trial.placed_at = now if is_news or trial.fault is None or trial.needs_proof else trial.placed_at
         trial.had_company &= trial.placed_at < now
@@ -794,6 +796,9 @@ class Trials(dict[int, Trial]):
             trial.fault, trial.fault_aim, trial.aim = trial.aside, trial.aside_aim, trial.aside_aim or trial.aim
             trial.aside, trial.clean, trial.clean_s = None, 0.0, min(trial.clean_s, QUIET_S / 2)
             trial.takes_small = False
+            self.count_afresh(trial, now)
+        if trial.unmet is not None and trial.has_ended(now):
+            trial.turn_to_unmet()
             self.count_afresh(trial, now)
         if trial.links:
             self._follow_links(trial, now)

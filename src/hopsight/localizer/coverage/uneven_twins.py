@@ -1,0 +1,57 @@
+"""Switches above the racks that lose what is due an alert, by the large probes to hosts alone.
+
+Loopbacks shrink on their way, so they can earn `healthy` for a switch that drops only full-size packets. No probe to a
+host can be aimed at it, but a lost one's repeat shows which way it went. So each switch's losses are compared with
+those of its twins, whose probes go on to the same racks and meet the same causes there.
+"""
+
+import numpy as np
+
+from hopsight.cluster.messages import LARGE, UNMARKED
+from hopsight.localizer.coverage.healthy import PERIODS
+from hopsight.localizer.coverage.uneven_links import APART_S, LEAST_SHARE
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, RECENT_S, WIDE_MARGIN
+from hopsight.topology.graph import DOWN, LOWER, ports_of
+
+SENT, LOST, APART = COLUMNS = range(3)  # the last counts losses that are close together as one
+
+
+class UnevenTwins:
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence, self._period, uppers = evidence, 0, evidence.site.fabric.first_tor
+        self._counts, self._lost_at = np.zeros((PERIODS, len(COLUMNS), uppers)), np.full(uppers, -np.inf)
+        self._group = np.unique(evidence.places.of_layer[:uppers, LOWER, 0], return_inverse=True)[1]
+        self._was_beside_fault = np.zeros(uppers, bool)
+        self.lossy: list[int] = []
+
+    def add(self, rows: np.ndarray) -> None:
+        losses, counts = rows["loss"], self._counts[self._period]
+        is_such = (losses["nic"] >= 0) & (losses["large"] > 0) & (losses["flags"] == UNMARKED)
+        if len(which := np.flatnonzero(is_such & (rows["explained"] < BACKGROUND))):
+            nodes, at = rows["path"]["node"][which, 1 : self._evidence.site.fabric.levels], rows["sent_by"][0]
+            nodes = nodes[(nodes >= 0) & (nodes < len(self._group))]
+            np.add.at(counts[LOST], nodes, 1)
+            nodes = nodes[at > self._lost_at[nodes] + APART_S]
+            counts[APART, nodes] += 1
+            self._lost_at[nodes] = at
+
+    def review(self) -> None:
+        """Once in each period."""
+        evidence, uppers = self._evidence, slice(len(self._group))
+        self._counts[self._period, SENT] = RECENT_S * evidence.baselines.rates[uppers, DOWN, :, LARGE].sum(axis=1)
+        is_beside_fault = evidence.known.beside[uppers].max(axis=1) > BACKGROUND
+        self._counts[..., is_beside_fault & ~self._was_beside_fault] = 0  # it may explain the losses before its proof
+        self._was_beside_fault = is_beside_fault
+        sent, lost, apart = self._counts.sum(axis=0) + 1e-9
+        self._period = (self._period + 1) % PERIODS
+        self._counts[self._period] = 0
+        to_twins, by_twins = (np.bincount(self._group, own)[self._group] - own + 1e-9 for own in (sent, lost))
+        mean, usual = (apart + by_twins) / (sent + to_twins), by_twins / to_twins
+        odds = apart * np.log(apart / sent / mean) + by_twins * np.log(usual / mean)
+        odds[self.lossy] += HEALTHY_ODDS / 2  # or each would come and go as single losses leave the window
+        is_due = lost > sent * (WIDE_MARGIN * usual + LEAST_SHARE * evidence.site.promise.loss)
+        uneven = np.flatnonzero(is_due & (apart > usual * sent) & (odds > HEALTHY_ODDS))
+        # A spine's losses also set the leaves of its plane apart from their twins, though by less.
+        graph, worse = evidence.site.graph, {node: uneven[odds[uneven] > odds[node]] for node in uneven.tolist()}
+        self.lossy = [node for node in worse if not np.isin(worse[node], graph.peer[ports_of(graph, node)]).any()]
