@@ -61,8 +61,9 @@ class ArchiveIndex:
 
     def _refuse_if_in_use(self) -> None:
         """Two ledgers would give their files the same names, and each would read the other's as from before a loss."""
-        (own,) = self._etcd.read(get(keys.LAST_SEGMENT, keys_only=True))
-        if not own and any(abs(time.time() - file.archived_at) < self._quiet_s for file in self.archive.segments()):
+        if any(self._etcd.read(get(keys.LAST_SEGMENT, keys_only=True), get(keys.LOST, keys_only=True))):
+            return  # the files may be its own
+        if any(abs(time.time() - file.archived_at) < self._quiet_s for file in self.archive.segments()):
             raise ArchiveUnavailable(
                 f"another ledger has written to {self.archive.location} in the last {self._quiet_s:g} s. "
                 "If its cluster still runs, give this one an archive of its own"
