@@ -17,7 +17,7 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, WAY, Places
 from hopsight.localizer.evidence.uplinks import count_at
 from hopsight.localizer.tuning import ALERT_ODDS, ENOUGH, LARGE_SHARE, RECENT_S, SILENT_S, SMALL_SHARE, TINY_SHARE
-from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, is_above, ports_of
+from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ports_of
 
 LOST, BY_OTHERS, SMALL, SMALL_BY_OTHERS = COLUMNS = range(4)
 NAMED_MARGIN = 1.1  # derived: counts are faded in steps, and so are up to a sixteenth out
@@ -88,8 +88,10 @@ class FullSizeLosses:
 
     def _lead_on(self, peers: np.ndarray, losses: np.ndarray) -> np.ndarray:
         """By peer and loss: whether routing could have sent it that way. A leaf gets no probe for another pod."""
-        tors = losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1]
-        return np.asarray(_are_above(self._places.graph, self._ancestors, peers.astype(int), tors.astype(int)))
+        tors = losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1].astype(int)
+        uppers, rows = peers[:, None], len(self._ancestors)
+        bits = self._ancestors[uppers.clip(max=rows - 1), tors >> 6] >> (tors & 63) & 1
+        return np.asarray((uppers == tors) | ((uppers < rows) & (bits > 0)))
 
     def _spells(self, node: int, now: float) -> tuple[Spell, Spell]:
         places, ports = self._places, ports_of(self._places.graph, node, LOWER)
@@ -137,15 +139,6 @@ class FullSizeLosses:
         for spell in self._of_layers.values():
             if now - spell.since > SILENT_S and spell.unexplained > ENOUGH:
                 yield from spell.peers.tolist() if spell.taker == NONE else [spell.taker]
-
-
-@kernel
-def _are_above(graph, ancestors, peers, tors):
-    found = np.zeros((len(peers), len(tors)), np.bool_)
-    for row, peer in enumerate(peers):
-        for column, tor in enumerate(tors):
-            found[row, column] = is_above(graph, ancestors, peer, tor)
-    return found
 
 
 @kernel
