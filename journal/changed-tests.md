@@ -174,3 +174,5 @@ Read by someone who wrote none of these changes. Up to `9ffa64ad`, no other test
 | N970's pattern | **looser:** it took REG3's failure too. Since REG3 was mended it has its former pattern |
 | `test_warm_up.never_run`, changed after `9ffa64ad` | stricter: it also counts the steps that are not cached |
 | REG1, REG2, REG3 and REG5 as expected failures | the tests are unchanged. They were regressions, each filed with its own pattern |
+
+The EOS configurations of `test_switches` now close with `end`, as a switch's do ([ROLL3](bugs/ROLL3.md)). `test_warm_up` also looks at steps that are not cached ([KEEP5](bugs/KEEP5.md)).

@@ -81,7 +81,7 @@ class Site:
 
     def running(self, config: dict | str) -> tuple[str, Path]:
         file = self.folder / ("running.cfg" if isinstance(config, str) else "running.json")
-        file.write_text(config if isinstance(config, str) else json.dumps(config))
+        file.write_text(f"{config}\nend\n" if isinstance(config, str) else json.dumps(config))
         return "--running", file
 
 
@@ -484,3 +484,23 @@ def test_on_eos_no_acl_of_ours_can_hide_that_of_a_parent_or_subinterface(
     lines = site.eos(*site.running(config))
     assert [line for line in lines if line.startswith("interface ")] == ["interface Ethernet1"]
     assert ("ip decap-group hopsight" in lines) == unwraps
+
+
+def test_a_running_config_that_is_cut_short_is_refused(site: Site) -> None:
+    option, file = site.running(RUNNING_CONFIG)
+    file.write_text(RUNNING_CONFIG.partition("   ip access-group")[0])
+    with pytest.raises(BadInput, match="cut short"):
+        site.eos(option, file)
+
+
+@pytest.mark.parametrize("system", ["eos", "sonic"])
+def test_so_is_that_of_another_switch(site: Site, system: str) -> None:
+    def printed(hostname: str) -> object:
+        if system == "eos":
+            return site.eos(*site.running(f"hostname {hostname}\n!\n{RUNNING_CONFIG}"))
+        return site.sonic(*site.running(CONFIG_DB | {"DEVICE_METADATA": {"localhost": {"hostname": hostname}}}))
+
+    assert printed("spine") == printed("SPINE.example.net") == printed("localhost")
+    for hostname in ("a/tor", "A/TOR.example.net"):
+        with pytest.raises(BadInput, match="is the configuration of a/tor"):
+            printed(hostname)

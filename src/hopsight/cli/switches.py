@@ -5,6 +5,7 @@ from collections import defaultdict
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from enum import StrEnum
+from functools import cached_property
 from ipaddress import IPv4Address
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -48,6 +49,18 @@ class _Printer:
     running: Path | None
     only_undo: bool
 
+    @cached_property
+    def _by_hostname(self) -> dict[str, list[str]]:
+        """Each switch is there by its whole name, and without its domain."""
+        names = defaultdict[str, list[str]](list)
+        for switch in self.described.switches:
+            for form in _forms_of(switch.name):
+                names[form].append(switch.name)
+        return names
+
+    def _switches_called(self, hostname: str) -> list[str]:
+        return next(filter(None, map(self._by_hostname.get, _forms_of(hostname))), [])
+
     def printout(self, switch: "Switch") -> "Printout":
         from hopsight.topology import eos, sonic
         from hopsight.topology.switch_setup import bound_ports, queue_warnings, setup_of
@@ -58,6 +71,8 @@ class _Printer:
         config = eos.RunningConfig.read(file) if file and is_eos else None
         database = sonic.ConfigDb.read(file) if file and not is_eos else None
         running = config.running if config else database.running(self.qos_map) if database else None
+        if running and (called := self._switches_called(running.hostname)) and switch.name not in called:
+            raise BadInput(f"{file}: is the configuration of {called[0]}, by its hostname, and not of {switch.name}")
         if running and running.is_for_management(self.analyzers) and not self.only_undo:
             raise BadInput(f"--to: {self.analyzers} is on the management network, where the chip sends no copy")
         ports = bound_ports(switch, eos.DIALECT if is_eos else sonic.DIALECT, running, warnings)
@@ -127,6 +142,10 @@ def mirror_config(
     if only.decapsulation and not (decap or undo):
         print("This is for `config load`, and then `config save`. For decapsulation, add --decap.", file=sys.stderr)
     print(only.undo if undo else only.decapsulation if decap else only.config)
+
+
+def _forms_of(hostname: str) -> tuple[str, str]:
+    return hostname.casefold(), hostname.casefold().partition(".")[0]
 
 
 def _chosen(described: "TopologyFile", path: Path, names: list[str]) -> list["Switch"]:

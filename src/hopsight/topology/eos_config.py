@@ -28,6 +28,8 @@ class RunningConfig:
         interfaces, profiles = _blocks(text, "interface"), _blocks(text, "interface profile")
         if not interfaces:
             raise BadInput(f"{path}: has no interface, so it is not the output of `show running-config`")
+        if not re.search(r"^end\s*$", text[text.rindex("interface ") :], re.MULTILINE):
+            raise BadInput(f"{path}: has no final `end`, so it is cut short, and may lack an ACL. Save it again")
         for name, commands in interfaces.items():
             if not ONE_INTERFACE.fullmatch(name):
                 raise BadInput(f"{path}: has `interface {name}`, so it is not the output of `show running-config`")
@@ -43,7 +45,9 @@ class RunningConfig:
         networks = _values(management, r"ip address ([\d.]+/\d+)")
         lists = {name: _numbered(lines) for name, lines in _blocks(text, "ip access-list").items()}
         interfaces = {bundle: [] for bundle in bundle_of.values()} | interfaces
-        return cls(Running({*interfaces}, bundle_of, classes, management=networks), interfaces, lists)
+        hostname = next(iter(_values(text.splitlines(), r"hostname (\S+)")), "")
+        running = Running({*interfaces}, bundle_of, classes, management=networks, hostname=hostname)
+        return cls(running, interfaces, lists)
 
     def filter_on(self, interface: str) -> str | None:
         """The operator's own ACL or traffic policy on what enters there."""

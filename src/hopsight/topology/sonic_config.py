@@ -38,6 +38,7 @@ class ConfigDb(BaseModel):
     PORT: Entries = Field(min_length=1)
     PORTCHANNEL: Entries = {}
     PORTCHANNEL_MEMBER: Entries = {}
+    DEVICE_METADATA: Entries = {}
     DEVICE_NEIGHBOR: Entries = {}
     MGMT_INTERFACE: Entries = {}
     DSCP_TO_TC_MAP: dict[str, dict[int, int]] = {}
@@ -57,6 +58,7 @@ class ConfigDb(BaseModel):
             aliases={str(port["alias"]): name for name, port in self.PORT.items() if "alias" in port},
             neighbours={port: str(far.get("name")) for port, far in self.DEVICE_NEIGHBOR.items()},
             management=[key.partition("|")[2] for key in self.MGMT_INTERFACE if "|" in key],
+            hostname=str(self.DEVICE_METADATA.get("localhost", {}).get("hostname", "")),
         )
 
     def mirror_table(self, stage: str) -> str | None:

@@ -36,6 +36,7 @@ class Running:
     aliases: dict[str, str] = field(default_factory=dict)
     neighbours: dict[str, str] = field(default_factory=dict)  # by port
     management: list[str] = field(default_factory=list)  # the management ports' addresses, as 192.0.2.7/24
+    hostname: str = ""
 
     def is_for_management(self, address: str) -> bool:
         try:
