@@ -11,4 +11,4 @@
 
 **Fix and cost.** As for [FAB5](FAB5.md).
 
-**What is left.** The page may still name the leaf, and not the link. Why was not traced. In `test_a_port_that_corrupts_everything_is_named` it is named, so no test shows this.
+**What is left.** The page may still name the leaf, and not the link. Why was not traced. In the simulator 4 first pages of 8 do so, and an update names the link 1 to 3 s later (`tests/lab/sim/test_swept_seeds.py`).

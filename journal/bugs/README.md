@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (116)
+## Open, or partly fixed (124)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -33,9 +33,13 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB10](FAB10.md) | A spine that drops every full-size packet is never paged, and reads healthy (partly fixed) | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | none yet |
+| [FALS2](FALS2.md) | A sound ToR is paged as its policer of IP-in-IP is first overrun | wrong answer | `lab/sim/test_swept_seeds.py` |
+| [FALS3](FALS3.md) | Sound spines are named for their leaves' quiet black holes | wrong answer | `lab/sim/test_swept_seeds.py` |
+| [FALS4](FALS4.md) | A right page gives a wrong direction, class, rate or link | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial | wrong answer | `localizer/test_top_ups.py` |
 | [HOUR1](HOUR1.md) | While a prober stutters, a busy host can get `hosts_silent` | wrong answer | none yet |
+| [HOUR2](HOUR2.md) | Without a quorum, `GET /query` crashes its worker | other | none yet |
 | [HOUR3](HOUR3.md) | At 1,200 switches, 0.01% loss at a ToR seldom gets its warning | late or missed | none yet |
 | [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour | other | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
@@ -51,6 +55,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of | other | none yet |
 | [LIFE1](LIFE1.md) | A second fault's end gives an all-clear for a first that no probe can meet | wrong answer | `lab/sim/test_unmet_faults.py` |
+| [LIFE2](LIFE2.md) | After a paged uplink is shut, congestion pages for the sound one | wrong answer | `lab/sim/test_beside_a_shut_link.py` |
 | [LIFE3](LIFE3.md) | Without IP-in-IP, congestion gives a lasting black hole its all-clear | wrong answer | none yet |
 | [LIFE4](LIFE4.md) | A ToR's congestion hides 1% loss on its uplink | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LIFE5](LIFE5.md) | Beside a shut link, a mended link never leaves the alert | wrong answer | `lab/sim/test_unmet_faults.py` |
@@ -102,8 +107,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR is unseen (partly fixed) | wrong answer | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
-| [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds | wrong answer | none yet |
+| [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
 | [RIP9](RIP9.md) | Where large copies never arrive, a mended fault of large packets keeps its alert (partly fixed) | late or missed | `lab/sim/test_retests.py` |
+| [ROLL1](ROLL1.md) | After an upgrade and a restart of Alertmanager, an earlier page of 0.2.0 gets no all-clear | wrong answer | none yet |
+| [ROLL2](ROLL2.md) | A restart of an api node pages a link that was mended in maintenance | wrong answer | none yet |
+| [ROLL4](ROLL4.md) | An open alert of 0.2.0 pages again on upgrading, if Alertmanager's clock is behind | other | none yet |
 | [RUN6](RUN6.md) | `preflight` passes a mirror that lacks one rule of one class, or one port (partly fixed) | wrong answer | `preflight/test_in_the_lab.py` |
 | [RUN8](RUN8.md) | After a ledger is founded anew, a webhook keeps its lost alerts, and lasting pages are cleared (partly fixed) | wrong answer | `api/notify/test_after_a_loss.py` |
 | [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
@@ -124,7 +132,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (871)
+## Fixed (872)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -867,6 +875,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [RIP4](RIP4.md) | Under policed mirrors, two bad links down from a leaf page the whole leaf | wrong answer | `lab/sim/test_policed_fabrics.py` |
 | [RIP6](RIP6.md) | A dead spine is not paged if no reply is routed through it | wrong answer | `lab/sim/test_dead_or_shut.py` |
 | [RIP7](RIP7.md) | A sound ToR is paged if its hosts go down as it begins to police IP-in-IP tightly | wrong answer | `lab/sim/test_stopped_tors.py` |
+| [ROLL3](ROLL3.md) | `mirror-config --running` takes a file that is cut short, or another switch's | wrong answer | `cli/test_switches.py` |
 | [RUN1](RUN1.md) | A restore puts a maintenance that has expired back in force | late or missed | `ledger/test_countdown.py` |
 | [RUN2](RUN2.md) | After a restore, a switch that was added since the backup gets an all-clear while it drops | wrong answer | `api/notify/test_kept_pages.py` |
 | [RUN3](RUN3.md) | `import-containerlab` swaps a two-homed server's addresses | wrong answer | `topology/test_containerlab.py` |

@@ -1,11 +1,11 @@
 # REG4: Wrong answers among many faults, in sweeps of unused seeds
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none yet
+- **Test:** `tests/lab/sim/test_old_leads.py`; expected to fail: `tests/lab/sim/test_swept_seeds.py`
 
 **How it showed.** `production:64200001` warns of a sound leaf, `real-gear:64200008` gives a fifth of the rate, and `production:64400126` pages twice for one fault; none did so at `fd35bc44`. In `production:64400153` an unpaged black hole of 0.1% reads healthy, as it did then. Each was seen on a tree between that commit and `ac704699`.
 
-**Cause.** Not traced. No proof among them used a shadow's sighting.
+**Cause.** The sound leaf was given another pod's losses, as in [K16](K16.md). The second page followed a first rate from a count that began before the fault: see [SRCH3](SRCH3.md). The other two were not traced. No proof among them used a shadow's sighting.
 
-**Fix.** None tried.
+**Fix.** K16's, for the sound leaf. None was tried for the low rate.
