@@ -28,6 +28,82 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### aef21aa7, against 37749f4b, in the simulator
+
+Unused seeds from 65500000, each commit with its own lab and checks. **Two sound switches were named, and two overdue faults read healthy;** none was traced.
+
+37749f4b:
+
+```
+             runs  unended  clean  wrong   due  in time  late  never  p50 s  p99 s  healthy  sound  false  kprobe/s  kcopy/s  cpu s
+beside-loud    16        0      5      1    16   93.75%     0      1   0.97  never        0      0      0       550     1537     57
+failures       16        0     12      3    57   98.25%     1      0   0.99  45.14        0      2      2       113      753    196
+loud           16        0      7      8   146   96.58%     1      4   0.71  never        0      1      1       310     1406     99
+production     96        1     16     57  1689   87.86%    49    156   1.37  never        1      1      2       290     1251     92
+real-gear      32        0      9     19   456   88.82%     5     46   1.03  never        0      0      0       289     1826    100
+```
+
+aef21aa7:
+
+```
+                    runs  unended  clean  wrong   due  in time  late  never  p50 s  p99 s  healthy  sound  false  kprobe/s  kcopy/s  cpu s
+beside-loud           16        0      4      2    16  100.00%     0      0   0.76   3.15        0      1      1       651     1547     76
+bonds                 14        0     12      0    40  100.00%     0      0   0.52   4.24        0      0      0       242     1498     52
+bundles               14        0      9      2    53   96.23%     2      0   0.66  22.23        0      1      1       313     1512     88
+cells                 14        0      6      7   202   97.52%     2      3   0.99  never        0      0      0       338     1894    219
+empty-racks           14        0      8      4    51   98.04%     0      1   0.62  never        1      0      0       226     1447     62
+failures              16        0     11      3    59  100.00%     0      0   1.04  45.14        0      0      0       121      764    212
+flickering-mirrors    16        0     16      0     0        -     0      0      -      -        0      0      0       241     1081     34
+innocent              32        0     23      0     0        -     0      0      -      -        0      0      0       232      933     43
+live-changes          14        0     12      0    51  100.00%     0      0   0.67   4.41        0      0      0       234      992     61
+loud                  16        0      7      6   146   97.95%     1      2   0.70  never        0      0      0       376     1406    130
+probing-rules         14        0      9      2    52  100.00%     0      0   0.58   7.49        0      0      0       242     1412     87
+production            96        0     27     53  1689   92.48%    29     98   1.31  never        1      0      0       338     1226    115
+racked-probers        14        0      5      6    79   83.54%     2     11   0.77  never        0      0      0       235     1191     61
+real-gear             32        0      8     19   456   89.04%     2     48   1.03  never        0      0      0       287     1807    104
+
+                    false runs  unended runs  missed runs  vague runs  unreal runs  late runs  pages for sound gear
+beside-loud                  2             0            0           0            0         12                     1
+bonds                        0             0            0           0            0          2                     0
+bundles                      2             0            0           0            0          4                     0
+cells                        3             0            3           2            0          5                     0
+empty-racks                  4             0            1           0            0          6                     0
+failures                     3             0            0           0            0          2                     0
+flickering-mirrors           0             0            0           0            0          0                     0
+innocent                     0             0            0           0            0          9                     0
+live-changes                 0             0            0           0            0          2                     0
+loud                         3             0            2           1            0          5                     0
+probing-rules                2             0            0           0            0          4                     0
+production                  10             0           51           4            1         67                     0
+racked-probers               3             0            6           1            0          9                     0
+real-gear                    5             0           17           0            2         22                     0
+
+                       links named    1% up in 3 s   1% up in 10 s  0.01% in 60 s  node failures
+beside-loud                      -    15/16  93.8%    16/16 100.0%              -              -
+bonds                 16/16 100.0%    34/35  97.1%    35/35 100.0%              -              8
+bundles               16/16 100.0%    34/37  91.9%    36/37  97.3%              -              6
+cells                 16/16 100.0%    52/56  92.9%    55/56  98.2%              -             42
+empty-racks           20/21  95.2%    35/36  97.2%    35/36  97.2%              -              9
+failures                         -    10/12  83.3%    12/12 100.0%              -           1580
+flickering-mirrors               -               -               -              -              -
+innocent                         -               -               -              -              -
+live-changes            8/8 100.0%    30/30 100.0%    30/30 100.0%              -              -
+loud                  48/48 100.0%  136/146  93.2%  143/146  97.9%              -              -
+probing-rules           9/9 100.0%    27/28  96.4%    28/28 100.0%              -              -
+production          138/162  85.2%  385/430  89.5%  416/430  96.7%              -              -
+racked-probers        16/18  88.9%    46/59  78.0%    49/59  83.1%              -              7
+real-gear             36/41  87.8%   88/113  77.9%   98/113  86.7%              -              -
+```
+
+Two rolling upgrades from 37749f4b broke nothing but [BRP10](bugs/BRP10.md). Of 22 acceptance drills on seed 65950, run once beside that sweep, 18 passed. These failed, and were not traced:
+
+```
+eaten-copies: FAIL  healthy_when_quiet     switch_readings 2774, faulty 0.0, unobserved 0.05227, partial 0.0894, problems 1, such_as ['the fabric']
+routine-and-faults: FAIL  healthy_when_quiet     switch_readings 3887, faulty 0.0, unobserved 0.0, partial 0.1317, problems 1, such_as ['the fabric']
+tenth-production: FAIL  alerts_resolve         judged 38, problems 1, such_as ['spine-7-0 still open at 118']
+tight-limits: FAIL  alerts_in_time         found 5, expected 6, p50_s 2.861, p99_s 20.19, worst_s 20.19, problems 1, such_as ['event 7 on tor-3-4: after 20.2 s']
+```
+
 ### 9ffa64ad, against 37749f4b, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores. **Every run fails,** since over 5% of the switches read `partial`; all but one also have a late fault.

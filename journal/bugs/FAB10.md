@@ -17,3 +17,5 @@ In the simulator such a spine is paged after 2 to 4 s, for loss of 0.2% to 100%.
 
 **Left.** At 0.1% the page can be late, and the spine healthy until then: no probe to a host can be aimed at a spine. With hundreds of spines that will hold for higher rates too; it was not measured.
 A border that drops them with their copies reads `partial`, and is not paged. Nor is a switch with bundles supposed to have such a fault. For one link, see [FAB11](FAB11.md).
+
+**Later.** A spine that loses 0.1% of them no longer reads healthy (`coverage/uneven_twins.py`). Its page is still late.

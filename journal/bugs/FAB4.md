@@ -12,3 +12,5 @@
 **Fix.** While over three quarters of its probes arrive damaged, a corrupting switch earns nothing towards its all-clear (`search/retest.py`).
 
 **What is left.** If the upper fault comes first, the ToR is not paged, and can read healthy.
+
+**Later.** The second switch now reads `masked`. It is still not paged, which has no test.

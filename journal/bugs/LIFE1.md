@@ -1,6 +1,6 @@
 # LIFE1: A second fault's end gives an all-clear for a first that no probe can meet
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_unmet_faults.py::test_its_all_clear_waits_until_it_is_back_in_use`
 - **Found by:** an independent test of alerts on real processes
@@ -10,3 +10,5 @@
 **Cause.** `Trials._accept` overwrites the trial's fault, though nothing has shown that one to be mended.
 
 **Tried.** Keeping such a link as a part of the alert, and following a wider fault again once the second has ended. That passed these tests. It was not compared on unused seeds, and is not included.
+
+**Later.** That change is now in, and held 4 of 4 times in an independent rerun. By reading, a whole rack's earlier fault is lost with the localizer's memory; that has no test.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (124)
+## Open, or partly fixed (122)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -29,11 +29,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none | wrong answer | `lab/sim/test_open_details.py` |
 | [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up (partly fixed) | wrong answer | `api/repair/test_parts.py`, `api/repair/test_members.py` |
 | [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
-| [FAB9](FAB9.md) | At a headroom of 1, a server's port that drops all large packets is not paged | wrong answer | `lab/sim/test_heavy_loss_still_missed.py` |
 | [FAB10](FAB10.md) | A spine that drops every full-size packet is never paged, and reads healthy (partly fixed) | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | none yet |
-| [FALS2](FALS2.md) | A sound ToR is paged as its policer of IP-in-IP is first overrun | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FALS3](FALS3.md) | Sound spines are named for their leaves' quiet black holes | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FALS4](FALS4.md) | A right page gives a wrong direction, class, rate or link | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
@@ -54,11 +52,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of | other | none yet |
-| [LIFE1](LIFE1.md) | A second fault's end gives an all-clear for a first that no probe can meet | wrong answer | `lab/sim/test_unmet_faults.py` |
+| [LIFE1](LIFE1.md) | A second fault's end gives an all-clear for a first that no probe can meet (partly fixed) | wrong answer | `lab/sim/test_unmet_faults.py` |
 | [LIFE2](LIFE2.md) | After a paged uplink is shut, congestion pages for the sound one | wrong answer | `lab/sim/test_beside_a_shut_link.py` |
 | [LIFE3](LIFE3.md) | Without IP-in-IP, congestion gives a lasting black hole its all-clear | wrong answer | none yet |
 | [LIFE4](LIFE4.md) | A ToR's congestion hides 1% loss on its uplink | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
-| [LIFE5](LIFE5.md) | Beside a shut link, a mended link never leaves the alert | wrong answer | `lab/sim/test_unmet_faults.py` |
+| [LIFE6](LIFE6.md) | Beside a leaf with a silent mirror, a ToR's alert is narrowed to one link and then resolved (partly fixed) | wrong answer | `lab/sim/test_beside_a_dark_leaf.py` |
 | [LOUD8](LOUD8.md) | A dead spine is not paged where packets are sprayed, or large probes leave no copies (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD10](LOUD10.md) | Outages on a ToR's way to its hosts are not paged while those drop half | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD11](LOUD11.md) | Loss on the way to hosts that never answer is not paged where copies are interleaved | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
@@ -132,7 +130,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (872)
+## Fixed (874)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -309,9 +307,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB5](FAB5.md) | Excluding a rack gives an all-clear for a leaf that drops its east-west traffic | wrong answer | `lab/sim/test_retests.py` |
 | [FAB6](FAB6.md) | A link that drops full-size packets gets its all-clear once the servers below are off | wrong answer | `lab/sim/test_retests.py` |
 | [FAB8](FAB8.md) | A link from a leaf to a ToR that drops every full-size packet is paged late | wrong answer | `lab/sim/test_full_size_packets.py` |
+| [FAB9](FAB9.md) | At a headroom of 1, a server's port that drops all large packets is not paged | wrong answer | `lab/sim/test_heavy_loss_still_missed.py` |
 | [FAB11](FAB11.md) | One spine's port that drops full-size packets pages the whole sound border | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB13](FAB13.md) | A spine that loses 0.3% of full-size packets gets only a warning, with too low a rate | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FALS1](FALS1.md) | A ToR's loss on the way up is said to be on the way down | wrong answer | `lab/sim/test_searched_seeds.py` |
+| [FALS2](FALS2.md) | A sound ToR is paged as its policer of IP-in-IP is first overrun | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
@@ -380,7 +380,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LEAK2](LEAK2.md) | On EOS, `mirror-config` opens ways past the operator's ACLs | leak | `cli/test_switches.py` |
 | [LEAK3](LEAK3.md) | A revoked token stays valid if the configuration's file is a link that is switched | wrong answer | `security/test_switched_folder.py` |
 | [LEAK4](LEAK4.md) | On EOS, the guard on a port or subinterface can hide the operator's ACL on the other | leak | `cli/test_switches.py` |
-| [LIFE6](LIFE6.md) | Beside a leaf with a silent mirror, a ToR's alert is narrowed to one link and then resolved | wrong answer | `lab/sim/test_beside_a_dark_leaf.py` |
+| [LIFE5](LIFE5.md) | Beside a shut link, a mended link never leaves the alert | wrong answer | `lab/sim/test_unmet_faults.py` |
 | [LOUD1](LOUD1.md) | With two classes of traffic, a ToR from which nothing leaves is often not paged | late or missed | `lab/sim/test_heavy_loss.py`, `lab/sim/test_stopped_tors.py` |
 | [LOUD2](LOUD2.md) | Outages at a ToR are taken for its policer of IP-in-IP and its hosts | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD3](LOUD3.md) | A ToR that eats all on one uplink is taken for switched off | late or missed | `localizer/test_avoided_switches.py`, `lab/sim/test_heavy_loss_on_links.py` |
