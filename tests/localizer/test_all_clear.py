@@ -110,7 +110,7 @@ def test_a_congestion_warning_ends_in_time_though_few_probes_fit(new_bench):
     trial.fault["pattern"], trial.fault["rate"] = QUEUE, 0.002
     bench.watch.trials.count_afresh(trial, bench.now)
     trial.clean = 0
-    runs = 6 / 50 / (bench.watch.trials.sought_of(trial.fault) - BACKGROUND) / 8 / RUN
+    runs = 6 / 50 / (bench.watch.trials.following.sought_of(trial.fault) - BACKGROUND) / 8 / RUN
     assert is_ever_over(bench, trial, (routes, round(runs)))
 
 

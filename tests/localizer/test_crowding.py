@@ -243,7 +243,7 @@ def test_a_localizer_that_is_behind_lets_a_fault_that_has_paged_wait(new_bench, 
     trial.stage, trial.fault, trial.weighed_at = Stage.followed, np.zeros(1, FAULT)[0], bench.now
     trial.fault["rate"], bench.evidence.news[trial.node] = 0.001, 2
     monkeypatch.setattr(trials, "_weigh", lambda trial, now, work: weighed.append(now - bench.now))
-    monkeypatch.setattr(trials, "_follow", lambda trial, now: None)
+    monkeypatch.setattr(trials.following, "follow", lambda trial, now: None)
     for now in bench.now + np.arange(0, 3, gap_s):
         trials.advance(now, True)
     assert weighed and (weighed[0] < 2) == is_weighed
@@ -269,4 +269,4 @@ def test_losses_that_a_faulty_tor_may_have_had_keep_a_leafs_alert_open_only_if_l
     leaf.fault, tor.fault = np.zeros(2, FAULT)
     leaf.fault["mode"], weighing.fault["mode"] = SHOWN, mode
     weighing = weighing._replace(margin=margin, rival=tor.node, is_queueing=False, has_queue_too=False)
-    assert bench.watch.trials._is_masked(leaf, weighing, bench.now) == is_masked
+    assert bench.watch.trials.following._is_masked(leaf, weighing, bench.now) == is_masked

@@ -142,7 +142,9 @@ class Surveyor:
             own_reasons=np.where(np.isin(reasons, OVERLAID), self._own_reasons, reasons),
             link_sightings=self.traffic.of_links(now),
             port_sightings=self.traffic.of_ports(now),
-            rechecks={site.name_of(n): Tally(*trials.tally_of(trials[n]).tolist()) for n in alerted if n in trials},
+            rechecks={
+                site.name_of(n): Tally(*trials.following.tally_of(trials[n]).tolist()) for n in alerted if n in trials
+            },
             clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
             gaps={site.name_of(n): trials[n].gaps for n in alerted if n in trials and trials[n].has_gaps},
             peers=Tally(*self._evidence.take_background(RECENT_S)),

@@ -239,7 +239,7 @@ class Streams:
     def _following(self, trial: Trial, now: float) -> list[Stream]:
         """Enough to resolve its alert in time, and to see its fault about once a second."""
         assert trial.fault is not None
-        rate = 3 * CLEAR_ODDS / (self._trials.sought_of(trial.fault) - 2 * BACKGROUND) / QUIET_S
+        rate = 3 * CLEAR_ODDS / (self._trials.following.sought_of(trial.fault) - 2 * BACKGROUND) / QUIET_S
         rate *= 1 / 2 if trial.clean > 3 * CLEAR_ODDS else 1 if trial.is_active(now) else 2
         # A localizer that takes over must gather its own odds, and may itself be gone in a few seconds.
         rate *= SEARCH_STEP if trial.clean < 3 * CLEAR_ODDS and trial.clean_s > QUIET_S - ACTIVE_S else 1

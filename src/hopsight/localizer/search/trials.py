@@ -1,60 +1,42 @@
-"""Opens a trial for each suspect, puts its best lead to `proof.check`, and follows each proved fault to its end."""
+"""Opens a trial for each suspect, and puts its best lead to `proof.check` until it is proved or cleared."""
 
 import math
 from collections import Counter
 from collections.abc import Container, Iterator
-from dataclasses import replace
 
 import numpy as np
-import structlog
 
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.members import has_bundle
-from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, LEAVING, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.evidence.places import BY_PORT, LEAVING, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.dead_twin import weigh_as_dead, weigh_as_dead_alone
-from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere
-from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import samples_near
-from hopsight.localizer.inference.neighbours import could_lose, hidden_links
+from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.outages import weigh_as_outages
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import takes_only_some_flows
 from hopsight.localizer.inference.proof import Proof, check
-from hopsight.localizer.inference.rivals import is_on_link
-from hopsight.localizer.inference.several_links import loses_beside, one_link_of
 from hopsight.localizer.inference.shadows.vouched import weigh_as_sighted
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.inference.worse_leaf import weigh_as_worse_leaf
 from hopsight.localizer.search.doubt import is_explained
+from hopsight.localizer.search.following import Following
 from hopsight.localizer.search.in_turn import InTurn
 from hopsight.localizer.search.leads import (
     aim_at,
-    are_two_links,
-    has_lone_losses,
-    is_further_link,
-    is_of_another_kind,
-    is_of_slow_hosts,
     is_past_burst,
-    keep_if_unmet,
-    may_be_worse_for_large,
     needs_far_end,
-    note_recurrence,
-    put_by,
-    second_fault,
 )
-from hopsight.localizer.search.retest import count_retest
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.sighted import Sighted
 from hopsight.localizer.search.stopping import (
-    count_telling,
     has_counted_a_gap,
     has_enough,
     has_overrun_mirror,
@@ -62,16 +44,13 @@ from hopsight.localizer.search.stopping import (
     is_due_second_count,
     is_misled_by_a_gap,
     may_eat_replies,
-    may_go_on_unnamed,
     odds_of_loss,
     probes_through,
-    telling_probes,
 )
-from hopsight.localizer.search.trial import NO_BREAK, Aim, Stage, Trial, is_promising
+from hopsight.localizer.search.trial import Aim, Stage, Trial, is_promising
 from hopsight.localizer.search.turns import claim_of, has_paged, is_lapsing
 from hopsight.localizer.tuning import (
     ACTIVE_S,
-    BACKGROUND,
     CLEAR_ODDS,
     ENOUGH,
     FULL_RATE,
@@ -79,11 +58,9 @@ from hopsight.localizer.tuning import (
     LEAST_EVENTS,
     LOUD,
     PRECISE_ODDS,
-    QUEUE_DROPS,
     QUIET_RATE,
     QUIET_S,
     QUIET_SHARE,
-    RARE_COST,
     RECENT_S,
     RIVAL_ODDS,
     SEARCH_STEP,
@@ -92,11 +69,9 @@ from hopsight.localizer.tuning import (
     WATCH_RATE,
     WIDE_MARGIN,
 )
-from hopsight.plan.rounds import RUN
-from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, WAYS, ports_of, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, WAYS, ports_of, side_of
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
-MASKED_ODDS = RARE_COST + 1.5  # chosen: sound gear that fits just as well as a fault already wins by RARE_COST
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, if in charge
 URGENT_REST_S = 0.2  # derived: in a large fleet, between two weighings of a suspect; orders change no faster
 PAGE_REST_S = 0.08  # chosen: the same for one that is likely to page, which are few; two follow-up rounds
@@ -107,8 +82,6 @@ WORSE_FOR_LARGE = 3  # chosen: times the loss of small probes; bit errors take 5
 NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
 IDLE_REST_S = 0.8  # chosen: there, between two weighings of a lead that lacks losses and has had few more
 EVERYDAY_PROBES = 20_000  # derived: the promised loss takes 20 of them
-
-log = structlog.get_logger()
 
 
 def _areas(evidence: Evidence) -> list[int]:
@@ -132,6 +105,7 @@ class Trials(dict[int, Trial]):
         self._layer_of = list(zip(self.area_of, self._site.graph.level.tolist(), strict=True))
         self.in_turn = InTurn()
         self.sighted = Sighted(evidence)
+        self.following = Following(evidence, screen, self)
         self.changes = 0  # of what is known
         self.opens_weak = True  # a large fleet's standbys leave those suspects, and quiet ones, to the owner
         self.in_maintenance: Container[str] = ()
@@ -186,14 +160,14 @@ class Trials(dict[int, Trial]):
                 trial.cost_s = MOST_WORK - float(work[0])
                 self._work_left -= trial.cost_s
             if is_due:
-                self._follow(trial, now) if trial.fault is not None else self._clear(trial, now)
+                self.following.follow(trial, now) if trial.fault is not None else self._clear(trial, now)
         if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
-            self._drop_bystanders(NONE)
+            self.drop_bystanders(NONE)
         self._blocked = blocked
         if is_review and self._screen.are_probes_scarce:
             self._forget_blocked_links()
             if (self._evidence.policers.met_at[[LOOPBACKS, REPLIES]] == now).any():
-                self._drop_bystanders(NONE)
+                self.drop_bystanders(NONE)
         self._open_new(now)
 
     def _follow_sightings(self, now: float) -> None:
@@ -229,23 +203,13 @@ class Trials(dict[int, Trial]):
         losing = sum(t.stage is Stage.quiet and t.is_promising and not t.is_congested for t in self.values())
         return max(min(for_fleet * self._site.scope.share + FULL_RATE * losing, for_fleet), 2 * WATCH_RATE)
 
-    def tally_of(self, trial: Trial) -> np.ndarray:
-        """With the count that is under way, which may last a minute. Readers take differences, so it never falls."""
-        if trial.fault is not None and trial.node in self:
-            lead, probed = trial.lead, probed_by(self._evidence.places, trial.fault)
-            count = (0, probed) if lead is None else (lead["rate"] * lead["probed"], max(lead["probed"], probed))
-            trial.tally = np.maximum(trial.tally, trial.tally_before + count)
-        return trial.tally
-
     def count_afresh(self, trial: Trial, now: float) -> None:
-        evidence, node, trial.tally_before = self._evidence, trial.node, self.tally_of(trial)
+        evidence, node, trial.tally_before = self._evidence, trial.node, self.following.tally_of(trial)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
         trial.probed, trial.routed, trial.share_at_fault = (0.0, trial.probed[1]), (0.0, 0.0), 1.0
         trial.was_dark = False
         self[node], evidence.places.is_tried[node], evidence.news[node] = trial, True, 0
-        for link in trial.links.values():
-            link.count(evidence, self.sought_of(link.fault), now)
-            link.probed = 0.0
+        self.following.close_count(trial, now)
         evidence.places.forget(node)
         evidence.history.counted_since[node] = now
 
@@ -266,11 +230,11 @@ class Trials(dict[int, Trial]):
         """Another cell has proved that fault in one of its switches, or no longer sees it."""
         before = self._evidence.known.faults["rate"][node]
         if fault is not None and fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + before):
-            self._drop_bystanders(node)
+            self.drop_bystanders(node)
         self._evidence.known.set(node, fault)
         if fault is not None and not before:
-            self._lift_doubts(node, now)
-            self._reopen_links_beside(node, now)
+            self.lift_doubts(node, now)
+            self.reopen_links_beside(node, now)
         self.changes += fault is not None
 
     def take_referral(self, node: int, aim: Aim, now: float) -> None:
@@ -362,16 +326,9 @@ class Trials(dict[int, Trial]):
         evidence, node = self._evidence, trial.node
         trial.weighed, trial.weighed_at, trial.wait = evidence.news[node], now, Wait.losses
         work -= PER_WEIGHING + PER_LOGGED * len(logged := evidence.log.since(trial.first_row))
-        if trial.worked_on is not None and not self._leads_to_work(trial.worked_on):
-            trial.worked_on = None
+        self.following.review_work(trial)
         for rows in samples_near(evidence.known, node, logged, evidence.policers.dropping_at[LOOPBACKS]):
-            if trial.worked_on is not None:  # or they would keep its own fault's alert open
-                rows = take(rows, np.flatnonzero(~could_lose(evidence.places, trial.worked_on, rows)))
-            if trial.aside is not None:
-                rows = rows_elsewhere(evidence.places, trial.aside, rows)
-            for link in trial.links.values():
-                if not link.has_changed and node not in evidence.lifeless:
-                    rows = rows_elsewhere(evidence.places, link.fault, rows)
+            rows = self.following.rows_to_weigh(trial, rows)
             weighing = weigh_as_dead(evidence, node, rows, work) or weigh_as_worse_leaf(evidence, node, rows, work)
             if trial.fault is None:
                 weighing = weighing or weigh_as_dead_alone(evidence, node, rows, work, now)
@@ -392,23 +349,10 @@ class Trials(dict[int, Trial]):
             evidence.policers.note_overrun(node, now)
         may_be_links = False
         if weighing and weighing.margin > 0 and node not in evidence.lifeless:
-            port = NONE if trial.fault is None else int(trial.fault["port"])
-            if weighing.fault["slot"] == BY_ALL and weighing.fault["events"] > ENOUGH / 2:
-                trial.spread_at = now
-            if trial.fault is not None and port != NONE and now - trial.placed_at < SILENT_S:
-                trial.had_company |= loses_beside(evidence.known, rows, trial.fault)
-            weighing, may_be_links = one_link_of(
-                evidence.known, weighing, rows, work, port, trial.has_stood(now), trial.links
-            )
+            weighing, may_be_links = self.following.narrow_to_link(trial, weighing, rows, work, now)
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
-            trial.is_masked = self._is_masked(trial, weighing, now)
-            note_recurrence(self._evidence, trial, trial.fault, weighing, self.sought_of(trial.fault))
-            trial.mend_spell()
-            if weighing.is_queueing and has_lone_losses(
-                self._evidence, trial.fault, trial.clean_s, now, trial.worked_on
-            ):
-                trial.clean_s = trial.clean = 0.0
+            self.following.note_weighing(trial, weighing, now)
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
             return
@@ -424,32 +368,12 @@ class Trials(dict[int, Trial]):
         if trial.is_doubted and not (is_harmless or trial.is_explained) and now - trial.lost_at < ACTIVE_S:
             self.doubted_at[node] = now
         if trial.stage is not Stage.followed:
-            trial.aim = self._aim(weighing)
+            trial.aim = self.aim_for(weighing)
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
             trial.move(Stage.suspect, now)
         self._note_suspected(trial, weighing.fault["rate"] * (trial.fault is None and trial.stage is not Stage.quiet))
-        second = second_fault(self._evidence, trial, weighing.fault, rows, work)
-        is_by_size = may_be_worse_for_large(self._evidence, weighing)
-        match check(evidence, weighing, now):
-            case Wait() as wait:
-                trial.wait = wait
-            case Proof() if may_be_links:
-                trial.wait = Wait.link
-            case Proof() as proof if self._is_left_to_far_end(trial, proof.fault, now):
-                trial.wait = Wait.far_end
-                if self._leads_to_work(proof.fault):
-                    trial.worked_on = proof.fault
-            case Proof() as proof:
-                self._accept(trial, proof, self._aim(weighing), now, may_rest=not second and not is_by_size)
-        if is_by_size and trial.stage is Stage.proved:
-            trial.aim = replace(trial.aim, cell=trial.aim.cell | LARGE)
-        if (
-            second
-            and trial.fault is not None
-            and is_narrow(trial.fault)
-            and not NONE != second.fault["port"] == trial.fault["port"]
-        ):
-            self._pursue(trial, second, now)
+        verdict = Wait.link if isinstance(found := check(evidence, weighing, now), Proof) and may_be_links else found
+        self.following.take_verdict(trial, weighing, verdict, rows, work, now)
 
     def _shows_policer(self, weighing: Weighing) -> bool:
         """One takes loopbacks whichever port they are to leave by. Beside other limits, one that is supposed for a
@@ -460,32 +384,7 @@ class Trials(dict[int, Trial]):
         is_likeliest = is_likeliest and not takes_only_some_flows(self._evidence, weighing)
         return bool(is_likeliest and not (is_one_link and self._evidence.policers.are_any_known))
 
-    def _leads_to_work(self, fault: np.void) -> bool:
-        graph = self._site.graph
-        return is_on_link.py_func(graph, fault) and self._site.name_of(graph.peer[fault["port"]]) in self.in_maintenance
-
-    def _is_left_to_far_end(self, trial: Trial, second: np.void, now: float) -> bool:
-        """This end of both links may be sound, and an event's own `peer` can name only one. So the second's far end has
-        a while to name that one. One in maintenance keeps it for as long as that lasts."""
-        evidence, graph, first = self._evidence, self._site.graph, trial.fault
-        if first is None or first["port"] == second["port"]:
-            return False
-        if self._leads_to_work(second):
-            return True
-        if not (is_on_link.py_func(graph, first) and is_on_link.py_func(graph, second)):
-            return False
-        peer, logged = int(graph.peer[second["port"]]), evidence.log.since(0)
-        if peer >= len(self._site.fabric) or graph.chip[ports_of(graph, trial.node)].any():
-            return False  # a prober has no alert, and a link of a line chip is named from this end
-        lately = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
-        if not evidence.mirrors.is_heard(now)[peer] or could_lose(evidence.places, first, lately).sum() < LEAST_EVENTS:
-            return False
-        if peer in self and self[peer].wait is Wait.far_end and second["rate"] > 1 / 2:
-            return False  # a dead link can be named from this end only
-        trial.left_at = trial.left_at if now - trial.left_at < QUIET_S else now
-        return now - trial.left_at < ACTIVE_S
-
-    def _aim(self, weighing: Weighing) -> Aim:
+    def aim_for(self, weighing: Weighing) -> Aim:
         """In a large fleet a trial keeps to large probes while it loses far more of those. Bit errors take a few small
         ones too, and a trial that turned to those would be cleared, and seldom be opened again."""
         if not self.is_crowded:
@@ -524,113 +423,9 @@ class Trials(dict[int, Trial]):
         is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
-    def _is_masked(self, trial: Trial, weighing: Weighing, now: float) -> bool:
-        """Whether its losses are better put on a cause that is known to be there. Hosts count only while slow."""
-        has_long_runs = bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
-        if weighing.has_queue_too and has_long_runs:
-            trial.queue_shown_at = now
-        if weighing.has_queue_too or (weighing.is_queueing and not has_long_runs):
-            # Only long runs tell a fault from a full queue. Short ones show nothing new while those are being sent.
-            return weighing.margin < CLEAR_ODDS and now - trial.queue_shown_at < ACTIVE_S
-        if is_of_slow_hosts(weighing):
-            return True
-        if trial.fault is not None and is_of_another_kind(self._evidence, trial.fault, weighing):
-            return True
-        rival = self.get(weighing.rival) if weighing.rival != weighing.fault["node"] else None
-        is_policed = weighing.is_policer and math.isfinite(self._evidence.policers.limits[LOOPBACKS, weighing.rival])
-        is_faulty = bool(rival and rival.fault is not None)
-        if self.is_crowded and is_faulty and trial.fault is not None and weighing.fault["mode"] != trial.fault["mode"]:
-            return weighing.margin < RIVAL_ODDS  # its own fault left other copies, so these would need a proof
-        return weighing.margin < -MASKED_ODDS and (is_policed or is_faulty)
-
-    def _pursue(self, trial: Trial, second: Weighing, now: float) -> None:
-        """Once it pages the trial follows it, and the first fault is set aside until it ends."""
-        trial.lead, trial.aim, trial.rival, trial.second_at = second.fault, self._aim(second), second.rival, now
-        trial.move(Stage.proved, now)
-        match check(self._evidence, second, now):
-            case Wait() as wait:
-                trial.wait = wait
-            case Proof() as proof if is_further_link(self._evidence, trial, proof.fault, now):
-                if self._is_left_to_far_end(trial, proof.fault, now):
-                    trial.wait = Wait.far_end
-                    trial.worked_on = proof.fault if self._leads_to_work(proof.fault) else trial.worked_on
-                elif proof.fault["precise"] > PRECISE_ODDS:
-                    self._accept(trial, proof, trial.aim, now)
-            case Proof() as proof if proof.is_critical and (
-                proof.fault["precise"] > PRECISE_ODDS or trial.bad_chip is not None
-            ):
-                trial.aside, trial.aside_aim = trial.fault, trial.fault_aim
-                self._accept(trial, proof, trial.aim, now)
-
-    def _accept(self, trial: Trial, proof: Proof, aim: Aim, now: float, may_rest: bool = True) -> None:
-        """It waits a little for the rest, so that one alert says it all."""
-        fault, waited_s = proof.fault, now - trial.promising_since
-        is_sure = proof.is_critical or proof.critical_odds < -CLEAR_ODDS
-        is_precise = fault["precise"] > PRECISE_ODDS or fault["pattern"] == QUEUE
-        is_precise |= trial.aside is not None and trial.bad_chip is not None  # the alert names the whole switch anyway
-        if not is_precise and (waited_s < RECENT_S or trial.stage is Stage.followed):
-            trial.wait = Wait.link
-            return
-        is_new = trial.fault is None or not 1 / WIDE_MARGIN < fault["rate"] / trial.fault["rate"] < WIDE_MARGIN
-        if is_new:
-            log.info(
-                "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
-            )
-        is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        if is_further_link(self._evidence, trial, fault, now) and (
-            trial.links or trial.clean_s < ACTIVE_S or trial.is_active(now)
-        ):
-            put_by(self._evidence, trial, now)
-        keep_if_unmet(self._evidence, trial, fault, now)
-        trial.links.pop(int(fault["port"]), None)
-        trial.placed_at = now if is_news or trial.fault is None or trial.needs_proof else trial.placed_at
-        trial.had_company &= trial.placed_at < now
-        takes_small = proof.extent.lost[..., 0].sum() >= LEAST_EVENTS / 2 and not fault["sort"] & LARGE
-        trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
-        trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
-        trial.took_several_links, trial.first_break = proof.extent.takes_several_links, NO_BREAK
-        trial.link_proof = proof if fault["port"] != NONE else trial.link_proof
-        trial.was_proved |= bool(fault["pattern"] != QUEUE)
-        trial.was_critical = proof.is_critical or (trial.was_critical and not is_new)
-        trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
-        trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
-        if fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
-            self._drop_bystanders(trial.node)
-        if is_new:
-            self._lift_doubts(trial.node, now)
-        self._evidence.known.set(trial.node, trial.main_fault, trial.further_links)
-        if is_new:
-            self._evidence.flows.count_afresh(trial.node, now)
-            self._reopen_links_beside(trial.node, now)
-        has_made_suspects = is_new and fault["pattern"] != QUEUE and fault["rate"] > SOUGHT[LOUDER] / 2
-        if has_made_suspects and self._screen.are_probes_scarce:
-            self._withdraw_suspects_beside(trial.node)
-        self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
-        is_settled = is_sure and is_precise and may_rest
-        trial.move(Stage.followed if is_settled and not is_news else Stage.proved, now)
-        if is_settled:
-            self._screen.clear(trial.node, LOUDER)
-            self.count_afresh(trial, now)
-
-    def _follow_links(self, trial: Trial, now: float) -> None:
-        """Once the link that it weighs has stopped losing, it turns to one that has not."""
-        for link in trial.links.values():
-            link.count(self._evidence, self.sought_of(link.fault), now)
-        if self._evidence.known.faults[trial.node]["rate"]:
-            self._evidence.known.set(trial.node, trial.main_fault, trial.further_links)
-        port, link = min(trial.links.items(), key=lambda item: item[1].clean_s)
-        if trial.clean_s < link.clean_s + ACTIVE_S or trial.clean < 2 * CLEAR_ODDS or link.is_over:
-            return
-        if are_two_links(trial.fault, link.fault):
-            put_by(self._evidence, trial, now)
-        del trial.links[port]
-        trial.fault, trial.fault_aim, trial.aim, trial.takes_small = link.fault, link.aim, link.aim, False
-        trial.clean_s, trial.clean, trial.lost_at, trial.proof = link.clean_s, link.clean, now - link.clean_s, None
-        self.count_afresh(trial, now)
-
     # Ending
 
-    def _lift_doubts(self, node: int, now: float) -> None:
+    def lift_doubts(self, node: int, now: float) -> None:
         """Its fault may explain what its neighbours seemed to lose. If not, they are doubted again at once."""
         for peer in self._site.graph.peer[ports_of(self._site.graph, node)].tolist():
             if peer < self._site.nodes:
@@ -639,7 +434,7 @@ class Trials(dict[int, Trial]):
                 self[peer].weighed = 0
                 self[peer].resume_spell(node, now)
 
-    def _reopen_links_beside(self, node: int, now: float) -> None:
+    def reopen_links_beside(self, node: int, now: float) -> None:
         """Its fault may have hidden half of a neighbour's, which was then put on that one's other link."""
         graph = self._site.graph
         for peer in graph.peer[ports_of(graph, node)].tolist():
@@ -648,14 +443,14 @@ class Trials(dict[int, Trial]):
             if node in graph.peer[hidden_links(self._evidence, trial.fault, now)]:
                 trial.move(Stage.proved, now)
 
-    def _withdraw_suspects_beside(self, node: int) -> None:
+    def withdraw_suspects_beside(self, node: int) -> None:
         """Until its fault was proved, its losses counted against its pod's leaves, and the ToRs on its loopbacks.
         Their trials would take the scarce probes of new faults. One that is faulty too is soon suspected again."""
         area = np.flatnonzero(np.equal(self.area_of[: len(self._site.fabric)], self.area_of[node]))
         losing = [other for other, trial in self.items() if trial.is_promising or trial.fault is not None]
         self._screen.forget_loopbacks(np.setdiff1d(area, losing))
 
-    def _drop_bystanders(self, node: int) -> None:
+    def drop_bystanders(self, node: int) -> None:
         for other in self._screen.forget_loud(node).tolist():
             self._cleared_at[other] = -math.inf
             if other in self and self[other].stage in (Stage.lingering, Stage.quiet) and not self[other].is_promising:
@@ -777,86 +572,3 @@ class Trials(dict[int, Trial]):
         return bool(
             probes_through(self._evidence, trial.node) > enough and trial.lead["rate"] < self._site.alerting.congestion
         )
-
-    def sought_of(self, fault: np.void) -> float:
-        """The loss whose absence shows that the fault has ended, in events for each probe or run."""
-        graph, port, rate = self._site.graph, fault["port"], float(fault["rate"])
-        if fault["pattern"] == QUEUE:
-            return (
-                max(rate / WIDE_MARGIN, self._site.alerting.congestion / 2) / (RUN * QUEUE_DROPS[-1]) + 2 * BACKGROUND
-            )
-        if self._site.rates.marked < WATCH_RATE:  # the census alone cannot show that the promised loss is absent
-            return max(rate / WIDE_MARGIN, SOUGHT[QUIETER])
-        ports = 1 if port == NONE else max(width(graph, fault["node"], side_of(graph, port)) / 2, 1)
-        return min(max(rate / 2, SOUGHT[QUIETER]), ports * self._site.promise.loss / 2)
-
-    def _follow(self, trial: Trial, now: float) -> None:
-        """A cumulative-sum test of whether its fault has ended."""
-        if trial.aside is not None and trial.clean_s > ACTIVE_S and trial.clean > 2 * CLEAR_ODDS:
-            trial.fault, trial.fault_aim, trial.aim = trial.aside, trial.aside_aim, trial.aside_aim or trial.aim
-            trial.aside, trial.clean, trial.clean_s = None, 0.0, min(trial.clean_s, QUIET_S / 2)
-            trial.takes_small = False
-            self.count_afresh(trial, now)
-        if trial.unmet is not None and trial.has_ended(now):
-            trial.turn_to_unmet()
-            self.count_afresh(trial, now)
-        if trial.links:
-            self._follow_links(trial, now)
-        assert trial.fault is not None
-        is_unseen = trial.is_corrupting and not self._evidence.mirrors.is_heard(now, trial.node)
-        is_unseen = is_unseen or self._evidence.has_no_copies(now)
-        to_probers = (aim := trial.fault_aim or trial.aim).to_prober, *aim.maybe_to_probers
-        is_unseen = is_unseen or any(self._evidence.leads_to_idle_prober(port, now) for port in to_probers)
-        if is_unseen or self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
-            self._evidence.places.forget(trial.node)  # these died on a shut link, or may have been lost unseen
-            trial.probed, trial.routed, trial.odds, trial.clean = (0.0, trial.probed[1]), (0.0, 0.0), 0.0, 0.0
-        if trial.fault["rate"] > 1 / 2 and not trial.is_active(now):
-            self._evidence.policers.forget_refusal(trial.node, trial.lost_at + 2 * ACTIVE_S, now)
-        looks_shut = self._evidence.only_looks_shut(trial.fault)
-        if (
-            looks_shut
-            or not self._evidence.can_loop[trial.node]
-            or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S
-        ):
-            trial.fault = np.array([trial.fault])[0]
-            trial.fault["sort"] &= ~PINNED  # routed probes must do
-        known, before = self._evidence.known, trial.odds
-        probed = count_telling(
-            self._evidence, trial, telling_probes(self._evidence, trial, trial.fault), looks_shut, now
-        )
-        if probed > trial.probed[0]:
-            trial.note_probes(probed, self._evidence.baselines.lapses.last_at(trial.node), now)
-        count_retest(self._evidence, trial, now)
-        sought = self.sought_of(trial.fault)
-        trial.odds = odds_of_loss(trial, probed, sought)
-        trial.clean = min(max(trial.clean + before - trial.odds, 0), WIDE_MARGIN * CLEAR_ODDS)
-        # Old losses may also count for a little more when they are weighed again.
-        if trial.odds > before and trial.clean < CLEAR_ODDS and now - trial.recurred_at < SILENT_S:
-            is_going_on = (
-                trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
-            )  # beyond background
-            # In a large fleet nearly every spell has gaps, and so no time to spare for a second start.
-            is_going_on = is_going_on and not trial.is_explained and not (self.is_crowded and trial.has_one_stray)
-            trial.lost_at, trial.was_seen = now, trial.was_seen or (is_going_on and not trial.is_elsewhere)
-            if is_going_on:
-                trial.break_spell(now)
-        is_dark = not self._evidence.mirrors.is_heard(now, trial.node)
-        may_be_up = trial.fault["mode"] == EATEN or (trial.fault["slot"] == BY_ALL and is_dark)
-        may_eat_runs = self._evidence.may_eat_runs(trial.node, bool(may_be_up))
-        if may_go_on_unnamed(self._evidence, trial, trial.fault, probed, now) or may_eat_runs:
-            trial.clean_s = trial.clean = 0.0
-        # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
-        trial.needs_proof |= trial.clean_s > 2 * ACTIVE_S and not trial.is_active(now)
-        if (explains := trial.is_active(now) and not trial.needs_proof) != bool(known.faults[trial.node]["rate"]):
-            known.set(trial.node, trial.main_fault if explains else None, trial.further_links)
-            self.changes += explains
-        is_lapsed = now - trial.staged_at > 2 * ACTIVE_S or (trial.odds < -CLEAR_ODDS and trial.stage is Stage.proved)
-        if trial.stage is Stage.proved and is_lapsed:
-            self._screen.clear(trial.node, LOUDER)
-            self._screen.tables.suspected[trial.node] = 0
-            trial.move(Stage.followed, now)
-        is_old = now - max(trial.lost_at, trial.began_at) > ACTIVE_S * SOUGHT[LOUDER] / min(
-            SOUGHT[LOUDER], trial.fault["rate"]
-        )
-        if trial.odds < -CLEAR_ODDS or is_old or has_enough(self._evidence, trial, now):
-            self.count_afresh(trial, now)
