@@ -85,10 +85,10 @@ class Census:
         return value
 
     def remembered(self, function: Callable, is_checked: bool) -> Callable:
-        def call(*args: Any) -> Any:
+        def call(*args: Any, **named: Any) -> Any:
             is_changed = is_checked and self.without.startswith(function.__name__)
-            if self.results is None or is_changed:
-                return function(*args)
+            if self.results is None or is_changed or named:
+                return function(*args, **named)
             key = (function, *(key_of(arg) for arg in args))
             if key not in self.results:
                 self.results[key] = function(*args), args  # holding the arguments keeps their ids unique
@@ -160,8 +160,11 @@ def install() -> Census:
     census.folder.mkdir(parents=True, exist_ok=True)
     for name, functions in reversed(CHECKED.items()):
         module = importlib.import_module(f"hopsight.localizer.inference.{name}")
-        names = vars(module) | {"_term": census.term}
+        names = vars(module)
+        names["_term"] = census.term
         for key, value in names.items():
+            if key in functions:
+                continue
             if key in rewritten or (inspect.isfunction(value) and value.__module__.startswith("hopsight.localizer")):
                 names[key] = census.remembered(rewritten.get(key, value), key in rewritten)
         for function in functions:
