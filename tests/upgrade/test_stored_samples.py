@@ -27,20 +27,28 @@ from hopsight_lab.cluster.ports import Ports
 
 pytestmark = pytest.mark.cluster
 
+STORE_DISK = "state/store-0"
+
+
+def unpack(release: str, folder: Path, is_wanted: Callable[[str], bool]) -> None:
+    with tarfile.open(Path(__file__).with_name("samples") / f"{release}.tar.xz") as sample:
+        sample.extractall(folder, [member for member in sample if is_wanted(member.name)])
+
 
 class Upgraded:
-    """Today's api node on an old release's ledger, archive and configuration. Only the ports are new."""
+    """Today's api node on an old release's ledger, archive, folders and configuration. Only the ports are new."""
 
     def __init__(self, release: str, folder: Path, stack: ExitStack) -> None:
-        with tarfile.open(Path(__file__).with_name("samples") / f"{release}.tar.xz") as sample:
-            sample.extractall(folder)
+        unpack(release, folder, lambda name: not name.startswith(STORE_DISK))
         self.said, self.folder, self.release = json.loads((folder / "answers.json").read_text()), folder, release
-        self.config_file, self.posted = folder / "hopsight.yaml", list[dict]()
+        self.config_file, self.posted, self.pages = folder / "hopsight.yaml", list[dict](), list[dict]()
         port = stack.enter_context(closing(Ports())).take
         settings = yaml.safe_load(self.config_file.read_text())
         for section in ("probers", "analyzers", "stores", "apis"):
             settings[section] = {name: {use: port() for use in node} for name, node in settings[section].items()}
-        settings["notify"]["webhooks"]["tickets"]["url"] = self._start_receiver(stack)
+        url = self._start_receiver(stack)
+        for receiver in (each for kind in settings["notify"].values() for each in kind.values()):
+            receiver["url"] = url
         (folder / "with-stores.yaml").write_text(yaml.safe_dump(settings))
         del settings["stores"]
         self.config_file.write_text(yaml.safe_dump(settings | {"etcd": [self._start_etcd(port, stack)]}))
@@ -64,11 +72,18 @@ class Upgraded:
         return own_port
 
     def _start_receiver(self, stack: ExitStack) -> str:
-        posted = self.posted
+        """A webhook, and under /api an Alertmanager that takes every page and holds none."""
+        posted, pages = self.posted, self.pages
 
         class Receiver(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(b"[]")
+
             def do_POST(self) -> None:
-                posted.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                pages.extend(body) if self.path.startswith("/api/") else posted.append(body)
                 self.send_response(204)
                 self.end_headers()
 
@@ -127,7 +142,7 @@ def totals_as_said(pages: list[dict]) -> Counter:
     return Counter({key: total % 2**64 for key, total in found.items()})
 
 
-@pytest.fixture(scope="module", params=["89bdff4", "5743450", "37749f4b"])
+@pytest.fixture(scope="module", params=["89bdff4", "5743450", "37749f4b", "ebbdb235"])
 def site(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Upgraded]:
     with ExitStack() as stack:
         yield Upgraded(request.param, tmp_path_factory.mktemp(request.param), stack)
@@ -154,12 +169,13 @@ def test_maintenance_is_still_in_force(site: Upgraded) -> None:
     (work,), (listed, *links) = site.said["maintenance"], site.rows("maintenance", "list")
     assert as_far_as(work, listed) == work
     link = work | {"switch": "spine-1-1", "peer": "leaf-1-1", "since": work["at"]}
-    assert [as_far_as(link, each) for each in links] == [link] * (site.release == "37749f4b")
+    assert [as_far_as(link, each) for each in links] == [link] * (site.release not in ("89bdff4", "5743450"))
 
 
-def test_what_operators_set_and_verified_reads_as_it_did(tmp_path: Path) -> None:
+@pytest.mark.parametrize("release", ["37749f4b", "ebbdb235"])
+def test_what_operators_set_and_verified_reads_as_it_did(release: str, tmp_path: Path) -> None:
     with ExitStack() as stack:
-        site = Upgraded("37749f4b", tmp_path, stack)
+        site = Upgraded(release, tmp_path, stack)
         said, probing, applied = site.said, site.get("/probing"), site.said["topology"]["applied"]
         assert said["labels"] and as_far_as(said["labels"], site.get("/labels")) == said["labels"]
         for part in ("rules", "changes"):
@@ -178,6 +194,38 @@ def test_a_webhook_gets_just_the_events_that_it_had_not_accepted(site: Upgraded)
     unsent = events[len(site.said["webhook"]) :]
     until(lambda: len(site.posted) >= len(unsent) > 0)
     assert [(post["data"]["switch"], post["data"]["seq"]) for post in site.posted] == unsent
+
+
+def test_an_upgrade_is_not_taken_for_a_loss_of_writes(site: Upgraded) -> None:
+    assert not site.ledger.rollbacks.check().last_loss
+
+
+def test_alertmanager_gets_the_open_pages_and_the_one_that_it_was_owed(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        site = Upgraded("ebbdb235", tmp_path, stack)
+        fired = {event["switch"] for event in site.said["feed"]["events"]}
+        until(lambda: {page["labels"].get("switch") for page in site.pages} >= fired)
+    pages = {page["labels"].get("switch"): page for page in reversed(site.pages)}
+    assert pages["leaf-0-0"]["annotations"]["summary"].startswith("Sent late")
+    assert pages["tor-0-1"]["labels"]["team"] == "storage" and "Zoë" in pages["tor-0-1"]["annotations"]["acknowledged"]
+
+
+def test_a_store_starts_on_its_own_disk(tmp_path: Path) -> None:
+    unpack("ebbdb235", tmp_path, bool)
+    said, settings = (yaml.safe_load((tmp_path / name).read_text()) for name in ("answers.json", "hopsight.yaml"))
+    with ExitStack() as stack:
+        port, store = stack.enter_context(closing(Ports())).take, settings["stores"]["store-0"]
+        peer = {"listen": port(), "advertise": store["peer"]}  # the disk knows that address, and nothing calls it
+        store |= {"client": port(), "guard": port(), "peer": peer}
+        (tmp_path / "hopsight.yaml").write_text(yaml.safe_dump(settings))
+        config = load_config(tmp_path / "hopsight.yaml")
+        stack.callback(shutil.rmtree, config.state_dir)
+        stack.enter_context(Supervisor(config.path, tmp_path / "logs")).start("store-0")
+        ledger = stack.enter_context(closing(Ledger(config, node="api-0")))
+        until(ledger.revision)
+        events = [event.model_dump() for event in ledger.alerts_after(0)]
+        assert as_far_as(said["feed"]["events"], events) == said["feed"]["events"]
+        assert not ledger.rollbacks.check().last_loss
 
 
 def test_the_outcomes_and_their_cursors_read_as_they_did(site: Upgraded) -> None:

@@ -2,7 +2,7 @@
 
     PYTHONPATH=CHECKOUT/src python make_plans.py CHECKOUT NAME-plans.json.xz
 
-It is written for commits 5743450 and 37749f4b. A sample is never made again: it stands for users' disks.
+It is written for commits 5743450, 37749f4b and ebbdb235. A sample is never made again: it stands for users' disks.
 """
 
 import json

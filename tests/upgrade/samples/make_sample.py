@@ -2,7 +2,7 @@
 
     PYTHONPATH=CHECKOUT/src python make_sample.py NAME.tar.xz
 
-It is written for commit 37749f4b; that commit has the script for the earlier ones. A sample is never made again: it
+It is written for commit ebbdb235; that commit has the script for the one before. A sample is never made again: it
 stands for users' disks.
 """
 
@@ -49,8 +49,17 @@ is_down = threading.Event()
 
 
 class Receiver(BaseHTTPRequestHandler):
+    """A webhook, and under /api an Alertmanager that takes every page and holds none."""
+
+    def do_GET(self) -> None:
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"[]" if "/alerts" in self.path else b"{}")
+
     def do_POST(self) -> None:
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        if self.path.startswith("/api/"):
+            return self.do_GET()
         if not (is_refused := is_down.is_set()):
             accepted.append({"id": self.headers["webhook-id"], "body": body})
         self.send_response(503 if is_refused else 204)
@@ -80,7 +89,7 @@ def operate(cluster: Cluster, hopsight: Callable[..., str]) -> str:
 
 
 def play(cluster: Cluster) -> None:
-    """One alert that ends, one that is acknowledged, and one of which the webhook has not heard."""
+    """An alert that ends, one that is acknowledged, one of a link, and one of which the webhook has not heard."""
 
     def fault(switch: str, state: str, **fields: object) -> None:
         event = {"at": 0, "kind": "loss", "switch": switch, "rate": 0.02} | fields
@@ -92,6 +101,9 @@ def play(cluster: Cluster) -> None:
     fault("leaf-0-0", "resolved", **{"for": 8})
     fault("tor-0-1", "firing")
     cluster.client.ack("tor-0-1", "Zoë", "ticket 4711")
+    link = {"at": 0, "kind": "loss", "switch": "spine-0-0", "peer": "border-0", "rate": 0.05}
+    cluster.lab.inject(SwitchFault.model_validate(link))
+    until(lambda: any(each.peer for each in cluster.client.read_alerts()))
     signed = {"by": "Ada", "note": "new optics", "at": time.time(), "for_s": CENTURY_S}  # the API allows only a week
     works = [Work(switch="tor-1-1", **signed), Work(switch="spine-1-1", peer="leaf-1-1", since=signed["at"], **signed)]
     etcd = Ledger(cluster.config).etcd
@@ -142,10 +154,11 @@ def main(sample: Path, folder: Path) -> None:
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def configure(file_seconds: float) -> None:
-        hook = {"url": f"http://127.0.0.1:{receiver.server_port}/", "secret_file": "webhook-secret"}
+        peer = {"url": f"http://127.0.0.1:{receiver.server_port}/"}
+        hook = peer | {"secret_file": "webhook-secret"}
         more = {
             "promise": {"loss": 0.01},
-            "notify": {"webhooks": {"tickets": hook}},
+            "notify": {"webhooks": {"tickets": hook}, "alertmanagers": {"main": peer}},
             "archive": {"file_seconds": file_seconds, "retention_days": 36_500},
         }
         cluster.config_path.write_text(yaml.safe_dump(yaml.safe_load(cluster.config_path.read_text()) | more))
@@ -167,7 +180,7 @@ def main(sample: Path, folder: Path) -> None:
         hopsight("backup-ledger", folder / "ledger.backup")
     with tarfile.open(sample, "w:xz") as archive:
         kept = "answers.json ledger.backup archive hopsight.yaml topology.json secret webhook-secret"
-        for name in kept.split():
+        for name in [*kept.split(), *(f"state/{node}" for node in ("api-0", "prober-0", "analyzer-0", "store-0"))]:
             archive.add(folder / name, name)
 
 
