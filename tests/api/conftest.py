@@ -87,6 +87,10 @@ class Desk:
         assert self.ledger.append_alert(event)
         return event
 
+    def as_of(self, **query: object) -> dict[str, object]:
+        """The query of a change whose client has seen every earlier one."""
+        return {"as_of": self.ledger.revision(), **query}
+
     def await_ready(self) -> None:
         self.supervisor.start("api-0", "api-1")
         for address in self.addresses:

@@ -22,7 +22,7 @@ def test_a_switch_is_not_healthy_once_its_maintenance_is_confirmed(desk, http):
     try:
         assert "tor-0-0" in http.get(f"{url}/coverage").json()["unobserved"]
     finally:
-        http.delete(f"{url}/maintenance/tor-0-0")
+        http.delete(f"{url}/maintenance/tor-0-0", params=desk.as_of())
 
 
 def test_a_switch_is_faulty_at_a_node_that_has_just_woken_once_a_reader_has_its_alert(desk, http):

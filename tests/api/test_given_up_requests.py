@@ -45,5 +45,5 @@ def test_nor_does_it_undo_a_later_change_for_a_request_that_waited_behind_thousa
     finally:
         desk.supervisor.resume("api-0")
     with late:
-        assert late.recv(12) == b"HTTP/1.1 409"
+        assert late.recv(12) == b"HTTP/1.1 428"
     assert desk.ledger.maintenance() == []

@@ -99,6 +99,7 @@ def test_every_route_is_bounded(desk, methods):
     description, costly = httpx.get(f"http://{desk.addresses[0]}/openapi.json").json(), []
     for (route, operations), method in product(description["paths"].items(), methods.split()):
         for path, request in requests_for(description, route, method) if method in operations else ():
+            request["params"] = (desk.as_of() if method != "get" else {}) | request["params"]
             status, megabytes, cpu_s = cost_of(desk, method, path, **request)
             if status == 500 or megabytes > MOST_MB or cpu_s > MOST_CPU_S:
                 costly.append(f"{status}, {megabytes:.0f} MB, {cpu_s:.1f} s: {method} {path[:50]} {str(request)[:150]}")

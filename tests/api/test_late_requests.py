@@ -9,6 +9,7 @@ from typer.testing import CliRunner
 
 from hopsight.api.client import Client, Refused
 from hopsight.api.repair.wiring import Wiring
+from hopsight.api.schema import AS_OF_HEADER
 from hopsight.base.config import split_address
 from hopsight.cli import lab
 from hopsight_lab.answers.traffic import with_traffic
@@ -75,41 +76,36 @@ def plain(desk, method: str, path: str, node: int = 1) -> None:
     httpx.request(method, f"http://{desk.addresses[node]}{path}", json={"by": "ada"}).raise_for_status()
 
 
+def dated(desk, method: str, path: str, node: int = 1) -> None:
+    url = f"http://{desk.addresses[node]}"
+    seen = {"as_of": httpx.get(f"{url}/maintenance").headers[AS_OF_HEADER], "wait": True}
+    httpx.request(method, url + path, params=seen, json={"by": "ada"}).raise_for_status()
+
+
 @pytest.mark.parametrize(("late", "then"), [("PUT", "DELETE"), ("DELETE", "PUT")])
 def test_a_plain_request_that_was_held_up_undoes_no_later_change(desk, client, held_up, late, then):
     wake = held_up(late, "/maintenance/tor-0-4")
     for method in (late, then):
-        plain(desk, method, "/maintenance/tor-0-4")
+        dated(desk, method, "/maintenance/tor-0-4")
     wake()
     assert [work.switch for work in client.maintenance()] == ["tor-0-4"] * (then == "PUT")
     client.end_maintenance("tor-0-4")
 
 
-def test_a_request_without_as_of_that_a_proxy_has_held_undoes_nothing(desk, client):
-    with httpx.Client() as proxy:
-        held = proxy.build_request("DELETE", f"http://{desk.addresses[1]}/maintenance/tor-0-7")
-        plain(desk, "PUT", "/maintenance/tor-0-7")
-        time.sleep(2)
-        proxy.send(held)
-    stands = bool(client.maintenance())
-    client.end_maintenance("tor-0-7")
-    assert stands, "the late request ended it"
-
-
-def test_a_plain_acknowledgement_that_was_held_up_takes_no_later_alert(desk, held_up):
+def test_a_plain_acknowledgement_that_was_held_up_takes_no_later_alert(desk, client, held_up):
     desk.append("tor-0-5")
     wake = held_up("POST", "/alerts/tor-0-5/ack")
-    plain(desk, "POST", "/alerts/tor-0-5/ack")
+    client.ack("tor-0-5", "ada")
     desk.append("tor-0-5", "resolved")
     later = desk.append("tor-0-5")
     wake()
     assert desk.ledger.latest_alerts()["tor-0-5"] == later
 
 
-def test_plain_requests_in_quick_succession_at_either_node_all_apply(desk, client):
+def test_dated_requests_in_quick_succession_at_either_node_all_apply(desk, client):
     time.sleep(1.5)  # since the last pause
     for number in range(12):
-        plain(desk, "DELETE" if number % 2 else "PUT", "/maintenance/tor-0-6", node=number % 3 % 2)
+        dated(desk, "DELETE" if number % 2 else "PUT", "/maintenance/tor-0-6", node=number % 3 % 2)
     assert client.maintenance() == []
 
 
@@ -143,22 +139,20 @@ def test_maintenance_that_begins_at_once_warns_of_a_link_that_was_just_shut(desk
         warning = httpx.put(url, json={"by": "ada"}, timeout=30).raise_for_status().json()["warning"]
         assert "tor-1-0" in (warning or ""), "no warning"
     finally:
-        httpx.delete(url, timeout=30).raise_for_status()
+        httpx.delete(url, params=desk.as_of(), timeout=30).raise_for_status()
 
 
 def test_it_has_no_warning_on_a_sound_fabric_unless_its_client_does_not_wait(desk):
     url = f"http://{desk.addresses[0]}/maintenance"
 
-    def warning(**query: str) -> str | None:
-        return httpx.put(f"{url}/leaf-1-1", params=query, json={"by": "ada"}, timeout=30).json()["warning"]
+    def warning(switch: str = "leaf-1-1", **query: object) -> str | None:
+        reply = httpx.put(f"{url}/{switch}", params=query, json={"by": "ada"}, timeout=30)
+        httpx.delete(f"{url}/{switch}", params=desk.as_of(), timeout=30).raise_for_status()
+        return reply.raise_for_status().json()["warning"]
 
     time.sleep(2)  # for the sound view to reach the api node
-    try:
-        as_of = httpx.get(url, timeout=30).headers["Hopsight-As-Of"]
-        assert warning(as_of=as_of, wait="true") is warning() is None
-        assert "has not waited" in warning(as_of=as_of) == warning(wait="false")
-    finally:
-        httpx.delete(f"{url}/leaf-1-1", timeout=30).raise_for_status()
+    assert warning(**desk.as_of(wait="true")) is warning("leaf-0-1") is None
+    assert "has not waited" in warning(**desk.as_of()) == warning("leaf-1-0", wait="false")
 
 
 def test_a_client_with_one_api_node_and_a_seconds_patience_starts_maintenance(desk):
@@ -167,4 +161,5 @@ def test_a_client_with_one_api_node_and_a_seconds_patience_starts_maintenance(de
     time.sleep(1)
     with Client(desk.addresses[:1]) as client:
         client.start_maintenance("leaf-0-0", "ada")
+        assert [work.switch for work in client.maintenance()] == ["leaf-0-0"]
         client.end_maintenance("leaf-0-0")

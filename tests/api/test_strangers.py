@@ -129,7 +129,7 @@ def test_without_tokens_it_tells_nothing_to_a_page_whose_name_was_pointed_at_loo
 def test_without_tokens_such_a_page_cannot_silence_a_switch(desk, client):
     name = f"rebound.example:{split_address(desk.addresses[0])[1]}"
     url, headers = f"http://{desk.addresses[0]}/maintenance/tor-0-1", {"host": name, "origin": f"http://{name}"}
-    httpx.put(url, json={"by": "mallory"}, headers=headers, trust_env=False)
+    httpx.put(url, params=desk.as_of(), json={"by": "mallory"}, headers=headers, trust_env=False)
     silenced = client.maintenance()
     client.end_maintenance("tor-0-1")
     assert silenced == []
@@ -138,12 +138,12 @@ def test_without_tokens_such_a_page_cannot_silence_a_switch(desk, client):
 def test_a_client_that_offers_http_2_has_its_body_read(desk):
     offer = {"connection": "Upgrade, HTTP2-Settings", "upgrade": "h2c", "http2-settings": ""}
     with httpx.Client(base_url=f"http://{desk.addresses[1]}", headers=offer, trust_env=False) as http:
-        assert http.put("/maintenance/tor-0-1", json={"by": "ada"}).status_code == 200
-        assert http.delete("/maintenance/tor-0-1").status_code == 204
+        assert http.put("/maintenance/tor-0-1", params=desk.as_of(wait=True), json={"by": "ada"}).status_code == 200
+        assert http.delete("/maintenance/tor-0-1", params=desk.as_of()).status_code == 204
 
 
 def test_so_has_one_that_closes_the_connection_afterwards(desk):
     offer = {"connection": "Upgrade, close", "upgrade": "h2c"}
     with httpx.Client(base_url=f"http://{desk.addresses[1]}", headers=offer, trust_env=False) as http:
-        assert http.put("/maintenance/tor-0-1", json={"by": "ada"}).status_code == 200
-        assert http.delete("/maintenance/tor-0-1").status_code == 204
+        assert http.put("/maintenance/tor-0-1", params=desk.as_of(wait=True), json={"by": "ada"}).status_code == 200
+        assert http.delete("/maintenance/tor-0-1", params=desk.as_of()).status_code == 204

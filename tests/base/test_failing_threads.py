@@ -20,8 +20,7 @@ from hopsight.api.routes import _lifespan
 async def follow():
     1 / 0
 async def serve():
-    late_requests = SimpleNamespace(tick=lambda: asyncio.sleep(99))
-    node = SimpleNamespace(alert_feed=SimpleNamespace(follow=follow), late_requests=late_requests)
+    node = SimpleNamespace(alert_feed=SimpleNamespace(follow=follow))
     async with _lifespan(SimpleNamespace(state=SimpleNamespace(node=node))):
         await asyncio.sleep(20)
 asyncio.run(serve())

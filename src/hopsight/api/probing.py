@@ -28,7 +28,7 @@ def probing(node: Node, response: Response) -> ProbingReport:
     return _report(node, node.ledger.read_controls())
 
 
-@router.post("/probing", responses=problems(404, 409, 503))
+@router.post("/probing", responses=problems(404, 409, 428, 503))
 async def change_probing(node: Node, asked: ProbingRequest, caller: Caller, as_of: AsOf) -> ProbingReport:
     """From 2 s after this answer no probe leaves against it, even from a prober that is cut off. Safe to repeat."""
     by = caller.name if caller else asked.by

@@ -10,7 +10,6 @@ from contextlib import ExitStack, closing
 import uvicorn
 
 from hopsight.api.fabrics import Fabrics
-from hopsight.api.late_requests import LateRequests
 from hopsight.api.notify.notices import NoticeNotifier
 from hopsight.api.notify.notifiers import notifiers_for
 from hopsight.api.probing import with_probing
@@ -42,14 +41,10 @@ class _Server(uvicorn.Server):
     """Lets go of the ledger first, so that waiting polls return at once instead of holding up the exit."""
 
     def __init__(
-        self,
-        settings: uvicorn.Config,
-        leave_ledger: Callable[[], None],
-        outdated: Callable[[], bool],
-        late_requests: LateRequests,
+        self, settings: uvicorn.Config, leave_ledger: Callable[[], None], outdated: Callable[[], bool]
     ) -> None:
         super().__init__(settings)
-        self._leave_ledger, self._outdated, self._late_requests = leave_ledger, outdated, late_requests
+        self._leave_ledger, self._outdated = leave_ledger, outdated
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup(sockets)
@@ -57,7 +52,6 @@ class _Server(uvicorn.Server):
             for listener in server.sockets:
                 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_MS)
                 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES)
-                self._late_requests.watch(listener.fileno())
 
     async def on_tick(self, counter: int) -> bool:
         return await super().on_tick(counter) or self._outdated()
@@ -83,7 +77,7 @@ def run(config: Config, name: str) -> None:
         repairs, notify = RepairKeeper(config, ledger, tracker, name), config.notify
         notifiers = notifiers_for(notify, ledger, history, tracker, repairs)
         warners = [NoticeNotifier(name, peer, notify, tracker, repairs) for name, peer in notify.alertmanagers.items()]
-        in_loop = AlertFeed(history), OutcomeFeed(history), LateRequests(ledger, tracker)
+        in_loop = AlertFeed(history), OutcomeFeed(history)
         archiving = archiver.start(config, ledger, name)
         node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop, expiries)
         stack.callback(node.alert_feed.close)
@@ -122,7 +116,7 @@ def run(config: Config, name: str) -> None:
             topology.fabric = tracker.fabric
             return config.path.read_bytes() != config_as_loaded
 
-        server = _Server(settings, stack.close, must_start_over, node.late_requests)
+        server = _Server(settings, stack.close, must_start_over)
         server.run()
     if not server.should_exit:
         start_over(config)

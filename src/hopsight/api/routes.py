@@ -20,12 +20,12 @@ from starlette.types import ASGIApp
 from hopsight.api import arrow, metrics
 from hopsight.api.auth import DOCUMENTED, Auth, Caller, LocalAuth
 from hopsight.api.coverage import WHY_LEFT_OUT, Picture
-from hopsight.api.late_requests import LateRequests
 from hopsight.api.notify.notifier import Notifier
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
 from hopsight.api.readers.long_bodies import LabelLimit
 from hopsight.api.readers.turns import (
+    CLIENT_GONE,
     FROM_LEDGER,
     FROM_MEMORY,
     LISTS,
@@ -61,7 +61,7 @@ from hopsight.base.versions import NewerRecord
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import Hole
-from hopsight.ledger.client import Ledger, LedgerUnavailable, Overtaken
+from hopsight.ledger.client import UNDATED, Ledger, LedgerUnavailable, Overtaken
 from hopsight.ledger.etcd.calls import RequestTooLarge
 from hopsight.ledger.history import History, NotOpen
 from hopsight.ledger.lineage import CURSOR_PATTERN, BadCursor, Lineage, WentBack
@@ -85,8 +85,17 @@ _MEANINGS = {
     404: "There is no such switch, link or host; or the probe has no outcome yet or is past its retention.",
     409: "There is no such open alert, or it became critical meanwhile; or another change came first.",
     410: "The ledger `went_back`; the cursor is past the feed's end or its retention; or the archive has a `hole`.",
+    428: "The request does not say what its client had seen (`as_of`, `seq`), and might undo a later change.",
     503: "This node cannot reach the ledger or the archive. Try another; every request is safe to repeat.",
 }
+NEEDS_AS_OF = (
+    "this has been changed before, and a request that was held up on its way could undo that. "
+    "Say what you have seen: pass the header `Hopsight-As-Of` of a GET of the same listing as `?as_of=`"
+)
+NEEDS_SEQ = (
+    "this switch has paged before, and a request that was held up on its way could take an alert that nobody has seen. "
+    "Say what you have seen: give the `seq` and `at` of the alert's last event"
+)
 
 
 @dataclass(frozen=True)
@@ -101,7 +110,6 @@ class ApiNode:
     repairs: RepairKeeper
     alert_feed: AlertFeed
     outcome_feed: OutcomeFeed
-    late_requests: LateRequests
     expiry_times: dict[str, float]  # of the certificates that it started with
 
     @property
@@ -165,10 +173,9 @@ def served(app: FastAPI, node: ApiNode) -> ASGIApp:
 @asynccontextmanager
 async def _lifespan(app: FastAPI) -> AsyncIterator[None]:
     node = app.state.node
-    tasks = [asyncio.create_task(_or_end(work)) for work in (node.alert_feed.follow, node.late_requests.tick)]
+    following = asyncio.create_task(_or_end(node.alert_feed.follow))
     yield
-    for task in tasks:
-        task.cancel()
+    following.cancel()
 
 
 async def _or_end(work: Callable[[], Awaitable[None]]) -> None:
@@ -279,14 +286,26 @@ def open_alerts(node: Node) -> OpenAlerts:
     return OpenAlerts(events=events, cursor=cursor, caught_up=True, mitigated=mitigated)
 
 
-@router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
+@router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 428, 503))
 async def acknowledge(node: Node, request: Request, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
     """Answers once the acknowledgement is durable. A repeat returns the first, unless the alert has grown since."""
     if switch not in node.fabric.number and switch not in (await run_sync(node.tracker.confirmed_alerts)).open:
         number_of(switch, node.fabric)  # but an alert may outlast its switch's place in the topology
     by = caller.name if caller else ack.by
-    seq, at = (await node.late_requests.known_before(request)).last_of(switch) if ack.seq is None else (ack.seq, ack.at)
+    seq, at = await _last_seen(node, request, switch) if ack.seq is None else (ack.seq, ack.at)
     return await run_sync(node.history.acknowledge, switch, by, ack.note or None, seq, node.tracker.alerts, at)
+
+
+async def _last_seen(node: ApiNode, request: Request, switch: str) -> tuple[int, float | None]:
+    """The `seq` and `at` for an acknowledgement that gives none. It can take only its switch's first page."""
+    alerts = await run_sync(node.tracker.confirmed_alerts)
+    await _drop_if_abandoned(request)
+    if switch not in alerts.open:
+        raise NotOpen(f"{switch} has no open alert")
+    alert = alerts.last[switch]
+    if not alert.acknowledgement and (alert.raised.seq > 1 or alerts.lineage.last_loss):  # a loss may hide a page
+        raise HTTPException(428, NEEDS_SEQ)
+    return alert.last.seq, alert.last.at
 
 
 async def _as_of(
@@ -294,11 +313,23 @@ async def _as_of(
     request: Request,
     as_of: Annotated[
         int | None,
-        Query(ge=0, lt=2**62, description="from `GET /maintenance`; by default, when the request reached this node"),
+        Query(ge=0, lt=2**62, description="the header `Hopsight-As-Of` of a GET. No later change is undone"),
     ] = None,
-) -> int:
-    known = await node.late_requests.known_before(request)  # which also drops a request whose client has hung up
-    return known.revision if as_of is None else as_of
+) -> AsyncIterator[int]:
+    """A request without one may be of any age, so it counts as older than every change."""
+    await run_sync(node.ledger.revision)  # a node that is cut off waits here, while its client may give up
+    await _drop_if_abandoned(request)
+    try:
+        yield as_of or UNDATED
+    except Overtaken as error:
+        if as_of:
+            raise
+        raise HTTPException(428, NEEDS_AS_OF) from error
+
+
+async def _drop_if_abandoned(request: Request) -> None:
+    if await request.is_disconnected():
+        raise HTTPException(CLIENT_GONE)
 
 
 AsOf = Annotated[int, Depends(_as_of)]

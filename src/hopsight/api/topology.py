@@ -55,7 +55,7 @@ async def _body(request: Request) -> AsyncIterator[IO[bytes]]:
 Body = Annotated[IO[bytes], Depends(_body)]  # before `AsOf`, whose look for a client that has hung up would eat it
 
 
-@router.put("/topology", responses=problems(409, 503), openapi_extra=FILE_AS_BODY)
+@router.put("/topology", responses=problems(409, 428, 503), openapi_extra=FILE_AS_BODY)
 async def apply_topology(
     node: Node,
     request: Request,

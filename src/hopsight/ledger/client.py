@@ -61,6 +61,7 @@ __all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
 ROOM_CHECK_S = 2.0
 ALERTS_PER_READ = 500
 REVISION_BITS, GENERATION_TAGS = 40, 1 << 22  # in an `as_of`, since revisions are used again after a loss
+UNDATED = 0  # the `as_of` of a request that gives none. It cannot be told from a repeat, so any record refuses it
 POSITIONS_TRIED = 3  # in one commit: since its own last alert, a writer has often missed an acknowledgement or two
 
 log = structlog.get_logger()
@@ -310,11 +311,6 @@ class Ledger:
         """The last of etcd's present revisions that can have been known at that moment."""
         return _revision_at(as_of, self.rollbacks.check().current)
 
-    def last_seen(self) -> int:
-        """As `revision`, but from memory: no earlier than any write that was confirmed to this client."""
-        generation = self.rollbacks.lineage.current.id
-        return moment(generation, self.etcd.seen.get(keys.checked_digits(generation) if generation else b"", 0))
-
     def _change_maintenance(self, switch: str, change: Message, as_of: int | None) -> list[Maintenance]:
         """Only if there was no change after the moment `as_of`, by default the present. Returns what is in force."""
         deadline, changed = self.etcd.deadline(), keys.named(keys.MAINTENANCE_CHANGED, switch)
@@ -322,6 +318,9 @@ class Ledger:
         untouched = unchanged_since(changed, self.revision_at(as_of))
         result = get(keys.named(keys.MAINTENANCE, switch))
         reply = self.etcd.txn([untouched], [change, put(changed), deadline, result], [result])
+        is_done = reply.succeeded or any(stored.value == change.request_put.value for stored in found(reply)[-1])
+        if as_of == UNDATED and not is_done:
+            raise Overtaken(f"the maintenance of {switch} has been changed before")
         return self._in_force(found(reply)[-1])
 
     def register(self, name: str, address: str) -> None:

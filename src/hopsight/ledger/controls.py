@@ -109,10 +109,10 @@ class ControlStore:
             is_overtaken = any(change.bears_on(later) for stored in found(reply) for later in _changes_in(stored))
             ranked = RankedChange(**dict(change), rank=rank_after(known.highest, epoch, reply.header.revision))
             after = known.controls.after(change)
+            if is_overtaken and (after != known.controls or not since):  # without a date it cannot pass for a repeat
+                return None
             if after == known.controls:  # it is recorded all the same, so that no earlier change can later undo it
                 writes = [] if is_overtaken else [put(_repeat_key(change), codec.encode_model(ranked))]
-            elif is_overtaken:
-                return None
             else:
                 after, writes = _writing(known.controls, [ranked])
             if self._etcd.txn(_all_known(known), [*writes, deadline]).succeeded:

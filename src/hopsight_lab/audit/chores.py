@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 from itertools import count
 from random import Random
+from typing import Any
 
 import httpx
 import pyarrow as pa
@@ -20,13 +21,21 @@ PATIENCE_S, HELD_S = 1.0, 30.0  # until a request is also sent to the other node
 HEDGE_S = 0.4  # the patience of a client that leaves time for two changes in a cut of a second
 
 
+def _as_of(api: Api, url: str = "", http: httpx.Client | None = None) -> dict[str, Any]:
+    """The query that dates a change. The node at `url` is asked first, since another may hold the question."""
+    with suppress(httpx.TransportError, KeyError):
+        if http:
+            return {"as_of": http.get(f"{url}/maintenance", timeout=HEDGE_S).headers["Hopsight-As-Of"]}
+    return {"as_of": api.insist("GET", "/maintenance").headers["Hopsight-As-Of"]}
+
+
 def maintain(site: Site, api: Api, chore: dict) -> dict:
     path = f"/maintenance/{chore['switch']}"
-    api.insist("PUT", path, {"by": "audit"}).raise_for_status()
+    api.insist("PUT", path, {"by": "audit"}, **_as_of(api)).raise_for_status()
     confirmed_at = time.time()
     api.stop.wait(chore["for"])
     ending_at = time.time()
-    api.insist("DELETE", path)
+    api.insist("DELETE", path, **_as_of(api))
     return {"confirmed_at": confirmed_at, "ending_at": ending_at}
 
 
@@ -37,7 +46,7 @@ def toggle_maintenance(site: Site, api: Api, chore: dict) -> dict:
 
     def is_confirmed(method: str, body: dict | None) -> bool:
         # Only the request itself may be late: one that began after the next change would rightly undo it.
-        query = {"as_of": api.insist("GET", "/maintenance").headers["Hopsight-As-Of"]} if chore["as_of"] else {}
+        query = _as_of(api)
         sent = pool.submit(http.request, method, site.urls[next(turns) // 3 % 2] + path, json=body, params=query)
         with suppress(httpx.TransportError, TimeoutError):
             return sent.result(PATIENCE_S).status_code in (200, 204, 404)
@@ -60,29 +69,32 @@ def toggle_maintenance(site: Site, api: Api, chore: dict) -> dict:
 
 
 def hedge_maintenance(site: Site, api: Api, chore: dict) -> dict:
-    """Plain requests, straight to a node. If one waits there, it is confirmed and then undone at the other node.
+    """Requests straight to a node. If one waits there, it is confirmed and then undone at the other node.
 
     That state is held until the request has ended, so that no later change can hide a late one.
     """
     path, until = f"/maintenance/{chore['switch']}", time.time() + chore["for"]
     requests, readings, waiting, changes, node = list[dict](), list[dict](), set[Future](), 0, 0
+    seen = _as_of(api)
 
-    def send(url: str, note: str | None) -> bool:
+    def send(url: str, note: str | None, query: dict[str, Any]) -> bool:
         requests.append(row := {"url": url, "note": note, "sent_at": time.time(), "code": None})
         with suppress(httpx.TransportError):
-            answer = http.put(url + path, json={"by": "audit", "note": note}) if note else http.delete(url + path)
+            method, body = ("PUT", {"by": "audit", "note": note}) if note else ("DELETE", None)
+            answer = http.request(method, url + path, json=body, params=query)
             row |= {"code": answer.status_code, "seen_at": time.time()}
         return row["code"] in ((200,) if note else (204, 404))
 
     def change() -> str | None:
-        nonlocal changes, node
+        nonlocal changes, node, seen
         note = None if changes % 2 else f"turn {changes}"
         while not api.stop.is_set():
-            sent = pool.submit(send, site.direct_urls[node], note)
+            sent = pool.submit(send, site.direct_urls[node], note, seen)
             if wait([sent], HEDGE_S).not_done:
                 waiting.add(sent)
             elif sent.result():
                 changes += 1
+                seen = _as_of(api, site.direct_urls[node], http)
                 return note
             node = 1 - node
             time.sleep(0.05)

@@ -86,12 +86,12 @@ def _chore(at: float, do: str, for_s: float = 0, **fields: object) -> dict:
     return {"at": at, "for": for_s, "do": do, **fields}
 
 
-def _maintenance(draft: Draft, at: float, as_of: bool) -> list[dict]:
-    """A cut delivers a request late, as a proxy may. A client then has to pass `as_of`."""
+def _maintenance(draft: Draft, at: float) -> list[dict]:
+    """A cut delivers a request late, as a proxy may."""
     draft.add(at + 6, 35, "loss", switch="tor-11-0", rate=0.005, direction="down", expect="either")
-    toggling = _chore(2, "toggle_maintenance", DURATION_S - 8, switch="tor-11-1", as_of=as_of)
-    plain = _chore(2, "hedge_maintenance", DURATION_S - 8, switch="tor-11-7")
-    return [_chore(at, "maintain", 24, switch="tor-11-0"), toggling, plain]
+    toggling = _chore(2, "toggle_maintenance", DURATION_S - 8, switch="tor-11-1")
+    hedging = _chore(2, "hedge_maintenance", DURATION_S - 8, switch="tor-11-7")
+    return [_chore(at, "maintain", 24, switch="tor-11-0"), toggling, hedging]
 
 
 def singles(seed: int) -> Run:
@@ -118,7 +118,7 @@ def singles(seed: int) -> Run:
     draft.add(140, 30, "host_down", rack="tor-11-4")
     draft.add(165, 25, "link_down", switch="tor-11-5", peer="leaf-11-0")
     draft.add(195, 25, "host_off", rack="tor-11-6")
-    chores = _maintenance(draft, 20, as_of=True)
+    chores = _maintenance(draft, 20)
     return Run(draft.finish("singles"), chores)
 
 
@@ -144,7 +144,7 @@ def stutters(seed: int) -> Run:
         stutter("store-leader", 0.5, 0.4),
     )
     crowd = _chore(FIRST_S + 8 * TURN_S - 2, "crowd_readers", 16, readers=600)
-    chores = [*_maintenance(draft, 60, as_of=False), crowd, _chore(30, "mistype")]
+    chores = [*_maintenance(draft, 60), crowd, _chore(30, "mistype")]
     return Run(draft.finish("stutters"), chores)
 
 
@@ -180,7 +180,7 @@ def together(seed: int) -> Run:
     draft.quiet_faults(221, 24)
     draft.add(232, 16, "corruption", switch=draft.switch("tor"), rate=0.03)
     draft.add(232, 16, "blackhole", switch=draft.switch("leaf"), rate=0.01)
-    chores = [*_maintenance(draft, 28, as_of=True), _chore(24, "try_tokens"), _chore(40, "try_ports")]
+    chores = [*_maintenance(draft, 28), _chore(24, "try_tokens"), _chore(40, "try_ports")]
     return Run(draft.finish("together"), chores, secure=True)
 
 

@@ -146,26 +146,30 @@ def test_a_node_that_has_yet_to_read_a_links_maintenance_does_not_page_it(desk, 
     notify(alertmanagers={"a": {"url": peer.url}})
     url, racks = f"http://{desk.addresses[0]}/maintenance", [f"tor-1-{rack}" for rack in range(2, 6)]
     for tor in racks:
-        httpx.post(url, json={"parts": [f"leaf-1-0:{tor}"], "by": "ada", "force": True}, timeout=30).raise_for_status()
+        httpx.post(
+            url, params=desk.as_of(), json={"parts": [f"leaf-1-0:{tor}"], "by": "ada", "force": True}, timeout=30
+        ).raise_for_status()
         desk.append(tor, peer="leaf-1-0", page=1)
     desk.append(racks[0], "resolved", peer="leaf-1-0", page=1)
     desk.append("tor-1-7", page=1)
     desk.until(lambda: pager.pages("tor-1-7"), PATIENCE_S)
     assert peer.alerts().keys() == {"tor-1-7"}
-    httpx.delete(url, params={"parts": "leaf-1-0:*"}, timeout=30).raise_for_status()
+    httpx.delete(url, params=desk.as_of(parts="leaf-1-0:*"), timeout=30).raise_for_status()
     desk.until(lambda: all(map(pager.pages, racks[1:])), PATIENCE_S)
     assert not pager.pages(racks[0]), "it ended during the maintenance"
 
 
 def test_a_link_that_was_mended_in_its_maintenance_is_paged_afterwards_only_if_it_loses_again(desk, tools, notify):
     peer, url = tools.alertmanager(pager := tools.receiver()), f"http://{desk.addresses[0]}/maintenance"
-    httpx.post(url, json={"parts": ["leaf-1-1:*"], "by": "ada", "force": True}, timeout=30).raise_for_status()
+    httpx.post(
+        url, params=desk.as_of(), json={"parts": ["leaf-1-1:*"], "by": "ada", "force": True}, timeout=30
+    ).raise_for_status()
     desk.view = replace(desk.view, clean_s={"tor-1-2": 23.0, "tor-1-3": 23.0})
     for tor in desk.view.clean_s:
         desk.append(tor, peer="leaf-1-1", page=1)
     notify(alertmanagers={"a": {"url": peer.url}})
     time.sleep(REPEAT_S)  # each node has now held them back
-    httpx.delete(url, params={"parts": "leaf-1-1:*"}, timeout=30).raise_for_status()
+    httpx.delete(url, params=desk.as_of(parts="leaf-1-1:*"), timeout=30).raise_for_status()
     desk.append("tor-1-7", page=1)
     desk.until(lambda: pager.pages("tor-1-7"), PATIENCE_S)
     assert peer.alerts().keys() == {"tor-1-7"}
@@ -190,14 +194,16 @@ def test_a_pause_leaves_no_cell_unwatched_for_the_rule_that_pages_as_blind(desk,
 def test_the_ledgers_order_and_no_clock_tells_whether_an_alert_came_before_its_links_maintenance(desk, tools, notify):
     peer, url = tools.alertmanager(pager := tools.receiver()), f"http://{desk.addresses[0]}/maintenance"
     desk.append("tor-0-5", peer="leaf-0-1", page=1, at=time.time() + 600)
-    httpx.post(url, json={"parts": ["leaf-0-1:*"], "by": "ada", "force": True}, timeout=30).raise_for_status()
+    httpx.post(
+        url, params=desk.as_of(), json={"parts": ["leaf-0-1:*"], "by": "ada", "force": True}, timeout=30
+    ).raise_for_status()
     desk.append("tor-0-6", peer="leaf-0-1", page=1, at=time.time() - 600)
     try:
         notify(alertmanagers={"a": {"url": peer.url}})
         desk.until(lambda: pager.pages("tor-0-5"), PATIENCE_S)
         assert peer.alerts().keys() == {"tor-0-5"}
     finally:
-        httpx.delete(url, params={"parts": "leaf-0-1:*"}, timeout=30).raise_for_status()
+        httpx.delete(url, params=desk.as_of(parts="leaf-0-1:*"), timeout=30).raise_for_status()
 
 
 def test_a_restarted_peer_gets_the_all_clear_of_a_localizer_whose_clock_is_behind(desk, tools, notify):
@@ -223,7 +229,7 @@ def test_a_restarted_peer_is_given_the_first_labels_though_the_servers_have_chan
     desk.view = replace(desk.view, notices=[Notice(kind="hosts_overloaded", switch="tor-0-1", text="they are busy")])
     desk.until(lambda: len(held()) == 3, PATIENCE_S)
     first = held()
-    httpx.put(url, json={"hosts": ["tor-0-1"], "by": "ada"}, timeout=30).raise_for_status()
+    httpx.put(url, params=desk.as_of(), json={"hosts": ["tor-0-1"], "by": "ada"}, timeout=30).raise_for_status()
     desk.supervisor.kill(*APIS)
     peer.kill()
     peer.start()
@@ -237,7 +243,7 @@ def test_a_page_is_routed_by_the_labels_that_were_confirmed_just_before_it(desk,
     notify(alertmanagers={"a": {"url": peer.url}}, host_labels=["owner"])
     for tor in (f"tor-1-{rack}" for rack in range(4)):
         url = f"http://{desk.addresses[0]}/labels/owner={tor}"
-        httpx.put(url, json={"hosts": [tor], "by": "ada"}, timeout=30).raise_for_status()
+        httpx.put(url, params=desk.as_of(), json={"hosts": [tor], "by": "ada"}, timeout=30).raise_for_status()
         desk.append(tor, page=1)
         desk.until(lambda tor=tor: tor in peer.alerts(), PATIENCE_S)
         assert peer.alerts()[tor]["labels"].get("owner") == tor

@@ -164,7 +164,10 @@ def test_maintenance_takes_patterns_and_links_and_warns_of_a_last_uplink(desk, c
     assert run("drain-check leaf-0-1:tor-0-2 --reserve")[0] == 3
     assert "it cuts off 2 servers" in run("maintenance start tor-0-2:leaf-0-1")[1]
     as_released = httpx.put(
-        f"http://{desk.addresses[1]}/maintenance/leaf-0-1", json={"by": "ada"}, timeout=LONG_S
+        f"http://{desk.addresses[1]}/maintenance/leaf-0-1",
+        params=desk.as_of(wait=True),
+        json={"by": "ada"},
+        timeout=LONG_S,
     ).json()
     assert as_released["switch"] == "leaf-0-1" and "it cuts off 16 servers" in as_released["warning"]
     assert [work.switch for work in client.maintenance()] == ["leaf-0-0", "leaf-0-1"], "a link is not its switch"
@@ -184,7 +187,12 @@ def test_a_forced_maintenance_does_not_call_a_drain_safe_beside_a_link_just_shut
             if method == "POST":
                 asked |= {"parts": ["leaf-0-0"], "force": True}
             reply = pool.submit(
-                httpx.request, method, url + "/leaf-0-0" * (method == "PUT"), json=asked, timeout=LONG_S
+                httpx.request,
+                method,
+                url + "/leaf-0-0" * (method == "PUT"),
+                params=desk.as_of(wait=True),
+                json=asked,
+                timeout=LONG_S,
             )
             desk.until(desk.ledger.maintenance, LONG_S)
             said = reply.result(LONG_S).json()

@@ -52,7 +52,7 @@ def test_a_servers_bad_port_is_among_the_servers_troubles(page, desk):
 
 def test_whoever_acknowledges_second_is_told_that_the_note_was_not_saved(page, desk):
     def another_is_first(route):
-        page.request.post(route.request.url, data={"by": "bob"})
+        page.request.post(route.request.url, data=route.request.post_data_json | {"by": "bob", "note": ""})
         route.continue_()
 
     desk.append("tor-1-1")

@@ -26,7 +26,7 @@ from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
 from hopsight.api.schema import AS_OF_HEADER, MaintenanceRequest
 from hopsight.base.records import Maintenance
 from hopsight.base.repairs import Work
-from hopsight.ledger.client import LedgerUnavailable, Overtaken
+from hopsight.ledger.client import UNDATED, LedgerUnavailable, Overtaken
 from hopsight.ledger.etcd.calls import LEASE_S
 from hopsight.ledger.repairs.works import MOST_PARTS, change_works, read_works
 
@@ -101,7 +101,7 @@ def maintenance(
     return [work for work in read_works(node.ledger.etcd, time.time()).in_force.values() if links or not work.peer]
 
 
-@router.post("/maintenance", responses=problems(400, 404, 409, 503))
+@router.post("/maintenance", responses=problems(400, 404, 409, 428, 503))
 async def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: AsOf, request: Request) -> WorksReport:
     """Puts all of the parts in maintenance, if draining them is safe beside all that is there already; or else 409.
 
@@ -149,7 +149,7 @@ def _start_works(
         report = at_last(partial(_check, node, places, read.in_force.values(), members=members), asked_at)
         if read.changed.intersection(places):
             standing = [read.in_force[place] for place in places if place in read.in_force and place in read.changed]
-            if [work.model_copy(update={"at": now}) for work in standing] != wanted:
+            if as_of == UNDATED or [work.model_copy(update={"at": now}) for work in standing] != wanted:
                 raise Overtaken("the maintenance of one of those parts was changed meanwhile")
             return WorksReport(started=standing, drain=report)
         if report.verdict != "safe" and not asked.force:
@@ -159,7 +159,7 @@ def _start_works(
     raise LedgerUnavailable(BUSY)
 
 
-@router.delete("/maintenance", status_code=204, responses=problems(400, 404, 409, 503))
+@router.delete("/maintenance", status_code=204, responses=problems(400, 404, 409, 428, 503))
 def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
     """Takes the parts out of maintenance. If one still drops packets, an alert follows."""
     etcd = node.ledger.etcd
@@ -175,14 +175,14 @@ def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
         places |= {port for place in places for port in wiring.ports_in(place)}
         left = left_of_hosts(places, wiring, read.in_force)
         places |= left.keys()
-        if restarted := places & read.changed & read.in_force.keys():
+        if restarted := places & read.changed & (places if as_of == UNDATED else read.in_force.keys()):
             raise Overtaken(f"{Place(*min(restarted, key=str))} was put in maintenance meanwhile")
         if change_works(etcd, read, deadline, [*chain(*left.values())], places - read.changed):
             return
     raise LedgerUnavailable(BUSY)
 
 
-@router.put("/maintenance/{switch:path}", responses=problems(404, 409, 503))
+@router.put("/maintenance/{switch:path}", responses=problems(404, 409, 428, 503))
 async def start_maintenance(
     node: Node,
     switch: str,
@@ -213,7 +213,7 @@ async def start_maintenance(
     return StartedMaintenance(**dict(work), warning=None if report.verdict == "safe" else report.answer)
 
 
-@router.delete("/maintenance/{switch:path}", status_code=204, responses=problems(404, 409, 503))
+@router.delete("/maintenance/{switch:path}", status_code=204, responses=problems(404, 409, 428, 503))
 def end_maintenance(node: Node, switch: str, as_of: AsOf) -> None:
     """If the switch still drops packets, an alert follows."""
     if all(work.switch != switch for work in node.ledger.maintenance()):  # it may have left the topology

@@ -57,7 +57,7 @@ def labels(
     return [_label_report(known, known.labels[each]) for each in known.names if name in ("", each)]
 
 
-@router.put("/labels/{name:path}", responses=problems(400, 404, 409, 503))
+@router.put("/labels/{name:path}", responses=problems(400, 404, 409, 428, 503))
 def set_label(node: Node, name: LabelName, asked: LabelRequest, caller: Caller, as_of: AsOf) -> LabelReport:
     """Gives the label to these hosts, and to no others. A host may have several values of one key. Safe to repeat."""
     known = node.repairs.fresh_labels(node.tracker.picture())
@@ -74,7 +74,7 @@ def set_label(node: Node, name: LabelName, asked: LabelRequest, caller: Caller, 
     return _label_report(known, label)
 
 
-@router.delete("/labels/{name:path}", status_code=204, responses=problems(409, 503))
+@router.delete("/labels/{name:path}", status_code=204, responses=problems(409, 428, 503))
 def remove_label(node: Node, name: LabelName, caller: Caller, as_of: AsOf) -> None:
     _write(node, Label(name=name, hosts=(), by=caller.name if caller else "", at=time.time()), as_of)
 

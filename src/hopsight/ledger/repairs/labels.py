@@ -56,7 +56,7 @@ class LabelStore:
         if self._etcd.txn([unchanged_since(key, since)], writes).succeeded:
             return True
         standing = self.read().get(label.name)
-        return label.hosts == (standing.hosts if standing else ())
+        return since > 0 and label.hosts == (standing.hosts if standing else ())  # undated, it is no repeat
 
     def expire(self) -> None:
         """Drops the records of labels that were removed long ago."""

@@ -78,7 +78,7 @@ def a_confirmed_change_of_maintenance_stands(record: Record) -> Findings:
                 yield f"it reads {row['note']} after {row['wanted']} was confirmed, at {record.when(row['seen_at'])}"
     refused = sum(row["code"] == 409 for chore in chores for row in chore.get("requests", []))
     changes, readings = sum(chore["changes"] for chore in chores), sum(len(chore["readings"]) for chore in chores)
-    return f"{changes} changes, {readings} readings; {refused} plain requests refused as late" if chores else None
+    return f"{changes} changes, {readings} readings; {refused} requests refused as late" if chores else None
 
 
 def a_damaged_disk_needs_nobody_and_empty_stores_wait(record: Record) -> Findings:
