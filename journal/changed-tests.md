@@ -176,3 +176,14 @@ Read by someone who wrote none of these changes. Up to `9ffa64ad`, no other test
 | REG1, REG2, REG3 and REG5 as expected failures | the tests are unchanged. They were regressions, each filed with its own pattern |
 
 The EOS configurations of `test_switches` now close with `end`, as a switch's do ([ROLL3](bugs/ROLL3.md)). `test_warm_up` also looks at steps that are not cached ([KEEP5](bugs/KEEP5.md)).
+
+## When `as_of` became necessary
+
+Not yet read by a second person. These demanded that a request without `as_of` or `seq` replaces an earlier change, which is [U9](bugs/U9.md).
+
+| what | change |
+| --- | --- |
+| `test_queued_requests.py`, and three tests of `test_cut_off_node.py` | gone with `api/late_requests.py`, whose insides they read. `test_undated_requests.py` refuses such a request at any age |
+| `test_late_requests.py` | the held request is still plain, and the verdicts are the same. The requests that overtake it, and those in quick succession, have `as_of` |
+| `test_given_up_requests.py` | the queued plain request gets 428, and no longer 409 |
+| set-up requests in `test_strangers`, `test_coverage_at_once`, `test_largest_requests`, `test_distinct_pages`, `test_repair_desk` and `test_agreement`; the audit's three chores of maintenance | they pass `as_of` or `seq` |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/test_cut_off_node.py::test_a_plain_request_that_waited_for_the_ledger_undoes_no_later_change`, and the two after it
+- **Test:** `tests/api/test_undated_requests.py`. Its own three tests went with the guess at a request's age ([U9](U9.md))
 - **Found by:** a tester of the clients
 
 **How it showed.** `api-0` was cut off from the stores for 0.7 s, and got a `PUT /maintenance` without `as_of`. The client turned to `api-1`, where it started and ended

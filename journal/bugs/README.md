@@ -119,7 +119,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `api/notify/test_present_state.py` |
 | [TRU20](TRU20.md) | Outages on the way up are not paged at a ToR that polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page | wrong answer | `lab/sim/test_on_some_seeds.py` |
-| [U9](U9.md) | A request without `as_of` that a proxy holds back can undo later maintenance | wrong answer | `api/test_late_requests.py` |
 | [U10](U10.md) | After a restore, probe IDs can repeat, and with an etcd of your own readers may not be told (partly fixed) | wrong answer | `ledger/test_probe_ids.py` |
 | [U11](U11.md) | The api nodes compact a shared etcd for all who use it (partly fixed) | other | `ledger/store/test_own_etcd.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
@@ -473,7 +472,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N253](N253.md) | The fit's odds are 0.01 too high for a loss that is hardly above background | other | `localizer/test_fit.py` |
 | [N260](N260.md) | A page's first rate is several times too high, and is not put right | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N280](N280.md) | A damaged leader's snapshot goes to a store that was paused, and the two outvote the sound one | lost data | `ledger/store/test_spreading_damage.py` |
-| [N281](N281.md) | A plain request that waits at a cut-off api node undoes later changes | lost data | `api/test_cut_off_node.py` |
+| [N281](N281.md) | A plain request that waits at a cut-off api node undoes later changes | lost data | `api/test_undated_requests.py` |
 | [N282](N282.md) | An api node that is stopped tells waiting readers that they have caught up | wrong answer | `api/test_cut_off_node.py` |
 | [N283](N283.md) | A restore that was overtaken while its store was down is used later | lost data | `ledger/store/test_restore_races.py` |
 | [N284](N284.md) | Stores that are started on new addresses stand still, and refuse the restore that they need | crash or hang | `ledger/store/test_restore_races.py` |
@@ -947,6 +946,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU17](TRU17.md) | Outages and heavy loss are called a black hole, and a whole switch is put on one link | wrong answer | `localizer/test_black_holes.py`, `lab/sim/test_on_some_seeds.py` |
 | [U5](U5.md) | The warning of a maintenance that begins at once can miss a link that was just shut | wrong answer | `api/test_late_requests.py` |
 | [U7](U7.md) | With the wrong ERSPAN type in the topology, a lasting fault is resolved | wrong answer | `lab/sim/test_clear_under_a_stall.py` |
+| [U9](U9.md) | A request without `as_of` that a proxy holds back can undo later maintenance | lost data | `api/test_undated_requests.py` |
 | [U13](U13.md) | Certificates expire without warning, and a renewal can rest on an authority that is about to | other | `security/test_expiry.py` |
 | [UI1](UI1.md) | A new alert shows the last repair's `Passed` | wrong answer | `api/web/test_agreement.py` |
 | [UI2](UI2.md) | A link's alert is missing at its far end | wrong answer | `api/web/test_agreement.py` |
