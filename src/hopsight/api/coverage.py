@@ -178,6 +178,7 @@ class Picture:
         self.made_after = -math.inf if self.stale else reading.made_after
         self.link_sightings, self.port_sightings = view.link_sightings, view.port_sightings
         self.standing, self.clean_s, self.nodes = view.standing, view.clean_s, view.nodes
+        self.rechecks = view.rechecks
         self.fabric, self._view, self.left_out_count = fabric, view, len(fabric.left_out)
         self.reasons = view.reasons.copy()
         for number in map(fabric.number.__getitem__, fabric.with_unprobed_hosts):

@@ -17,6 +17,7 @@ _GROWTHS = {
     "severity": "it has become critical",
     "kind": "it has become a graver kind of fault",
     "loss": "it loses far more than before",
+    "relapse": "it has come back after passing a verification",
 }
 STALE = "This api node has no ledger or no fresh analysis, so what it says may be out of date."
 

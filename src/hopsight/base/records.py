@@ -101,7 +101,7 @@ class Loss(BaseModel):
 
 Kind = Literal["loss", "blackhole", "corruption", "down", "congestion"]
 Severity = Literal["critical", "warning"]
-Growth = Literal["scope", "severity", "kind", "loss"]
+Growth = Literal["scope", "severity", "kind", "loss", "relapse"]
 
 
 CauseKind = Literal[

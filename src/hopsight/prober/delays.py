@@ -52,7 +52,7 @@ class Delays:
         self._site, self._node, self._ended_at = site, len(site.fabric) + prober, flights.sent_at
         racks = len(site.fabric) - site.fabric.first_tor
         self._counts = np.zeros((racks + 1, site.classes, BINS), np.float32)  # the last is for the loopbacks
-        self._kept = np.zeros((racks, site.classes), np.float32)  # how many of those are from before the last report
+        self._kept = np.zeros_like(self._counts[:-1])  # those of them that are from before the last report
         self._slices, self._first_reply = np.zeros(SLICES_KEPT, SLICE), np.zeros(STEPS_KEPT)
         self._ports, self._witnesses = (
             untouched_zeros((len(site.graph.peer), site.classes), PORT),
@@ -105,16 +105,20 @@ class Delays:
         )  # fmt: skip
 
     def report(self, racks: range, since: float) -> DelayReport:
-        """Of the time since the last one. A rack with few replies also keeps a share of its earlier ones."""
+        """Of the time since the last one. A rack with few replies also keeps a share of its earlier ones,
+        unless most of the new ones are slower than nearly all of those."""
         counts, kept = self._counts[racks.start : racks.stop], self._kept[racks.start : racks.stop]
+        new = (counts - kept).clip(0)
+        has_slowed = _quantile_s(np.cumsum(new, axis=-1), 0.5) > _quantile_s(np.cumsum(kept, axis=-1), 0.99)
+        counts[has_slowed], kept[has_slowed] = new[has_slowed], 0
         below = np.cumsum(counts, axis=-1)
         timed = below[..., -1]
         # Replies that take seconds are not timed. So where few new ones were, the earlier ones say nothing of now.
-        is_known = (timed >= LEAST_TIMED) & (timed > kept * (1 + LEAST_NEW) + 0.5)
+        is_known = (timed >= LEAST_TIMED) & (timed > kept.sum(axis=-1) * (1 + LEAST_NEW) + 0.5)
         p50_s, p99_s = (np.where(is_known, _quantile_s(below, share), np.nan) for share in (0.5, 0.99))
         shares = np.minimum(FADE, TIMED_KEPT / timed.clip(1)) * (racks == self._racks)
         counts *= shares[..., None]
-        kept[:], self._racks, queues = timed * shares, racks, self._queues(since)
+        kept[:], self._racks, queues = counts, racks, self._queues(since)
         if (looped := np.cumsum(self._counts[-1].sum(axis=0)))[-1] >= LEAST_TIMED:
             self._quick_s, self._counts[-1] = float(_quantile_s(looped, 0.01)) + QUEUE_S / 2, 0
         return DelayReport(self._site.fabric.fingerprint, racks.start, p50_s, p99_s, queues)

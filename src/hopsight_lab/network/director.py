@@ -27,7 +27,7 @@ from hopsight_lab.network.ports import Ports, RingPorts, UdpPorts
 from hopsight_lab.network.veths import VethPorts
 from hopsight_lab.network.worker import Turns, fork_worker
 from hopsight_lab.scenario.conditions import ProbingRule
-from hopsight_lab.scenario.schema import Event, ProcessFailure, Scenario, parse_event
+from hopsight_lab.scenario.schema import Event, ProcessFailure, Scenario, SwitchFault, parse_event
 
 NICS_PER_WORKER = 40_000  # each counts once, and again for each class; these keep one core about two thirds busy
 BUSY_NICS = 10_000  # counted likewise; a prober with more is busy
@@ -107,6 +107,8 @@ class Director:
         event = parse_event(fields, "event")
         if problem := self._scenario.problem_with(event):
             raise BadInput(f"event: {problem}")
+        if isinstance(event, SwitchFault):
+            event = self._network.events.targets.on_its_link(event)
         with self._lock:
             index, self._next_index = self._next_index, self._next_index + 1
             self._begin(index, event)

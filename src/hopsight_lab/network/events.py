@@ -33,7 +33,7 @@ class Events:
         self.active: dict[int, LabEvent] = {}
         self.garbage_per_second = zeros(1, np.float64, shared=True)
         self._seed, self._workers, self._tables = scenario.seed, workers, workers[0]
-        self._targets = Targets(scenario.fabric, fabric, self._tables)
+        self.targets = Targets(scenario.fabric, fabric, self._tables)
         nics, self._is_to_host = len(fabric) + np.arange(len(fabric.nic_switch)), np.zeros(len(fabric.port_peer), bool)
         self._is_to_host[link_rows(self._tables.nodes, self._tables.listed, fabric.nic_switch, nics)] = True
         self._footprints: dict[int, _Footprint] = {}
@@ -44,9 +44,9 @@ class Events:
         if not isinstance(event, Garbage | PlannedWork):
             chance, row = np.random.default_rng([self._seed, index]), self._tables.events[index]
             row["started_at"], row["seed"] = now, chance.integers(1 << 62)
-            for name, value in row_of(event, self._targets).items():
+            for name, value in row_of(event, self.targets).items():
                 row[name] = value
-            self._attach(index, event.kind, *self._targets.of(event, chance))
+            self._attach(index, event.kind, *self.targets.of(event, chance))
         self.active[index] = event
         self._add_up_garbage()
 
@@ -74,7 +74,7 @@ class Events:
 
     def _attach(self, index: int, kind: str, nodes: np.ndarray, links: np.ndarray) -> None:
         slots = np.zeros(0, np.int64) if kind in SHUTTING else self._take_slots(index, nodes)
-        owners, link_bits = self._targets.owners(links), np.zeros(0, np.uint16)
+        owners, link_bits = self.targets.owners(links), np.zeros(0, np.uint16)
         if kind == "congestion":
             link_bits = (1 << slots[np.searchsorted(nodes, owners)]).astype(np.uint16)
             self._tables.links["congested"][links] |= link_bits

@@ -11,7 +11,7 @@ from hopsight_lab.network.dataplane.tables import Tables
 from hopsight_lab.network.wiring import link_rows, port_ends
 from hopsight_lab.scenario.conditions import Congestion, LinkDown, OnHosts, ProberLoss, SwitchOff
 from hopsight_lab.scenario.fabric_file import FabricFile
-from hopsight_lab.scenario.schema import Garbage, LabEvent, Shape
+from hopsight_lab.scenario.schema import Garbage, LabEvent, Shape, SwitchFault
 
 NO_LINKS = np.zeros(0, np.int64)
 
@@ -39,6 +39,31 @@ class Targets:
         if isinstance(event, LinkDown | SwitchOff):
             return switches, self._shut(event, int(switches[0]))
         return switches, NO_LINKS
+
+    def on_its_link(self, fault: SwitchFault) -> SwitchFault:
+        """A fault on one link, with the `stage` at which packets of its direction cross that link, if it gave none.
+
+        Raises BadInput if no packet could meet it.
+        """
+        if fault.peer is None:
+            return fault
+        fabric, switch = self._fabric, self._fabric.number[fault.switch]
+        if fault.peer in fabric.number:
+            is_below = fabric.number[fault.peer] in fabric.below[switch]
+            is_linked = is_below or fabric.number[fault.peer] in fabric.above[switch]
+        else:
+            is_below = fault.peer not in fabric.prober_names
+            is_linked = self.node_named(fault.peer, fault.switch) in self._peer[self._owner == switch]
+        if not is_linked:
+            raise BadInput(f"event: peer: {fault.switch} has no link to {fault.peer}")
+        if fault.direction == "across" and not is_below:
+            raise BadInput(f"event: direction: no east-west packet of {fault.switch} crosses its link to {fault.peer}")
+        if fault.direction not in ("up", "down"):
+            return fault
+        stage = "egress" if is_below == (fault.direction == "down") else "ingress"
+        if "stage" in fault.model_fields_set and fault.stage != stage:
+            raise BadInput(f"event: stage: packets going {fault.direction} cross that link only at {stage}")
+        return fault.model_copy(update={"stage": stage})
 
     def owners(self, links: np.ndarray) -> np.ndarray:
         """The switch that each of these rows of `links` belongs to."""

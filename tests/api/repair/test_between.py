@@ -272,3 +272,21 @@ def test_nor_does_a_node_that_wakes_file_over_a_mitigation_that_the_other_has_ye
         watch(paused, scene, 73, 75)
     running.save()
     assert past(store, scene, "tor-0-[0-1]", 64, 69).verdict != "network", "it counts as loss"
+
+
+def test_a_span_from_before_an_alert_grew_tells_only_of_what_it_said_then(scene):
+    store, which = Store(), np.ones(len(scene.fabric), bool)
+    recorder = Recorder(store)
+    scene.alert("leaf-0-0", at=ZERO + 5, peer="tor-0-1")
+    watch(recorder, scene, 5, 30)
+    scene.alert("leaf-0-0", "updated", at=ZERO + 30.5, kind="down", grew="kind", page=2)
+    watch(recorder, scene, 31, 130)
+
+    def told(until_s: int) -> list[str]:
+        span = ZERO, ZERO + until_s
+        stretches = Recorder(store).stretches(scene.wiring, *span, ZERO + 130, timeline.widest_for(*span, ZERO + 130))
+        events = timeline.timeline(scene.wiring, stretches, which, "", *span).events
+        return [event.text for event in (*events, *past(store, scene, ONE_POD, 0, until_s).events)]
+
+    assert len(told(25)) == 2 and all("tor-0-1" in text and "forwards nothing" not in text for text in told(25))
+    assert all("tor-0-1" in text and "After 26 s, leaf-0-0 forwards nothing" in text for text in told(60))

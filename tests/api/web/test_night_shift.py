@@ -130,6 +130,32 @@ def test_a_bad_cable_is_drained_shut_fails_its_verification_and_passes_once_it_i
     expect(page.locator(".heat div a:not(.none)")).to_have_count(8, **long)
 
 
+def test_a_cable_that_fails_again_after_its_pass_pages_again_and_the_pass_is_withdrawn(page, cluster):
+    fault, long = SwitchFault(kind="loss", rate=0.01, at=0, switch="leaf-1-1", peer="tor-1-1"), {"timeout": 120_000}
+    first = cluster.lab.inject(fault)
+    page.goto(f"{cluster.config.api_urls[0]}/#/?scope=link&text=tor-1-1")
+    page.get_by_role("link", name=re.compile("its link with (tor|leaf)-1-1")).click(**long)
+    page.get_by_label("Your name").fill("ada")
+    page.get_by_role("button", name="Acknowledge").click()
+    expect(page.locator(".tags")).to_contain_text("Acknowledged", **long)
+    cluster.lab.end(first)
+    for _ in range(5):  # on a machine that is short of CPU it may not be able to say
+        page.get_by_role("button", name="Verify").click()
+        expect(page.locator("[data-verdict=running]")).to_be_visible(**long)
+        expect(page.locator("[data-verdict=running]")).to_have_count(0, **long)
+        if page.locator("[data-verdict=passed]").count():
+            break
+    expect(page.locator("[data-verdict=passed]")).to_be_visible()
+
+    again = cluster.lab.inject(fault)
+    expect(page.locator("[data-verdict=passed]")).to_have_count(0, timeout=30_000)
+    page.reload()
+    expect(page.get_by_text(re.compile("Withdrawn|Verify it again"))).to_be_visible(**long)
+    page.goto(f"{cluster.config.api_urls[0]}/#/?state=firing&text=tor-1-1")
+    expect(page.locator(".alerts > li")).to_have_count(1, **long)
+    cluster.lab.end(again)
+
+
 def test_an_open_page_goes_stale_and_comes_back_whole_when_every_node_restarts(page, cluster):
     long = {"timeout": 120_000}
     cluster.lab.inject(SwitchFault(kind="loss", rate=0.01, at=0, switch="tor-0-2"))

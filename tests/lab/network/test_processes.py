@@ -207,3 +207,13 @@ def test_without_privilege_no_probe_is_lost_while_the_workers_wait_for_a_core(ou
     for _ in range(500):
         outside.sockets["prober-0"].sendto(bytes(1400), split_address(outside.config.probers["prober-0"].gateway))
     assert lab.counters()["overflows"] == 0
+
+
+def test_a_fault_that_is_injected_on_one_link_drops_packets_there_or_is_refused(rig, outside, lab):
+    on_link = {"at": 0, "kind": "loss", "rate": 1, "switch": "leaf-0-0", "peer": "tor-0-0", "direction": "down"}
+    for wrong, why in (({"peer": "tor-1-0"}, "has no link to tor-1-0"), ({"stage": "ingress"}, "only at egress")):
+        with pytest.raises(BadInput, match=why):
+            lab.inject(parse_event(on_link | wrong, "test"))
+    lab.inject(parse_event(on_link, "test"))
+    assert "prober-0" not in outside.exchange([rig.probe(via=["leaf-0-0"])])
+    assert outside.exchange([rig.probe(via=["leaf-0-1"])])["prober-0"] == 1

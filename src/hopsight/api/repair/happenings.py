@@ -9,7 +9,7 @@ import numpy as np
 
 from hopsight.api.coverage import Picture
 from hopsight.api.repair.wiring import Place, Wiring, by_its_host
-from hopsight.api.wording import describe_harm, describe_rule
+from hopsight.api.wording import describe_harm, describe_rule, duration
 from hopsight.base.records import AlertEvent, Notice, Reason
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import CLAIMS, Alert
@@ -64,15 +64,30 @@ def scope_of(claim: AlertEvent, fabric: Fabric) -> str:
 
 def of_alert(alert: Alert, wiring: Wiring, now: float, with_past: bool = False) -> Happening:
     """`with_past` is for the history, in which an alert that has eased must still show its worst."""
-    claims = [alert.worst, alert.claim] if with_past else [alert.claim]
     places = _past_places(alert, wiring) if with_past else _places_of(alert.claim, wiring)
     end = alert.last.at if alert.state == "resolved" else now
-    span, text = [alert.fired.at, max(end, alert.fired.at)], describe_harm(claims[0])
-    if claims[0] is not alert.claim:
-        text = f"At its worst, {text}. It last said: {describe_harm(alert.claim)}"
-    text += acknowledgements(alert) * with_past
-    named = "alert", alert.fired.switch, str(alert.fired.seq)
-    return Happening(*named, claims[0].severity, text, [span], list(dict.fromkeys(places)))
+    named, spans = ("alert", alert.fired.switch, str(alert.fired.seq)), [[alert.fired.at, max(end, alert.fired.at)]]
+    if not with_past:
+        return Happening(*named, alert.claim.severity, describe_harm(alert.claim), spans, [*dict.fromkeys(places)])
+    earlier = [
+        (graver.at, *_summary(Alert(tuple(event for event in alert.events if event.seq < graver.seq))))
+        for graver in alert.worsenings
+    ]
+    return Happening(*named, *_summary(alert), spans, [*dict.fromkeys(places)], earlier)
+
+
+def _summary(alert: Alert) -> tuple[str, str]:
+    """The alert's worst severity, and its whole course in words."""
+    worst = alert.worst
+    text = describe_harm(worst)
+    if worsenings := alert.worsenings:
+        first = min(alert.stood, key=lambda claim: claim.seq)
+        text = f"At first, {describe_harm(first)}. After {duration(worsenings[-1].at - alert.fired.at)}, {text}"
+    elif worst is not alert.claim:
+        text = f"At its worst, {text}"
+    if worst is not alert.claim:
+        text += f". It last said: {describe_harm(alert.claim)}"
+    return worst.severity, text + acknowledgements(alert)
 
 
 def acknowledgements(alert: Alert) -> str:
@@ -81,7 +96,7 @@ def acknowledgements(alert: Alert) -> str:
 
 
 def as_mitigated(alert: Happening, why: str, since: float, now: float) -> Happening:
-    return alert._replace(tag=f"{alert.tag}/{MITIGATED}", kind=MITIGATED, text=why, spans=[[since, now]])
+    return alert._replace(tag=f"{alert.tag}/{MITIGATED}", kind=MITIGATED, text=why, spans=[[since, now]], earlier=())
 
 
 def cut_out_mitigations(known: dict[tuple[str, str, str], Happening]) -> None:
@@ -111,7 +126,15 @@ def _past_places(alert: Alert, wiring: Wiring) -> Iterable[tuple]:
 def within(happening: Happening, since: float, until: float) -> Happening:
     """Without the places that an alert named only at other times."""
     places = [place for place in happening.places if not place[4:] or (place[4] <= until and since <= place[5])]
-    return happening._replace(places=places)
+    return as_of(happening, until)._replace(places=places)
+
+
+def as_of(happening: Happening, until: float) -> Happening:
+    """An alert as it stood at that time, if it became graver afterwards."""
+    for graver_at, kind, text in happening.earlier:
+        if until < graver_at:
+            return happening._replace(kind=kind, text=text)
+    return happening
 
 
 def _places_of(claim: AlertEvent, wiring: Wiring) -> Iterator[tuple]:

@@ -18,6 +18,7 @@ from hopsight.api.repair.held_back import Holds, is_held_back
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
+from hopsight.api.repair.relapses import Relapses
 from hopsight.api.repair.verify_results import VerifyResults
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.tracker import Tracker
@@ -52,6 +53,7 @@ class RepairKeeper:
     def __init__(self, config: Config, ledger: Ledger, tracker: Tracker, node: str = "") -> None:
         self._countdown = Countdown(ledger.etcd, node)
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
+        self._relapses = Relapses(ledger, tracker)
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
@@ -70,6 +72,7 @@ class RepairKeeper:
             (self._count_down, 0, TICK_S),
             (self.note, 0, NOTE_S),
             (VerifyResults(self._etcd, self._tracker, self).conclude, 0, FOLLOW_S),
+            (self._relapses.watch, 0, FOLLOW_S),
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
             (self._read_delays, DELAYS_S, DELAYS_S),
             (self.recorder.save, SAVE_S, SAVE_S),

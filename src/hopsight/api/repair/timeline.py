@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from hopsight.api.repair.happenings import cut_out_mitigations
+from hopsight.api.repair.happenings import as_of, cut_out_mitigations
 from hopsight.api.repair.schema import CoveragePoint, Event, TimelineReport
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.repairs.happening import ROW, Happening, Packed, add_happenings, hashes_of, joined, seconds_within
@@ -41,7 +41,7 @@ def timeline(
         first, end = np.searchsorted(edges, [stretch.start, stretch.start + stretch.width]).tolist()
         for point in range(max(first - 1, 0), min(end, len(is_unhealthy))):
             is_unhealthy[point] |= gaps & stretch.slots_of(*edges[point : point + 2]) != 0
-    (events, more), seen = _latest(candidates), joined(recorded)
+    (events, more), seen = _latest(candidates, until), joined(recorded)
     return TimelineReport(
         since=since,
         until=until,
@@ -67,7 +67,7 @@ def _matching(packed: Packed, names: np.ndarray | None, text: str, since: float,
     )
 
 
-def _latest(candidates: list[tuple[Packed, np.ndarray]]) -> tuple[list[Event], int]:
+def _latest(candidates: list[tuple[Packed, np.ndarray]], until: float) -> tuple[list[Event], int]:
     """Those that began last, but notices only after all others; and how many more there are."""
     table = np.concatenate([np.zeros(0, ROW), *(packed.table[rows] for packed, rows in candidates)])
     keys, first, inverse = np.unique(table["key"], return_index=True, return_inverse=True)
@@ -77,4 +77,5 @@ def _latest(candidates: list[tuple[Packed, np.ndarray]]) -> tuple[list[Event], i
     for packed, rows in candidates:
         add_happenings(found, packed.unpacked(rows[np.isin(packed.table["key"][rows], kept)].tolist()))
     cut_out_mitigations(found)
-    return [*map(Event.of, sorted(found.values(), key=lambda each: -each.spans[0][0]))], len(keys) - len(kept)
+    latest_first = sorted(found.values(), key=lambda each: -each.spans[0][0])
+    return [Event.of(as_of(each, until)) for each in latest_first], len(keys) - len(kept)

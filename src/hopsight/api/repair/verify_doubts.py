@@ -32,6 +32,7 @@ class Doubts(NamedTuple):
     unused: tuple[str, ...] = ()  # its links over which routing sends nothing
     alerted: frozenset[str] = frozenset()  # every part that an open alert names
     left_out: tuple[str, ...] = ()  # the ports and links of the part that got no probes, in words
+    open_alerts: tuple[tuple[str, int], ...] = ()  # each that names the part: its switch, and its last `seq`
 
 
 def matters(happening: Happening) -> bool:
@@ -82,9 +83,9 @@ def doubts_about(
         unproved.append(f"it cannot probe the servers' ports of {listed(unsound)}, which is not healthy either")
     is_alerted, is_carrying = any(places & (names | ends) for places in named.values()), parts.carrying()[parts.links]
     unused = tuple(name for name, link in links.items() if not is_carrying[link])
-    return Doubts(
-        void, unproved, is_alerted, _sizes(asked, wiring), unused, frozenset().union(*named.values()), left_out
-    )
+    alerted, own = frozenset().union(*named.values()), (name for name in sorted(named) if named[name] & names)
+    open_alerts = tuple((name, alerts.last[name].last.seq) for name in own)
+    return Doubts(void, unproved, is_alerted, _sizes(asked, wiring), unused, alerted, left_out, open_alerts)
 
 
 def _left_out(part: str, fabric: Fabric) -> tuple[list[str], tuple[str, ...]]:

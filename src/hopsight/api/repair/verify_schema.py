@@ -38,3 +38,6 @@ class VerifyReport(BaseModel):
     bound: float = Field(description="the most that any one leg can lose, at 95% confidence; 1 if one was not probed")
     legs: list[LegReport] = Field(description="the worst of its links, in each class")
     untested: list[str]
+    open_alerts: dict[str, int] = Field(
+        {}, description="by switch, the last `seq` of each alert on the part that was still open when it passed"
+    )

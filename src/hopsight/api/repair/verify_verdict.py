@@ -50,6 +50,7 @@ def judge(
     return VerifyReport.model_validate(
         asked.model_dump(exclude={"legs"})
         | said
+        | {"open_alerts": dict(doubts.open_alerts) if doubts and verdict == "passed" else {}}
         | {"untested": [*UNTESTED, *larger, *(doubts.left_out if doubts else ())]}
     )
 

@@ -13,6 +13,7 @@ ANSWERS = {
     "maybe": "It may be. Some of its traffic crosses a switch that has an open alert.",
     "unknown": "hopsight cannot say. It knows of no fault on this server's paths, but does not see them all well.",
 }
+NO_ANALYSIS = "hopsight cannot say: this api node has no ledger or no fresh analysis. Any alerts are as last known."
 OF_HOSTS = {  # the verdict `hosts`, by the kind of notice that leads to it
     "hosts_off": "hopsight cannot say. Nothing leaves the switch for this server: it is off, or its link is dead.",
     "hosts_silent": "hopsight cannot say. Probes get to its switch, and it answers none. A server that is down, "

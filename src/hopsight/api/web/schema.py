@@ -9,6 +9,8 @@ from hopsight.base.inputs import Strict
 from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
 from hopsight.base.repairs import StandingQueue
 
+AlertEvents = Annotated[int, Field(description="how far this node has read the alert feed")]
+
 
 class Row(BaseModel):
     tier: str
@@ -72,7 +74,7 @@ class Overview(BaseModel):
     troubles: list[str] = Field(description="with hopsight itself")
     reasons: str = Field(description="a letter for each switch")
     alerts: list[AlertLine] = Field(description="the open ones, worst first")
-    alert_events: int = Field(description="how far this node has read the alert feed")
+    alert_events: AlertEvents
     notices: list[Notice]
     queues: list[StandingQueue] = []
     suspects: list[Suspect]
@@ -120,6 +122,7 @@ class Happening(BaseModel):
 
 class AlertView(BaseModel):
     stale: Stale
+    alert_events: AlertEvents
     line: AlertLine
     kind: str
     direction: str
@@ -143,6 +146,7 @@ class AlertView(BaseModel):
 
 
 class SwitchView(SwitchCoverage):
+    alert_events: AlertEvents
     address: str
     alerts: list[AlertLine] = Field(description="its recent ones, the newest first")
     lacking: Lacking
@@ -164,6 +168,7 @@ class Nic(BaseModel):
 
 class HostView(BaseModel):
     stale: Stale
+    alert_events: AlertEvents
     host: str
     verdict: Literal["network", "port", "maybe", "hosts", "unknown", "clear"]
     answer: str = Field(description="to the question: is it the network?")
@@ -175,7 +180,7 @@ class HostView(BaseModel):
 
 
 class Match(BaseModel):
-    kind: Literal["switch", "host", "probe"]
+    kind: Literal["pod", "switch", "host", "probe"]
     name: str
     exact: bool
 

@@ -22,8 +22,8 @@ class TopologyIndex:
         self.version = hashlib.sha256(repr(shown).encode()).hexdigest()[:12]
         self._hosts, self._nic_host = number_hosts(fabric)
         # Each as one string, so that a search of 200,000 names is no loop in Python.
-        self._spellings = {"switch": _lines(fabric.names), "host": _lines(self._hosts)}
-        self._names = {"switch": fabric.names, "host": list(self._hosts)}
+        self._names = {"switch": fabric.names, "host": list(self._hosts), "pod": sorted(set(fabric.pods) - {""})}
+        self._spellings = {kind: _lines(names) for kind, names in self._names.items()}
         self._servers: dict[int, int] = {}
         rows: defaultdict[str, defaultdict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
         for number, (pod, tier) in enumerate(zip(fabric.pods, fabric.tiers, strict=True)):

@@ -72,6 +72,7 @@ class Views:
         by_part = [ladders_of(part.evidence) for part in alert.evidenced.all_parts]
         return AlertView(
             stale=self.picture.stale,
+            alert_events=self.alerts.cursor,
             line=self._line(alert),
             **claim.model_dump(include=CLAIMED),
             peer_is_switch=claim.peer in self.topology_index.fabric.number,
@@ -106,6 +107,7 @@ class Views:
         name = fabric.names[number]
         return SwitchView(
             **self.picture.switch(number).model_dump(),
+            alert_events=self.alerts.cursor,
             address=dotted(fabric.address[number]),
             alerts=[self._line(alert) for alert in self._alerts_naming(number)],
             lacking=self.alerts.lacking,
@@ -155,9 +157,11 @@ class Views:
         shown = [self.picture.switch(switch) for switch in gaps[:MOST_GAPS]]
         parts = {"nics": nics, "alerts": [self._line(alert) for alert in alerts], "notices": notices, "gaps": shown}
         text = host_page.answer(verdict, nics, notices, self.picture.worst_floor(over))
+        text = host_page.NO_ANALYSIS if self.picture.stale else text
         if restricted and (rule := restricted.rule_for(host, tors)):
             text += f" {describe_rule(rule)}."
         answer = {"stale": self.picture.stale, "host": host, "verdict": verdict, "answer": text}
+        answer["alert_events"] = self.alerts.cursor
         return HostView.model_validate(answer | parts | {"untested": host_page.UNTESTED + self.picture.untested})
 
     def _line(self, alert: Alert) -> AlertLine:

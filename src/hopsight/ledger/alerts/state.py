@@ -61,6 +61,19 @@ class Alert:
         return max(self.stood, key=_gravity)
 
     @property
+    def worsenings(self) -> list[AlertEvent]:
+        """The claims that were graver than all before them: by another severity, kind or part, or by a new page."""
+        found: list[AlertEvent] = []
+        worst, *later = sorted(self.stood, key=lambda claim: claim.seq)
+        for claim in later:
+            if _gravity(claim) > _gravity(worst):
+                is_same = all(getattr(claim, name) == getattr(worst, name) for name in ("severity", "kind", "place"))
+                if not is_same or claim.grew not in (None, "relapse"):
+                    found.append(claim)
+                worst = claim
+        return found
+
+    @property
     def stood(self) -> list[AlertEvent]:
         """Its claims, but for any that was only vague: the next put as much loss on a part not named before."""
         claims = [event for event in self.events if event.state in CLAIMS] or [self.fired]

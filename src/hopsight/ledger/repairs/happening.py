@@ -32,6 +32,8 @@ class Happening(NamedTuple):
     spans: Spans
     # Each a switch; its peer or None; the NIC's address or None; the loss or None; and perhaps from when until when.
     places: Sequence[Sequence[Any]]
+    # For each time at which an alert became graver, in order: that time, and its `kind` and `text` until then.
+    earlier: Sequence[Sequence[Any]] = ()
 
     @property
     def key(self) -> tuple[str, str, str]:
@@ -70,9 +72,8 @@ def add_happenings(known: dict[tuple[str, str, str], Happening], more: Iterable[
             if parts != (old.spans, new.spans):  # most notices stand all the while, and so have the same
                 parts, spans = (old.spans, new.spans), joined([*old.spans, *new.spans])
             later = new if new.spans[-1][1] >= old.spans[-1][1] else old
-            known[key] = Happening(
-                *key, later.kind, later.text, spans, _begun_first(later, old if later is new else new)
-            )
+            places = _begun_first(later, old if later is new else new)
+            known[key] = Happening(*key, later.kind, later.text, spans, places, later.earlier)
 
 
 def _begun_first(later: Happening, earlier: Happening) -> Sequence[Sequence[Any]]:

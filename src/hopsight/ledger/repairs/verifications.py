@@ -63,5 +63,13 @@ def conclude(etcd: Etcd, name: str, result: bytes) -> None:
     etcd.txn([written(request, 1)], [*done, put(keys.named(keys.VERIFIED, name), result)])
 
 
+def results(etcd: Etcd) -> list[bytes]:
+    return [entry.value for entry in etcd.read(get_under(keys.VERIFIED))[0]]
+
+
+def revise(etcd: Etcd, name: str, result: bytes) -> None:
+    etcd.txn((), [put(keys.named(keys.VERIFIED, name), result)])
+
+
 def expire(etcd: Etcd, retention_s: float) -> None:
     ages.drop_unchanged(etcd, ages.records_aged(etcd, keys.VERIFIED, retention_s))

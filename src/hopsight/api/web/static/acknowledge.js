@@ -13,6 +13,7 @@ export function nameField() {
 
 /** A form until the alert is acknowledged, and then who did it. The page must also hold a `nameField`. */
 export function acknowledger(name) {
+  let isUnconfirmed = false;
   let seq, at; // of the last event drawn, so that nobody takes a newer or graver alert unseen
   const note = h("input", { placeholder: "Note (optional)", "aria-label": `Note on ${name}`, maxlength: 2000 });
   const [button, problem, taken] = [h("button", "Acknowledge"), h("span.problem", { role: "status" }), h("p.taken")];
@@ -24,6 +25,7 @@ export function acknowledger(name) {
     if (!by.reportValidity()) return;
     button.disabled = true;
     fill(problem);
+    isUnconfirmed = false;
     try {
       const body = { by: by.value, note: note.value, seq, at };
       const first = await read(`alerts/${encodeURIComponent(name)}/ack`, { method: "POST", body });
@@ -31,6 +33,7 @@ export function acknowledger(name) {
       note.value = "";
     } catch (error) {
       fill(problem, `Not confirmed: ${explain(error)}.`);
+      isUnconfirmed = true;
     }
     button.disabled = false; // the form returns if the alert grows
   }
@@ -38,6 +41,10 @@ export function acknowledger(name) {
   function draw(line) {
     [seq, at] = [line.last_seq, line.last_at];
     form.hidden = line.state !== "firing";
+    if (isUnconfirmed && form.hidden) {
+      fill(problem, note.value && line.note !== note.value && `Your note was not saved: ${note.value}`);
+      [isUnconfirmed, note.value] = [false, ""];
+    }
     fill(taken, line.by && ["Acknowledged by ", h("strong", line.by), line.note && `: ${line.note}`]);
   }
 

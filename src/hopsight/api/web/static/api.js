@@ -48,14 +48,20 @@ export async function change(path, options) {
 
 export const explain = (error) => (error instanceof Refusal ? error.message : "the API did not answer");
 
-/** For a part of a view that has a source of its own. Each call gives {data, problem}, and asks again if that is due. */
+/** Whether the API has said that the question has no answer. Any other error leaves the last answer the best known. */
+export const isDefinite = (error) => error instanceof Refusal && [400, 404, 410, 422].includes(error.status);
+
+const SOONEST_AGAIN_MS = 1000;
+
+/** For a part of a view that has a source of its own. Each call gives {data, askedAt, problem}, and asks again if that
+ * is due, or if the last question was put before `since`. With a problem, the data is the last that came. */
 export function follow(path, everyMs) {
-  let [latest, dueAt] = [{}, 0];
-  return () => {
-    if (performance.now() >= dueAt) {
-      dueAt = Infinity;
-      read(path).then((data) => ({ data }), (error) => ({ problem: explain(error) }))
-        .then((found) => ([latest, dueAt] = [found, performance.now() + everyMs]));
+  let [latest, triedAt, endedAt] = [{}, -Infinity, -Infinity];
+  return (since = -Infinity) => {
+    if (performance.now() >= endedAt + (triedAt < since ? Math.min(everyMs, SOONEST_AGAIN_MS) : everyMs)) {
+      [triedAt, endedAt] = [performance.now(), Infinity];
+      read(path).then((data) => ({ data, askedAt: triedAt }), (error) => ({ ...(!isDefinite(error) && latest), problem: explain(error) }))
+        .then((found) => ([latest, endedAt] = [found, performance.now()]));
     }
     return latest;
   };

@@ -1,12 +1,14 @@
 // Picks the view that the URL names, keeps its data coming, and says so when it stops coming.
 //
-// A view is {title, element, draw(world, data)}. `source` is where its data comes from, if it has any of its own;
-// with `isFinal`, that is asked only until it gives data that cannot change. With `hasForm` it is drawn even
-// without its data, and is given the `problem`.
+// A view is {title, element, draw(world, data, {askedAt, problem})}. `source` is where its data comes from, if it has
+// any of its own; with `isFinal`, that is asked only until it gives data that cannot change. With `hasForm` it is
+// drawn even without its data. Otherwise `meanwhile(world)` may say what the page knows without it.
+// When its source fails, a view keeps its last data, under a banner that says how old that is.
 
-import { Refusal, explain, read } from "./api.js";
+import { explain, isDefinite, read } from "./api.js";
 import { fill, h } from "./dom.js";
 import { href } from "./parts.js";
+import { forgetButtons, holdMovedButtons } from "./steady.js";
 import { alertView } from "./views/alert.js";
 import { betweenView } from "./views/between.js";
 import { delayView } from "./views/delay.js";
@@ -30,7 +32,8 @@ const VIEWS = new Map(Object.entries({
 const world = new World();
 const [main, pulse, warning, search] = ["main", "#pulse", "#warning", "#search"].map((at) => document.querySelector(at));
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-let page; // {view, data, problem}
+const KNOWS_LESS = "this api node has restarted, and cannot read the ledger";
+let page; // {view, data, askedAt, problem}
 
 function named(hash) {
   try {
@@ -48,13 +51,16 @@ async function open() {
     link.ariaCurrent = link.hash === (location.hash.split("?")[0] || "#/") ? "page" : null;
   }
   scrollTo(0, 0);
+  forgetButtons();
   draw();
   while (source && page === mine && !(mine.data && isFinal?.(mine.data))) {
     try {
-      [mine.data, mine.problem] = [await read(source, { patienceMs: isFinal ? 70_000 : 2000 }), null];
+      const [askedAt, data] = [performance.now(), await read(source, { patienceMs: isFinal ? 70_000 : 2000 })];
+      Object.assign(mine, world.knowsMoreThan(data) && mine.data ? { problem: KNOWS_LESS } : { data, askedAt, problem: null });
     } catch (error) {
       mine.problem = explain(error);
-      if (mine.view.hasForm && error instanceof Refusal && [400, 404, 422].includes(error.status)) return draw();
+      if (isDefinite(error)) mine.data = undefined;
+      if (isDefinite(error) && mine.view.hasForm) return draw();
     }
     draw();
     await sleep(mine.view.everyMs ?? VIEW_EVERY_MS);
@@ -62,15 +68,16 @@ async function open() {
 }
 
 function draw() {
-  const { view, data, problem } = page;
+  const { view, data, askedAt, problem } = page;
   drawFrame();
-  // With the API gone, the last data stays up under the warning. Otherwise nothing would say that it is old.
-  if (!world.overview || (!view.hasForm && ((view.source && !data) || (problem && !world.stale)))) {
-    main.replaceChildren(h("p.nothing", problem ? `${capital(problem)}.` : "Loading…"));
+  if (!world.overview || (!view.hasForm && view.source && !data)) {
+    if (!main.querySelector(":scope > .meanwhile")) main.replaceChildren(h("div.meanwhile"));
+    fill(main.firstChild, h("p.nothing", problem ? `${capital(problem)}.` : "Loading…"), problem && world.overview && view.meanwhile?.(world));
     return;
   }
   if (!view.element.isConnected) main.replaceChildren(view.element);
-  view.draw(world, data, problem);
+  view.draw(world, data, { askedAt, problem });
+  holdMovedButtons(main);
 }
 
 function drawFrame() {
@@ -80,8 +87,12 @@ function drawFrame() {
   document.title = `${state === "live" ? "" : `[${state}] `}${waiting ? `(${waiting}) ` : ""}${page.view.title} · hopsight`;
   document.querySelector("#lab-link").hidden = !world.layout?.lab;
   fill(pulse, world.overview ? capital(state) : "Connecting");
-  fill(warning, world.overview && { stale: staleWarning, blind: blindWarning, live: troubleWarning }[state]());
+  fill(warning, world.overview && { stale: staleWarning, blind: blindWarning, live: troubleWarning }[state](),
+    state !== "stale" && page.data && page.problem && oldViewWarning());
 }
+
+const oldViewWarning = () => h("p",
+  h("strong", `This view is ${span((performance.now() - page.askedAt) / 1000)} old: `), `${page.problem}.`);
 
 function staleWarning() {
   const others = world.layout.apis.filter((address) => address !== location.origin);

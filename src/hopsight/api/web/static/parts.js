@@ -62,6 +62,10 @@ const VERDICT_MARKS = {
 
 export const verdictMark = (verdict) => VERDICT_MARKS[verdict] ?? "unobserved";
 
+/** An answer as [verdict, words]. One that reassures is withdrawn while there is a `doubt` about it. */
+export const unlessDoubted = (doubt, verdict, words) =>
+  doubt && verdictMark(verdict) === "healthy" ? ["unknown", `hopsight cannot say: ${doubt}.`] : [verdict, words];
+
 export const answer = (verdict, text) => h("p.answer", mark(verdictMark(verdict)), text);
 
 export const partLink = (part, words = part) => h("a.name", { href: `#/repair?${new URLSearchParams({ parts: part })}` }, words);

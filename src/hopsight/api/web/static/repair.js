@@ -3,7 +3,7 @@
 import { change, explain, follow, read, withQuery } from "./api.js";
 import { fill, h } from "./dom.js";
 import { hrefWith } from "./forms.js";
-import { mark, quiet, table, verdictMark } from "./parts.js";
+import { mark, partLink, quiet, table, unlessDoubted, verdictMark } from "./parts.js";
 import { capital, moment, percent } from "./words.js";
 
 const MOST_LEGS = 6;
@@ -54,21 +54,27 @@ export function repairSteps(parts, details, occasion = "") {
   });
 
   function draw(world) {
-    const [{ data: found, problem: why }, { data: tested }] = [check(), verification?.() ?? {}];
+    const [checked, verified] = [check(world.doubtedAt), verification?.() ?? {}];
+    const [{ data: found, problem: why }, { data: tested }] = [checked, verified];
     const isNamed = (end) => parts.some((part) => part === end || part.startsWith(`${end}:`));
     pages = [...world.pages].filter(([, ends]) => ends.some(isNamed)).map(([page]) => page);
     const isOutdated = tested?.verdict === "passed" && pages.some((page) => !begun.pages.includes(page));
     const own = (works().data ?? []).filter((work) => found?.parts.includes(partOf(work)));
-    const [isWorkedOn, verdict] = [own.length === found?.parts.length, world.stale || !found ? "unknown" : found.verdict];
+    const onLinks = (works().data ?? []).filter((work) => work.peer && [work.switch, work.peer].some((end) => found?.parts.includes(end)));
+    const isWorkedOn = own.length === found?.parts.length;
+    const [verdict, words] = found ? unlessDoubted(world.doubtAbout(checked), found.verdict, found.answer) : ["unknown", why ? `${capital(why)}.` : "Asking…"];
+    const [testVerdict, testWords] = unlessDoubted(world.doubtAbout(verified), tested?.verdict, tested?.answer);
     fill(drain,
-      verdictLine(verdict, world.stale ? "hopsight cannot say: this page is stale." : (found?.answer ?? (why ? `${capital(why)}.` : "Asking…")),
+      verdictLine(verdict, words,
         !details && [" ", h("a", { href: hrefWith("repair", { parts: parts.join(" ") }) }, "Details")]),
       isWorkedOn && quiet(`In maintenance, by ${own[0].by}, until ${moment(own[0].until)}.`),
-      found && !world.stale && details?.(found));
+      onLinks.map((work) => quiet("Its link ", partLink(partOf(work)), ` is in maintenance, by ${work.by}, until ${moment(work.until)}.`)),
+      found && verdict === found.verdict && details?.(found));
     lasting.hidden = isWorkedOn || !found;
-    [reserve.hidden, force.hidden, end.hidden] = [lasting.hidden || verdict !== "safe", lasting.hidden || verdict === "safe", !own.length];
+    const isOffered = world.sighted && found?.verdict === "safe"; // the API checks again before it begins
+    [reserve.hidden, force.hidden, end.hidden] = [lasting.hidden || !isOffered, lasting.hidden || isOffered, !own.length];
     fill(result, isOutdated ? quiet("An alert has come since it last passed. Verify it again.") : tested
-      ? [verdictLine(tested.verdict, tested.verdict === "running" && `Probing for ${tested.seconds} s. `, tested.answer), legTable(tested),
+      ? [verdictLine(testVerdict, testVerdict === "running" && `Probing for ${tested.seconds} s. `, testWords), legTable(tested),
         quiet(`From ${moment(tested.at)}. Not tested: ${tested.untested.join("; ")}.`)]
       : quiet("Once it is up again, probe it hard before it takes traffic."));
   }

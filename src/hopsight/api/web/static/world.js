@@ -12,33 +12,47 @@ export class World {
   #askedAt = -Infinity; // an answer is only known to be newer than its question
   #askedAtWallClock = 0;
   #numbers = new Map();
+  doubtedAt = -Infinity; // when the page was last out of sight, or last saw an alert raised
   warned = new Set(); // the switches whose alert is only a warning
   pages = new Map(JSON.parse(sessionStorage.getItem("pages"))); // each that this tab has seen raised, with its alert's ends
 
   async refresh() {
-    const asked = [performance.now(), Date.now()];
+    const [asked, isFirst] = [[performance.now(), Date.now()], !this.overview];
     let [overview, layout] = await Promise.all([
       read("console/overview", { patienceMs: STALE_AFTER_MS }),
       this.layout ?? read("console/layout"),
     ]);
     if (layout.version !== overview.layout) layout = await read("console/layout");
     if (layout.version !== overview.layout) return;
-    if (overview.stale && overview.alert_events < this.overview?.alert_events) overview = this.#withKnownAlerts(overview, layout);
+    const wasOutOfSight = !isFirst && !this.sighted;
+    if (this.knowsMoreThan(overview)) overview = this.#withKnownAlerts(overview, layout);
     if (layout !== this.layout) this.#numbers = new Map(layout.names.map((name, number) => [name, number]));
     [this.layout, this.overview, this.#askedAt, this.#askedAtWallClock] = [layout, overview, ...asked];
     this.warned = new Set(overview.alerts.filter((line) => line.severity === "warning").map((line) => line.switch));
-    this.#notePages(overview.alerts);
+    const hasNewPages = this.#notePages(overview.alerts);
+    if (wasOutOfSight || overview.blind || (hasNewPages && !isFirst)) this.doubtedAt = performance.now();
+  }
+
+  /** Whether that answer is from a node that has restarted without the ledger, and lacks alerts that this page has. */
+  knowsMoreThan(answer) {
+    return Boolean(answer.stale) && answer.alert_events < this.overview?.alert_events;
+  }
+
+  /** Why an answer's reassurance can no longer be given, or null if it can. */
+  doubtAbout({ askedAt, problem }) {
+    if (!this.sighted) return this.stale ? "this page is stale" : this.overview.paused ? "probing is paused" : "it is blind";
+    return problem ?? (askedAt < this.doubtedAt ? "its last answer is out of date, and it is asking again" : null);
   }
 
   #notePages(alerts) {
     const open = alerts.map((line) => [`${line.switch}/${line.raised_seq}`, line.ends]);
     const news = open.filter(([page, ends]) => String(this.pages.get(page)) !== String(ends));
-    if (!news.length) return;
+    if (!news.length) return false;
     this.pages = new Map([...this.pages, ...news].slice(-MOST_PAGES - open.length));
     sessionStorage.setItem("pages", JSON.stringify([...this.pages]));
+    return true;
   }
 
-  /** A node that has restarted without the ledger knows less than this page does. */
   #withKnownAlerts(overview, { names, meanings }) {
     const { alerts, alert_events } = this.overview;
     const faulty = Object.keys(meanings).find((letter) => meanings[letter].coverage === "faulty");

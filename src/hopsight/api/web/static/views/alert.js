@@ -6,7 +6,7 @@ import { lossChart } from "../chart.js";
 import { fill, h } from "../dom.js";
 import { surroundings } from "../impact.js";
 import { boundaryWords, evidenceLadder } from "../ladder.js";
-import { alertNotes, alertRows, card, facts, link, links, quiet, severityTag, stateTag } from "../parts.js";
+import { alertNotes, alertRows, card, facts, href, link, links, quiet, severityTag, stateTag } from "../parts.js";
 import { capital, count, moment, percent, sentence } from "../words.js";
 
 const DIRECTIONS = { down: "Down, towards the servers", up: "Up, away from the servers", across: "East-west", any: "Not narrowed down" };
@@ -96,10 +96,12 @@ export function alertView(name, seq) {
   const [hand, by, around] = [acknowledger(name), nameField(), surroundings(name, seq)];
 
   function draw(world, alert) {
-    fill(title, h("p.tags", stateTag(alert.line), severityTag(alert.line)), h("h1", sentence(alert.line)), alertNotes(alert.line));
+    const later = alert.others.find((other) => other.seq > alert.line.seq);
+    fill(title, h("p.tags", stateTag(alert.line), severityTag(alert.line)), h("h1", sentence(alert.line)), alertNotes(alert.line),
+      later && h("p", h("a", { href: href("alert", name, later.seq) }, "This switch has a later alert"), " ", stateTag(later)));
     fill(about, alert.parts.length ? partRows(alert) : summary(alert));
     hand.draw(alert.line);
-    by.hidden = alert.others.some((other) => other.seq > alert.line.seq);
+    by.hidden = Boolean(later);
     around.draw(world, !by.hidden);
     fill(left, causesCard(alert), !alert.either?.seen && lossCard(alert), laddersCard(alert));
     fill(ruledOut, alert.ruled_out.length > 0 && card("Ruled out", h("ul.rows", alert.ruled_out.map((text) => {
@@ -113,5 +115,6 @@ export function alertView(name, seq) {
     h("section.card", about, h("div.hand", by, hand.element)),
     h("div.columns.uneven", h("div.stack", around.repair, left),
       h("div.stack", around.behind, around.counters, ruledOut, card("Probes", probes, captureButton(name, seq)), history))));
-  return { title: name, source: withQuery("console/alert", { switch: name, seq }), element, draw };
+  const meanwhile = (world) => alertRows(world.overview.alerts.filter((line) => line.switch === name && String(line.seq) === seq));
+  return { title: name, source: withQuery("console/alert", { switch: name, seq }), element, draw, meanwhile };
 }

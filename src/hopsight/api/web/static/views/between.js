@@ -3,7 +3,7 @@
 import { withQuery } from "../api.js";
 import { fill, h } from "../dom.js";
 import { asked, inUnixTime, question, spanFields, text, wide } from "../forms.js";
-import { answer, card, eventRows, facts, labelLinks, link, links, listCard, quiet, table } from "../parts.js";
+import { answer, card, eventRows, facts, labelLinks, link, links, listCard, quiet, table, unlessDoubted } from "../parts.js";
 import { capital, count, moment, percent } from "../words.js";
 import { PORT_NOTICES } from "./lookup.js";
 
@@ -35,16 +35,21 @@ const report = (found) => [
   listCard("Not tested", found.untested),
 ];
 
+/** The troubles that it lists stay, as last known. */
+function withoutBounds(found, doubt) {
+  const [verdict, words] = unlessDoubted(doubt, found.verdict, found.answer);
+  return { ...found, verdict, answer: words, floor: 1, port_floor: 1, worst_nics: found.worst_nics.map((nic) => ({ ...nic, floor: 1 })) };
+}
+
 export function betweenView() {
   const [query, result] = [asked(), h("div.stack")];
   const form = question("between", "Ask",
     wide("Servers", text("hosts", { value: query.hosts, required: true, placeholder: "gpu[01-64], db-*, job=4711" })), spanFields(query, "now; or 2h"));
 
-  function draw(world, found, problem) {
-    fill(result, problem && !world.stale ? h("p.problem", `${capital(problem)}.`)
-      : !found ? query.hosts && quiet("Asking…")
-      : world.stale && !found.since ? h("section.card", answer("unknown", "hopsight cannot say: this page is stale."))
-      : report(found));
+  function draw(world, found, asking) {
+    if (!found) return fill(result, asking.problem ? h("p.problem", `${capital(asking.problem)}.`) : query.hosts && quiet("Asking…"));
+    const doubt = !found.since && world.doubtAbout(asking);
+    fill(result, report(doubt ? withoutBounds(found, doubt) : found));
   }
   const element = h("div.narrow.stack",
     h("div.title", h("h1", "Is it the network?"), quiet("Give names, ranges, globs, addresses, ToRs or labels.")),

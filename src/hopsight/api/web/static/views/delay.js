@@ -40,9 +40,10 @@ export function delayView() {
   const result = h("div.stack");
   let drawn = [];
 
-  function draw(world, found) {
-    if (drawn[0] !== found || drawn[1] !== world.stale) fill(result, content(...(drawn = [found, world.stale])));
+  function draw(world, found, { problem }) {
+    const isStale = !world.sighted || Boolean(problem);
+    if (drawn[0] !== found || drawn[1] !== isStale) fill(result, content(...(drawn = [found, isStale])));
   }
   const element = h("div.stack", h("div.title", h("h1", "Delay"), quiet("From a prober to each rack's servers and back, with the time that both ends take.")), result);
-  return { title: "Delay", source: "delay", everyMs: 5000, element, draw };
+  return { title: "Delay", source: "delay", everyMs: 2000, element, draw };
 }

@@ -5,7 +5,7 @@ import { fill, h } from "../dom.js";
 import { hrefWith } from "../forms.js";
 import { hopName, legs, rung } from "../ladder.js";
 import { LINK_STATES } from "../map.js";
-import { alertRows, answer, card, facts, href, link, links, listCard, mark, noticeRows, quiet, table, untestedRows } from "../parts.js";
+import { alertRows, answer, card, facts, href, link, links, listCard, mark, noticeRows, quiet, table, unlessDoubted, untestedRows } from "../parts.js";
 import { byNumber, capital, percent } from "../words.js";
 
 const OUTCOMES = {
@@ -24,7 +24,7 @@ export const PORT_NOTICES = {
 /** A view with no form in it, so it can be worked out afresh at each draw. */
 function plainView(title, source, content, isFinal) {
   const element = h("div.narrow.stack");
-  return { title, source, isFinal, element, draw: (world, data) => fill(element, content(world, data)) };
+  return { title, source, isFinal, element, draw: (...given) => fill(element, content(...given)) };
 }
 
 const heading = (kind, name) => h("div.title", quiet(kind), h("h1", name));
@@ -40,7 +40,7 @@ export const searchView = (text) => plainView("Search", withQuery("console/searc
     heading("Search", text),
     card("Best matches",
       h("ul.rows", matches.map(({ kind, name }) => h("li", h("span.tag", capital(kind)), link(kind, name)))),
-      !matches.length && quiet("No switch or host has that in its name, or has that address.")),
+      !matches.length && quiet("No pod, switch or host has that in its name, or has that address.")),
   ];
 }, () => true);
 
@@ -49,9 +49,13 @@ const portRow = (world, { interface: name, peer, peer_kind: kind, peer_interface
   state && h(`span.tag.${state}`, LINK_STATES[state]), kind !== "prober" && h("a", { href: hrefWith("repair", { parts: part }) }, "Drain or verify"),
 ];
 
-function switchContent(name, world, found, ports) {
-  const { coverage, why } = world.meaningOf(name);
-  const floor = world.sighted && found.floor < 1 ? `Under ${percent(found.floor)}` : "No bound, at present";
+/** The answer's alerts; or, if its node has forgotten them, those open ones that the page knows on these switches. */
+const alertsOf = (world, found, switches) => world.knowsMoreThan(found)
+  ? world.overview.alerts.filter((line) => line.ends.some((end) => switches.includes(end))) : found.alerts;
+
+function switchContent(name, world, found, doubt, ports) {
+  const [{ coverage, why }, alerts] = [world.meaningOf(name), alertsOf(world, found, [name])];
+  const floor = !doubt && found.floor < 1 ? `Under ${percent(found.floor)}` : "No bound, at present";
   return [
     heading([h("a", { href: "#/fabric" }, "Site"), " › ", found.pod && [h("a", { href: href("pod", found.pod) }, found.pod), " › "], "Switch"], name),
     h("section.card",
@@ -61,31 +65,33 @@ function switchContent(name, world, found, ports) {
       noticeRows(found.notices),
       coverage === "healthy" && untestedRows(found.untested),
       h("p.links", h("a", { href: hrefWith("repair", { parts: name }) }, "Drain or verify it"), h("a", { href: hrefWith("timeline", { where: name }) }, "Its past"))),
-    card("Recent alerts", alertRows(found.alerts), found.lacking ? quiet(`${capital(found.lacking)}.`) : !found.alerts.length && quiet("None.")),
+    card("Recent alerts", alertRows(alerts),
+      found.lacking ? quiet(`${capital(found.lacking)}.`) : !alerts.length && quiet(doubt ? "None that this page knows of." : "None.")),
     card("Ports", table(["Port", "Leads to", "Its port", "State", ""], (ports.data ?? []).map((port) => portRow(world, port)))),
   ];
 }
 
 export function switchView(name) {
   const ports = follow(withQuery("console/ports", { name }), 2000);
-  return plainView(name, withQuery("console/switch", { name }), (world, found) => switchContent(name, world, found, ports()));
+  return plainView(name, withQuery("console/switch", { name }), (world, found, asking) => switchContent(name, world, found, world.doubtAbout(asking), ports()));
 }
 
-function portState(world, { notice, floor }) {
-  if (notice && !world.stale) return h("strong", PORT_NOTICES[notice]);
-  return h("span.quiet", floor < 1 && !world.stale ? `Lost under ${percent(floor)}` : "Not measured, at present");
+function portState({ notice, floor }, doubt) {
+  if (notice) return h("strong", PORT_NOTICES[notice]);
+  return h("span.quiet", floor < 1 && !doubt ? `Lost under ${percent(floor)}` : "Not measured, at present");
 }
 
-export const hostView = (name) => plainView(name, withQuery("console/host", { name }), (world, host) => {
-  const [verdict, words] = world.stale ? ["unknown", "hopsight cannot say: this page is stale."] : [host.verdict, host.answer];
+export const hostView = (name) => plainView(name, withQuery("console/host", { name }), (world, host, asking) => {
+  const doubt = world.doubtAbout(asking);
+  const [verdict, words] = unlessDoubted(doubt, host.verdict, host.answer);
   return [
     heading("Server", name),
-    card("Is it the network?", answer(verdict, words), alertRows(host.alerts), noticeRows(host.notices),
+    card("Is it the network?", answer(verdict, words), alertRows(alertsOf(world, host, host.nics.map((nic) => nic.switch))), noticeRows(host.notices),
       h("p.links", h("a", { href: hrefWith("between", { hosts: name, since: "1h" }) }, "Its past, or more servers"), h("a", { href: hrefWith("repair", { parts: name }) }, "Verify it"))),
     host.gaps.length > 0 && card("Not fully seen on its paths",
       h("ul.rows", host.gaps.map((gap) => h("li", markedSwitch(world)(gap.switch), capital(gap.why))))),
     card("Its ports", table(["Address", "Switch", "Port", "State"], host.nics.map((nic) =>
-      [h("span.name", nic.address), markedSwitch(world)(nic.switch), nic.interface, portState(world, nic)]))),
+      [h("span.name", nic.address), markedSwitch(world)(nic.switch), nic.interface, portState(nic, doubt)]))),
     listCard("Not tested", host.untested),
   ];
 });

@@ -105,13 +105,14 @@ export function fabricView() {
 
 export function podView(pod) {
   const element = h("div.stack");
+  const linesOf = (world) => world.overview.alerts.filter((line) => line.pods.includes(pod));
 
   function draw(world, map) {
-    const lines = world.overview.alerts.filter((line) => line.pods.includes(pod));
+    const lines = linesOf(world);
     fill(element,
       h("div.title", quiet(h("a", { href: "#/fabric" }, "Site"), " › Pod"), h("h1", pod)),
       lines.length > 0 && card("Open alerts", alertRows(lines)),
       h("section.card", h("div.heading", h("h2", "Switches and links"), h("a", { href: hrefWith("timeline", { where: pod }) }, "Its past")), drawMap(world, map)));
   }
-  return { title: pod, source: withQuery("console/map", { pod }), element, draw };
+  return { title: pod, source: withQuery("console/map", { pod }), element, draw, meanwhile: (world) => alertRows(linesOf(world)) };
 }

@@ -18,7 +18,7 @@ const answerCard = ({ rows, warning, incomplete }) => h("section.card",
 
 export function queryView() {
   const [{ sql }, result] = [asked(), h("div")];
-  const draw = (_, found, problem) => fill(result, problem ? h("p.problem", problem) : found ? answerCard(found) : sql && quiet("Running…"));
+  const draw = (_, found, { problem }) => fill(result, problem ? h("p.problem", problem) : found ? answerCard(found) : sql && quiet("Running…"));
   const element = h("div.stack",
     h("div.title", h("h1", "Query"), quiet("DuckDB's SQL over alerts, alert_events, evidence, batches, outcomes and unanswered.")),
     h("section.card", question("query", "Run", wide("SQL", h("textarea", { name: "sql", rows: 3, required: true, spellcheck: "false" }, sql ?? EXAMPLE)))),

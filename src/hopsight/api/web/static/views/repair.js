@@ -35,7 +35,8 @@ export function repairView() {
   function draw(world) {
     const { data: all, problem: why } = works();
     if (steps) steps.draw(world);
-    fill(list, all?.length ? h("ul.rows", all.map(row)) : quiet(all ? "Nothing." : why ? `${capital(why)}.` : "Asking…"));
+    fill(list, all?.length ? h("ul.rows", all.map(row)) : !why && quiet(all ? "Nothing." : "Asking…"),
+      why && quiet(all?.length ? `That is as last known: ${why}.` : `${capital(why)}.`));
   }
   const form = question("repair", "Check",
     wide("Switches or links; or a server, to verify it", text("parts", { value: parts, required: true, placeholder: "leaf-3-1  spine-0-*  leaf-3-1:tor-3-7" })));

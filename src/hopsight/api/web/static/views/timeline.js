@@ -41,13 +41,13 @@ export function timelineView() {
   const form = question("timeline", "Show", spanFields(query, "1h"),
     field("Pod or switches", text("where", { value: query.where, placeholder: "all" })), field("With the text", text("text", { value: query.text })));
 
-  function draw(_, found, problem) {
-    fill(result, problem ? h("p.problem", `${capital(problem)}.`) : !found ? quiet("Reading…") : card("The latest first",
+  function draw(_, found, { problem }) {
+    fill(result, problem && !found ? h("p.problem", `${capital(problem)}.`) : !found ? quiet("Reading…") : card("The latest first",
       h("ul.timeline", coverage(found), found.events.map(row(found))),
       !found.events.length && quiet("No such alert, notice or maintenance was recorded."),
       found.more_events > 0 && quiet(`${found.more_events.toLocaleString("en")} more are left out. Narrow the question to see them.`)));
   }
   const source = withQuery("timeline", { ...query, since: inUnixTime(query.since ?? "1h"), until: inUnixTime(query.until) });
   const element = h("div.stack", h("div.title", h("h1", "Timeline")), h("section.card", form), result);
-  return { title: "Timeline", source, isFinal: () => true, hasForm: true, element, draw };
+  return { title: "Timeline", source, isFinal: () => Boolean(query.until), everyMs: 10_000, hasForm: true, element, draw };
 }
