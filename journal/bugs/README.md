@@ -954,6 +954,14 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [UI4](UI4.md) | A stalled rack reads as quick, and its ports as measured | wrong answer | `lab/sim/test_stalled_hosts.py`, `prober/test_delays.py` |
 | [UI5](UI5.md) | Notes are dropped in silence, or cannot be found | other | `api/web/test_agreement.py`, `api/repair/test_between.py` |
 | [UI6](UI6.md) | The maintenance form takes bad values, and the search finds no link | other | `api/web/test_agreement.py` |
+| [UI7](UI7.md) | Pages lose an open alert when an api node restarts without the ledger | wrong answer | `api/web/test_out_of_sight.py` |
+| [UI8](UI8.md) | A verification's pass outlives a fault that comes back | wrong answer | `api/repair/test_relapses.py` |
+| [UI9](UI9.md) | A second click acts on the row that has moved up | wrong answer | `api/web/test_clicks.py` |
+| [UI10](UI10.md) | A surging rack reads as quick | wrong answer | `prober/test_delays.py` |
+| [UI11](UI11.md) | The timeline gives an alert's later words for an earlier span | wrong answer | `api/repair/test_between.py` |
+| [UI12](UI12.md) | A green answer stays up under the Blind banner | wrong answer | `api/web/test_out_of_sight.py` |
+| [UI13](UI13.md) | The pod and delay pages go blank when the stores stop | wrong answer | `api/web/test_out_of_sight.py` |
+| [UI14](UI14.md) | The lab begins a fault on a link that no packet can meet | wrong answer | `lab/network/test_processes.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
 | [W4](W4.md) | An all-clear is given for a faulty switch that is off, or a bad link that is shut | wrong answer | `lab/sim/test_alert_life.py` |
