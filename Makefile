@@ -3,28 +3,42 @@ BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
-# On every core, unlike pip. A node that may not write its own bytecode would otherwise take three times as long to load.
-BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
 
-.PHONY: setup runtime demo lint test bench score chaos audit promises fuzz linux-lab netbox store-failures store-search
+.PHONY: setup runtime demo lint test lint-when-idle every-test system-packages bench score chaos audit promises fuzz linux-lab netbox store-failures store-search
 
-setup: runtime .venv/dev-installed
+setup: .venv/dev-installed
+	@$(MAKE) --no-print-directory runtime
 	$(BIN)/hopsight compile
 
-runtime: .venv/installed $(BIN)/etcd $(BIN)/etcdctl
+runtime: .venv/bytecode $(BIN)/etcd $(BIN)/etcdctl
 
 demo: runtime
 	@$(BIN)/hopsight demo
 
-lint: .venv/dev-installed
+lint: .venv/installed .venv/dev-installed
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
 test:
-	@$(MAKE) --no-print-directory -j2 setup lint
-	$(BIN)/pytest --all-cores
+	@$(MAKE) --no-print-directory -j .venv/installed .venv/dev-installed $(BIN)/etcd $(BIN)/etcdctl \
+		$(if $(SYSTEM_PACKAGES),system-packages)
+	@$(MAKE) --no-print-directory -j2 lint-when-idle every-test
+
+lint-when-idle:
+	@chrt --idle 0 $(MAKE) --no-print-directory lint
+
+# The first line leaves the tests' bytecode, so that each worker need not make its own.
+every-test: runtime
+	@ls -d tests/*/ | PYTHONDONTWRITEBYTECODE= xargs -n 1 -P $$(nproc) $(BIN)/pytest --collect-only >/dev/null 2>&1 || true
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --all-cores --compile "hopsight compile"
+
+# As root, on Debian or Ubuntu. Some tests are skipped without them.
+system-packages:
+	sh scripts/linux-lab-packages.sh
+	sh scripts/monitoring-packages.sh
+	sh scripts/browser-packages.sh
 
 bench: runtime
 	@$(BIN)/hopsight drill drills/bench.yaml --out out/bench
@@ -62,17 +76,22 @@ store-failures: runtime
 store-search: runtime
 	@$(BIN)/python benchmarks/store_search.py
 
-.venv/installed: requirements.txt pyproject.toml
-	test -x $(BIN)/pip || sh scripts/toolchain.sh venv $(PYTHON)
+$(BIN)/pip:
+	sh scripts/toolchain.sh venv $(PYTHON)
+
+.venv/installed: requirements.txt pyproject.toml | $(BIN)/pip
 	$(INSTALL) --no-compile -r requirements.txt -e .
-	$(BYTECODE)
 	touch $@
 
-.venv/dev-installed: requirements-dev.txt .venv/installed
+.venv/dev-installed: requirements-dev.txt | $(BIN)/pip
 	$(INSTALL) --no-compile -r requirements-dev.txt
-	$(BYTECODE)
 	touch $@
 
-$(BIN)/etcd $(BIN)/etcdctl: | .venv/installed
+# On every core, unlike pip. A node that may not write its own bytecode would otherwise take three times as long to load.
+.venv/bytecode: .venv/installed $(wildcard .venv/dev-installed)
+	$(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
+	touch $@
+
+$(BIN)/etcd $(BIN)/etcdctl: | $(BIN)/pip
 	sh scripts/toolchain.sh $(@F)
 	ln -sf ../../.tools/$(@F) $@

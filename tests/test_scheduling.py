@@ -30,21 +30,28 @@ SUITE = {
     "tests/test_shared.py": SIX.format('@pytest.fixture(scope="module")\ndef site(): pass', "shared", ", site"),
     "tests/lab/sim/test_simulated.py": SIX.format("", "simulated", ""),
 }
+# It ends only once a test has run.
+COMPILER = """timeout 60 sh -c 'until test -s ran.jsonl; do sleep 0.05; done; sleep 1; cp ran.jsonl meanwhile.jsonl'"""
 
 
-@pytest.mark.cores(2)
-def test_every_test_runs_once_on_cores_of_its_own_and_failures_are_reported(tmp_path: Path) -> None:
-    for name, text in SUITE.items():
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_text(text)
-    cores = sorted(os.sched_getaffinity(0))[:2]
-    finished = subprocess.run(
-        ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m", "pytest", "-p", "scheduling", "--all-cores"],
-        cwd=tmp_path,
+def run_suite(folder: Path, suite: dict[str, str], cores: list[int], *options: str) -> subprocess.CompletedProcess:
+    for name, text in suite.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(text)
+    pytest_command = [sys.executable, "-m", "pytest", "-p", "scheduling", "--all-cores", *options]
+    return subprocess.run(
+        ["taskset", "-c", ",".join(map(str, cores)), *pytest_command],
+        cwd=folder,
         env=os.environ | {"PYTHONPATH": str(Path(__file__).with_name("plugins"))},
         capture_output=True,
         text=True,
     )
+
+
+@pytest.mark.cores(2)
+def test_every_test_runs_once_on_cores_of_its_own_and_failures_are_reported(tmp_path: Path) -> None:
+    cores = sorted(os.sched_getaffinity(0))[:2]
+    finished = run_suite(tmp_path, SUITE, cores)
     assert finished.returncode == 1 and "4 failed, 20 passed" in finished.stdout, finished.stdout + finished.stderr
 
     rows = [json.loads(line) for line in (tmp_path / "ran.jsonl").read_text().splitlines()]
@@ -55,3 +62,17 @@ def test_every_test_runs_once_on_cores_of_its_own_and_failures_are_reported(tmp_
     for one, other in combinations([row for row in rows if "simulated" not in row["name"]], 2):
         if one["began"] < other["ended"] and other["began"] < one["ended"]:
             assert not {*one["cores"]} & {*other["cores"]}
+
+
+def test_only_the_stores_tests_run_while_the_kernels_compile(tmp_path: Path) -> None:
+    suite = SUITE | {"tests/ledger/store/test_stores.py": SIX.format("", "stores", "")}
+    finished = run_suite(tmp_path, suite, [min(os.sched_getaffinity(0))], "--compile", COMPILER)
+    assert "5 failed, 25 passed" in finished.stdout, finished.stdout + finished.stderr
+    meanwhile = [json.loads(line)["name"] for line in (tmp_path / "meanwhile.jsonl").read_text().splitlines()]
+    assert meanwhile and all("stores" in name for name in meanwhile)
+
+
+def test_the_run_fails_if_the_kernels_do_not_compile(tmp_path: Path) -> None:
+    suite = {"tests/test_sound.py": "def test_sound(): assert True"}
+    finished = run_suite(tmp_path, suite, [min(os.sched_getaffinity(0))], "--compile", "false")
+    assert finished.returncode == 1 and "1 passed" in finished.stdout, finished.stdout + finished.stderr

@@ -192,6 +192,14 @@ def warm_up_localizer() -> None:
     watch.surveyor.report([], [], {}, Avoided(), 1.0)
 
 
+def warm_up_localizers_end() -> None:
+    """Compiles the loops that `warm_up_localizer` reaches last, so that it finds them in the cache."""
+    watch = Watch(rehearsal_site(), 0.0)
+    warm_up_controls(watch.evidence)
+    warm_up_sightings(watch)
+    watch.surveyor.report([], [], {}, Avoided(), 1.0)
+
+
 def warm_up_sightings(watch: Watch) -> None:
     """The ToR loses shadows, and those that turn above it get through."""
     rows = np.zeros(ENOUGH, SHADOW)

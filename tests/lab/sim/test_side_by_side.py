@@ -1,7 +1,6 @@
 """Two causes at once, of which one was put on the wrong switch or the wrong part."""
 
-from functools import cache
-
+import pytest
 from known_bugs import assert_none
 
 from hopsight_lab.record.record import Record
@@ -87,21 +86,21 @@ def test_black_holes_for_replies_at_all_tors_of_a_pod_are_both_named() -> None:
     assert not findings_of(run(14, *holes, tors_per_pod=2)).problems
 
 
-@cache
+@pytest.fixture(scope="module")
 def dead_uplink_without_a_mirror() -> Record:
     uplink = {"at": 5, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-0", "rate": 1, "direction": "up"}
     return run(15, uplink | {"stage": "egress"}, unmirrored=["tor-0-1"])
 
 
-def test_no_leaf_is_named_for_the_replies_that_a_tor_without_a_mirror_drops() -> None:
+def test_no_leaf_is_named_for_the_replies_that_a_tor_without_a_mirror_drops(dead_uplink_without_a_mirror) -> None:
     """A few of those probes lack the leaf's copy by chance."""
-    record = dead_uplink_without_a_mirror()
+    record = dead_uplink_without_a_mirror
     assert not peers_named(record, "leaf-0-1")
     assert not [problem for problem in findings_of(record).problems if problem.check == "alert_evidence"]
 
 
-def test_that_tor_gets_a_notice() -> None:
-    assert any(("unobserved_loss", "tor-0-1") in each.notices for each in dead_uplink_without_a_mirror().coverage)
+def test_that_tor_gets_a_notice(dead_uplink_without_a_mirror: Record) -> None:
+    assert any(("unobserved_loss", "tor-0-1") in each.notices for each in dead_uplink_without_a_mirror.coverage)
 
 
 def test_a_link_whose_far_end_is_in_maintenance_does_not_keep_a_mended_switchs_alert_open() -> None:
