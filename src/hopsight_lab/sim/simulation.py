@@ -140,11 +140,17 @@ class Simulation:
         network.recorder.start(ZERO)
         network.recorder.stop(ZERO + duration)
 
-    def run(self, watch: Callable[[float, console.Picture], None] = lambda at, picture: None) -> Record:
-        """`watch` is shown what the API would answer, several times a second."""
+    def run(
+        self,
+        watch: Callable[[float, console.Picture], None] = lambda at, picture: None,
+        until: float = math.inf,
+        is_over: Callable[[], bool] = lambda: False,
+    ) -> Record:
+        """`watch` is shown what the API would answer, several times a second. The run is cut short at second `until`,
+        or at the first whole second at which `is_over`. Up to then it is the same as the whole run."""
         truth, readings, view, restricted = [], [], console.Reading(), None
         fabric, mixed = self.site.fabric, MixedViews(self._topologies.fabric, self._topologies.applied)
-        for second in range(-1, math.ceil(self._length_s()) + 1):
+        for second in range(-1, math.ceil(min(self._length_s(), until)) + 1):
             for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
                 self._agenda.run_until(now)
                 truth.append(self._network.recorder.drain())
@@ -160,6 +166,8 @@ class Simulation:
             faulty, unobserved, partly = map(frozenset, (report.faulty, report.unobserved, report.partial))
             caveats = (*report.untested, *(notice.text for notice in report.notices))
             readings.append(Reading(second, faulty, unobserved, partly, notices, caveats))
+            if is_over():
+                break
         return self._record(np.concatenate(truth), readings)
 
     def _length_s(self) -> float:
