@@ -1,6 +1,7 @@
 """Opens a trial for each suspect, and puts its best lead to `proof.check` until it is proved or cleared."""
 
 import math
+import weakref
 from collections import Counter
 from collections.abc import Container, Iterator
 
@@ -105,7 +106,7 @@ class Trials(dict[int, Trial]):
         self._layer_of = list(zip(self.area_of, self._site.graph.level.tolist(), strict=True))
         self.in_turn = InTurn()
         self.sighted = Sighted(evidence)
-        self.following = Following(evidence, screen, self)
+        self.following = Following(evidence, screen, weakref.proxy(self))  # a cycle would outlive a pause
         self.changes = 0  # of what is known
         self.opens_weak = True  # a large fleet's standbys leave those suspects, and quiet ones, to the owner
         self.in_maintenance: Container[str] = ()
