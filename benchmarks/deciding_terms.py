@@ -22,7 +22,15 @@ from typing import Any
 
 import numpy as np
 
-CHECKED = {"proof": ["check"], "located": ["is_placed"], "link_faults": ["doubt_about_link"]}
+CHECKED = {  # by module; all the others are called by the first
+    "proof": ["check"],
+    "located": ["is_placed"],
+    "link_faults": ["doubt_about_link"],
+    "look_alikes": ["is_like_a_deep_queue", "may_still_forward", "lacks_witnesses"],
+    "stopped": ["may_be_flapping", "is_switched_off", "were_bound_for_the_dead", "were_lost_with_their_pod"],
+    "policed": ["may_be_policed"],
+    "outages": ["is_no_policer"],
+}
 AGAIN_S = 0.25  # a switch whose weighings meet the same terms is looked into no more often
 
 

@@ -17,7 +17,7 @@ were not counted among those that would have left it. Only the rule that a switc
 **Fix for a dead spine.** Its copies stop. If just then its neighbours above and below begin to lose just its share of the routed probes, while its twins go on passing theirs, those probes are put on it
 and counted there (`evidence/gaps.py`). The check before an alert does the rest. It is paged as down after 3.8 s. This acts only where no loopback gets through the switches above it. The first test failed without it.
 
-**Cost.** There, a spine that is switched off within a second of its twin beginning to drop just that share, with its copies, is paged in the twin's place. Compare [L19](L19.md).
+**Cost.** There, a spine that is switched off within a second of its twin beginning to drop just that share, with its copies, was paged in the twin's place. Compare [L19](L19.md). The page now lists both causes: see [pings.md](../pings.md).
 
 **A second attempt that failed.** For a link on the way up, the first again, with those probes counted at both ends, and by port. A leaf's dead link had no alert after 6 s in two runs of two; why was not traced.
 For a spine's dead link to a border, the spine was paged for a black hole, and the link was not named. It was not kept. Links on the way down were not tried again.

@@ -7,7 +7,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
-| [ALR7](ALR7.md) | With a dead member in each of a ToR's bundles, the second is missed or put on the ToR | wrong answer | `lab/sim/test_bundles.py` |
+| [ALR7](ALR7.md) | With a dead member in each of a ToR's bundles, the second is missed (partly fixed) | late or missed | `lab/sim/test_bundles.py`, `lab/sim/test_sound_gear.py` |
 | [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue (partly fixed) | wrong answer | `lab/sim/test_production_seeds.py` |
 | [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | `lab/sim/test_open_details.py` |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
@@ -68,7 +68,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [N110](N110.md) | Below leaves that end no IP-in-IP, large packets are not tested on their way up | late or missed | `lab/sim/test_look_alikes.py` |
-| [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
+| [N115](N115.md) | A ToR that no loopback visits, and that answers no ping, is paged with two causes if its mirror stops just as its rack falls silent (partly fixed) | other | `lab/sim/test_sound_gear.py`, `lab/sim/test_look_alikes.py` |
 | [N116](N116.md) | Outages are not alerted at a switch whose deep queues are full too | late or missed | `lab/sim/test_look_alikes.py` |
 | [N121](N121.md) | With ERSPAN I, quiet loss on the way to stalled hosts is never alerted | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | other | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py`, `lab/sim/test_on_some_seeds.py` |
@@ -94,7 +94,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py`, `localizer/test_spells.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | `lab/sim/test_quiet_loss_still_missed.py` |
-| [NET6](NET6.md) | A ToR without IP-in-IP that is back before its mirror and hosts is paged as surely dead (partly fixed) | wrong answer | `lab/sim/test_last_tor_of_a_pod.py` |
 | [NOT4](NOT4.md) | A dead spine is called `out_of_service` just after a restart (partly fixed) | wrong answer | `lab/sim/test_true_notices.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | `ledger/store/test_early_second_failure.py` |
@@ -121,7 +120,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page | wrong answer | `lab/sim/test_on_some_seeds.py` |
 | [U10](U10.md) | After a restore, probe IDs can repeat, and with an etcd of your own readers may not be told (partly fixed) | wrong answer | `ledger/test_probe_ids.py` |
 | [U11](U11.md) | The api nodes compact a shared etcd for all who use it (partly fixed) | other | `ledger/store/test_own_etcd.py` |
-| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
@@ -778,6 +776,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [NET3](NET3.md) | A pod's only probed ToR gets no page if it dies in a reboot or a pause | lost page | `lab/sim/test_last_tor_of_a_pod.py` |
 | [NET4](NET4.md) | Renaming a server makes its port's alert page again | wrong answer | `lab/sim/test_changing_topology.py` |
 | [NET5](NET5.md) | Loss of east-west traffic at one port is taken for a full queue | late or missed | `lab/sim/test_heavy_loss.py` |
+| [NET6](NET6.md) | A ToR without IP-in-IP that is back before its mirror and hosts is paged as surely dead | wrong answer | `lab/sim/test_last_tor_of_a_pod.py` |
 | [NET7](NET7.md) | With no IP-in-IP and very few racks, a pod's only ToR dies without a page | late or missed | `lab/sim/test_last_tor_of_a_pod.py` |
 | [NOT1](NOT1.md) | A prober that wakes is called cut off, by what it knew before its pause | wrong answer | `localizer/test_notices.py` |
 | [NOT2](NOT2.md) | `ambiguous_loss` comes and goes, mostly at a switch that is already paged | wrong answer | `localizer/test_notices.py` |
@@ -963,6 +962,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [UI13](UI13.md) | The pod and delay pages go blank when the stores stop | wrong answer | `api/web/test_out_of_sight.py` |
 | [UI14](UI14.md) | The lab begins a fault on a link that no packet can meet | wrong answer | `lab/network/test_processes.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
+| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py`, `lab/sim/test_sound_gear.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
 | [W4](W4.md) | An all-clear is given for a faulty switch that is off, or a bad link that is shut | wrong answer | `lab/sim/test_alert_life.py` |
 | [W5](W5.md) | Maintenance does not hold back every page | other | `lab/sim/test_alert_life.py` |

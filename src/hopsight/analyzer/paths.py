@@ -43,14 +43,20 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
     nic, kept = int(probe["nic"]), np.frombuffer(seal.paths, PATH)
     return {
         "prober": fabric.prober_names[plan.prober],
-        "target": fabric.target_host[nic] if nic >= 0 else None,
-        "target_address": str(ipaddress.IPv4Address(int(fabric.target_address[nic]))) if nic >= 0 else None,
+        "target": _name_of(fabric, nic) if nic >= 0 else None,
+        "target_address": str(ipaddress.IPv4Address(int(fabric.probed_address[nic]))) if nic >= 0 else None,
         "source_port": int(probe["port"]),
         "payload_bytes": int(probe["payload"]) or None,
         "marked": bool(probe["marked"]),
         "route": [fabric.names[switch] for switch in probe["route"][: probe["hops"]].tolist()],
         "hops": [hop for path in kept[kept["index"] == index] for hop in _hops(fabric, path)],
     }
+
+
+def _name_of(fabric: Fabric, nic: int) -> str:
+    """A host's, or for a ping its ToR's."""
+    rack = nic - len(fabric.target_host)
+    return fabric.target_host[nic] if rack < 0 else fabric.names[fabric.first_tor + rack]
 
 
 def _hops(fabric: Fabric, path: np.void) -> list[dict]:

@@ -29,8 +29,9 @@ class _Names:
 
     def __init__(self, fabric: Fabric) -> None:
         self._fabric, self._routing = fabric, routing_of(fabric)
-        self._probers, self._hosts = pa.array(fabric.prober_names), pa.array(fabric.target_host)
-        self._tors = pa.array(fabric.names).take(fabric.target_switch)
+        pinged = np.arange(fabric.first_tor, len(fabric))  # a probe for a ToR's own address has no host
+        self._probers, self._hosts = pa.array(fabric.prober_names), pa.array(fabric.target_host + [None] * len(pinged))
+        self._tors = pa.array(fabric.names).take(np.append(fabric.target_switch, pinged))
 
     def of(self, runs: list[tuple[Plan, np.ndarray]]) -> pa.Array:
         """Each run is a plan, and the indexes of some of its probes."""

@@ -105,7 +105,7 @@ Growth = Literal["scope", "severity", "kind", "loss", "relapse"]
 
 
 CauseKind = Literal[
-    "fault", "link", "switched_off", "hosts_and_mirror", "hosts_and_ip_in_ip", "full_queue", "prober_link"
+    "fault", "link", "switched_off", "hosts_and_mirror", "hosts_and_ip_in_ip", "full_queue", "prober_link", "rack_off"
 ]
 
 

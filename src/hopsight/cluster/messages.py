@@ -226,6 +226,7 @@ class Baseline(NamedTuple):
     upper_hosts: tuple[UpperCounts, ...] = ()
     were_mute: np.ndarray = np.zeros(0, bool)  # for each rack: see prober/mute_spells.py
     repeated: np.ndarray = np.zeros(0, COUNT)  # lost probes, keyed by node, way and class: see prober/repeats.py
+    pinged: tuple[str, ...] = ()  # the ToRs that have answered a probe for their own address
 
 
 class Boosted(NamedTuple):
@@ -246,6 +247,7 @@ class Orders(NamedTuple):
     few_repeats: bool = False  # they are overrunning a mirror that a loud fault's trial needs
     total: float = 0.0  # the probes a second that this cell has ordered from all probers together
     shadows: np.ndarray = np.zeros(0, SEGMENT)  # like `streams`: see shadows.py
+    pings: tuple[str, ...] = ()  # the ToRs that are to be probed at their own addresses: see prober/pings.py
 
 
 class Watching(NamedTuple):

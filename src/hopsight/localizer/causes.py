@@ -39,6 +39,21 @@ def swallowing_tor(site: Site, tor: int) -> Either:
     return Either(seen=f"nothing leaves {site.name_of(tor)}", causes=causes)
 
 
+def unreached_rack(site: Site, tor: int) -> Either:
+    """It copies loopbacks, and no probe for its hosts. Some ToRs drop those before they copy if the hosts' ports are
+    down, and some withdraw the rack's route from leaves that keep a summary."""
+    fault = _cause(site, "fault", [tor], "it drops everything for its hosts")
+    causes = [fault, _cause(site, "rack_off", [tor], "its whole rack was switched off")]
+    return Either(seen=f"nothing reaches the hosts of {site.name_of(tor)}", causes=causes)
+
+
+def silent_beside_twins(site: Site, node: int, twins: list[int]) -> Either:
+    """No copy shows which of them a lost probe was sent to. Only the count and the timing put the losses on it."""
+    text = f"it or its mirror was switched off just as {_names(site, twins, 'or')} began to drop that many"
+    causes = [_cause(site, "fault", [node], "it is dead"), _cause(site, "fault", twins, text)]
+    return Either(seen=f"{site.name_of(node)} has fallen silent, and its share of the probes is lost", causes=causes)
+
+
 def unreachable(site: Site, node: int, may_be_off: bool, may_be_hosts: bool) -> Either | None:
     """None if it can only be dead."""
     is_tor = node >= site.fabric.first_tor
@@ -72,9 +87,11 @@ def link_or_switch(site: Site, node: int, peer: int) -> Either:
 
 
 def switch_or_bundle(site: Site, node: int, peers: list[int]) -> Either:
-    text = f"on one member of a bundle between it and {_names(site, peers, 'or')}"
+    """A dead member in each bundle takes the same flows as a fault of the switch."""
+    text = f"on members of its bundles with {_names(site, peers, 'or')}"
     member = Cause(kind="link", switches=[*map(site.name_of, (node, *peers))], text=text)
-    return Either(causes=[_cause(site, "fault", [node], "the fault is in {}"), member])
+    causes = [_cause(site, "fault", [node], "the fault is in {}"), member]
+    return Either(seen=f"packets are lost at {site.name_of(node)} or on its bundles", causes=causes)
 
 
 def stopped_twins(site: Site, stopped: list[int], rows: np.ndarray) -> Group:

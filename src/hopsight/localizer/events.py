@@ -42,7 +42,6 @@ from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
     CLEAR_ODDS,
-    FULL_SHARE,
     GROSS_LOSS,
     LEAST_EVENTS,
     LOUD,
@@ -102,7 +101,7 @@ class Events:
             at=time.time(),
             traffic_class=None if proof.extent.traffic == ANY else list(site.probing.classes)[proof.extent.traffic],
             large_packets=proof.extent.spares_small,
-            congestion_ruled_out=bool(fault["pattern"] != QUEUE),
+            congestion_ruled_out=bool(fault["pattern"] != QUEUE) and not either.is_like_a_full_queue(fault),
             loss=(Undercount() if routed else proof.extent.undercount).loss_of(worst),
             evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
@@ -110,8 +109,6 @@ class Events:
             **self._signature(fault, aim),
             **self.naming.of_link(node, int(fault["port"])),
         )
-        if event.either and any(cause.kind == "full_queue" for cause in event.either.causes):
-            event.congestion_ruled_out = False
         if event.loss and self._may_be_dead(proof):
             event.loss.high = 1.0  # its count may have begun before it stopped
         direction = self._direction(proof, is_link=bool(event.peer and not event.may_be_whole_switch))
@@ -337,8 +334,7 @@ class Events:
         by_hosts += ", unless all fell silent just as its mirror stopped" * bool(
             self._evidence.is_missed[node] and node >= fabric.first_tor and node not in self._evidence.starved.tors
         )
-        is_like_queue = (fault["pattern"], fault["mode"]) == (OUTAGE, SHOWN) and fault["rate"] <= FULL_SHARE
-        unless_full = ", unless one drops everything while it is full" * bool(is_like_queue)
+        unless_full = ", unless one drops everything while it is full" * either.is_like_a_full_queue(fault)
         causes = [
             f"Busy or silent hosts: {by_hosts}",
             f"Other switches and the probers: a fault there fits {worse}{but}",

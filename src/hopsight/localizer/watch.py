@@ -64,7 +64,9 @@ class Watch:
 
     def orders(self, now: float) -> messages.Orders:
         orders = self.dispatcher.orders(self.surveyor.watched, now)
-        return orders._replace(streams=join([self.surveyor.streams(), orders.streams]))
+        return orders._replace(
+            streams=join([self.surveyor.streams(), orders.streams]), pings=self.evidence.to_ping(now)
+        )
 
     def _sum_up(self, now: float) -> None:
         site, baselines, by_way = self._site, self.evidence.baselines, self.evidence.places.by_way

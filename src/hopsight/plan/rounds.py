@@ -222,10 +222,11 @@ class Plan:
         if self.topology not in (0, fabric.fingerprint) or not 0 <= self.prober < len(fabric.prober_address):
             return False
         lists = (self.avoided.ports, len(graph.peer)), (self.avoided.switches + self.avoided.spared, len(fabric))
+        others = len(fabric.probed_address) - len(fabric.nic_address)
         return (
             self.steps > 0
             and all(0 <= min(numbers) and max(numbers) < limit for numbers, limit in lists if numbers)  # noqa: SIM300
-            and _fits(graph, len(fabric), len(fabric.upper_hosts) * bool(self.topology), self.segments)
+            and _fits(graph, len(fabric), others * bool(self.topology), self.segments)
             and all(plan.fits(fabric, graph) for plan in self.rounds)
         )
 
@@ -234,12 +235,13 @@ _most_visits = step(most_visits)
 
 
 @hot
-def _fits(graph, switches, upper_nics, segments):
-    """Only unmarked probes may go to the NICs above the racks, and no order, which names no topology."""
+def _fits(graph, switches, others, segments):
+    """The `others` are the NICs above the racks, and the ToRs themselves. Only unmarked probes may go to those, and
+    no order, which names no topology."""
     may_be_marked = True
     for row in segments:
         kind, first, last = row["kind"], signed(row["first"]), signed(row["first"]) + signed(row["span"]) - 1
-        nics = len(graph.nic_port) + upper_nics * (not row["marked"])
+        nics = len(graph.nic_port) + others * (not row["marked"])
         limit = nics if kind == NICS else len(graph.rack_start) - 1 if kind == RACKS else switches
         if kind > SWITCHES or not 0 <= first <= last < limit or min(row["runs"], row["run"] - 1, row["key"]) < 0:
             return False

@@ -73,6 +73,7 @@ class OrderBook:
             deaf=bool(fresh) and all(orders.deaf for orders in fresh),
             boosts=boosts,
             few_repeats=any(orders.few_repeats for orders in fresh),
+            pings=tuple(name for orders in fresh for name in orders.pings),
         )
 
     def _cut_to(self, most: float, orders: Orders) -> np.ndarray:
@@ -86,7 +87,7 @@ class OrderBook:
 
 def _differ(old: Orders, new: Orders) -> bool:
     """Most cells' orders have no probes for this prober, and only repeat what to avoid."""
-    rules = [(orders.avoided, orders.limited_racks, orders.deaf, orders.few_repeats) for orders in (old, new)]
+    rules = [(it.avoided, it.limited_racks, it.deaf, it.few_repeats, it.pings) for it in (old, new)]
     return (
         bool(len(old.streams) or len(new.streams) or len(new.boosts) or len(old.shadows) + len(new.shadows))
         or rules[0] != rules[1]

@@ -115,8 +115,13 @@ class Fabric:
 
     @cached_property
     def target_address(self) -> np.ndarray:
-        """For each NIC that a plan can name: the racks', and then those above the racks."""
+        """For each NIC: the racks', and then those above the racks."""
         return np.append(self.nic_address, addresses_of(self.upper_addresses)) if self.upper_hosts else self.nic_address
+
+    @cached_property
+    def probed_address(self) -> np.ndarray:
+        """For all that a plan can name as a probe's NIC: the hosts' NICs, and then the ToRs themselves."""
+        return np.append(self.target_address, self.address[self.first_tor :])
 
     @cached_property
     def target_host(self) -> list[str]:

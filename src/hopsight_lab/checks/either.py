@@ -54,12 +54,18 @@ def _needed_for(record: Record, cause: Cause) -> list[list[Episode[Any]]]:
     is_under_top |= {*cause.switches} <= record.layout.only_switch_of.keys()  # whose prober has no other way to send
     # Loopbacks need no host, so they show a ToR to be alive unless it or a switch above it stops them.
     lacks_loopbacks = {*cause.switches} <= limited.union(*map(record.layout.below, limited))
+    lacks_loopbacks &= {*cause.switches} <= _places(_unanswering(record))  # and so does a reply from its processor
     return {
+        "rack_off": [[it for it in record.of_kind("host_off") if it in silent and it.spec.eats_mirror]],
         "switched_off": [record.of_kind("switch_off")] * is_under_top,
         "hosts_and_mirror": [silent, record.mirrors_off] * lacks_loopbacks,
         "hosts_and_ip_in_ip": [silent, [it for it in record.of_kind("decap_limit") if not it.spec.per_second]],
         "full_queue": [[it for it in record.of_kind("congestion") if it.spec.drop > NEARLY_EVERYTHING]],
     }.get(cause.kind, [])
+
+
+def _unanswering(record: Record) -> list[Episode[Any]]:
+    return [it for it in record.of_kind("processor_limit") if not it.spec.per_second]
 
 
 def _began_together(needed: list[list[Episode[Any]]], switch: str) -> bool:

@@ -7,6 +7,7 @@ from hopsight_lab.scenario.conditions import (
     Congestion,
     HostFirewall,
     HostJitter,
+    HostOff,
     HostPolicer,
     InBandCopies,
     MirrorMtu,
@@ -30,6 +31,7 @@ KINDS = {
     "mirror_delay": t.MIRROR_DELAY,
     "mirror_limit": t.MIRROR_LIMIT,
     "decap_limit": t.DECAP_LIMIT,
+    "processor_limit": t.PROCESSOR_LIMIT,
     "congestion": t.CONGESTION,
     "rebalance": t.REBALANCE,
     "prober_loss": t.PROBER_LOSS,
@@ -57,7 +59,7 @@ QUEUES["any"] = sum(QUEUES.values())
 
 
 def row_of(event: LabEvent, targets: Targets) -> dict[str, float]:
-    """The fields that the data plane reads. It reads none of an event that shuts links."""
+    """The fields that the data plane reads."""
     fields: dict[str, float]
     match event:
         case SwitchFault():
@@ -79,6 +81,8 @@ def row_of(event: LabEvent, targets: Targets) -> dict[str, float]:
             fields = _delays((0, event.most_ms))
         case HostFirewall():
             fields = {"per_second": event.per_second * event.icmp, "burst": event.burst}
+        case HostOff():
+            return {"eats_mirror": event.eats_mirror}
         case MirrorMtu():
             fields = {"max_bytes": event.max_bytes}
         case ChipDesign() | UniformDscp() | InBandCopies():

@@ -93,6 +93,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
         "events": zeros(events, t.EVENT, shared=True),
         "node_events": zeros(len(nodes) * t.EVENTS_PER_NODE, np.int32, shared=True),
         "buckets": zeros(len(nodes) * t.EVENTS_PER_NODE, t.TOKEN_BUCKET, shared=True),
+        "processors": zeros(len(nodes), t.TOKEN_BUCKET, shared=True),
         "loss_shares": _loss_shares(scenario, len(fabric)),
         "search": np.zeros(UNREACHABLE, t.SEARCH_STEP),
         "wire_free_at": np.zeros(len(fabric.prober_names)),

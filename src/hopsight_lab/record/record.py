@@ -19,7 +19,7 @@ from hopsight_lab.scenario.schema import Event, HostTrouble, MirrorTrouble, Proc
 NULL = -1  # in a column of codes
 SAME_MOMENT_S = 0.1
 SWITCHED_OFF = ("host_off", "link_down", "switch_off")
-POLICERS = ("host_policer", "decap_limit", "mirror_limit")
+POLICERS = ("host_policer", "decap_limit", "mirror_limit", "processor_limit")
 CHIP_DESIGNS = ("early_egress_copy", "interleaved_copies", "cut_through", "uniform_dscp", "in_band_copies")
 REAL_GEAR = ("host_jitter", "host_firewall", "mirror_mtu", *CHIP_DESIGNS)
 PROBING_RULES = ("rack_excluded", "probing_paused")

@@ -43,6 +43,7 @@ class Policer(Timed):
 
 class HostOff(OnHosts):
     kind: Literal["host_off"]
+    eats_mirror: bool = Field(False, description="whether its ToR drops a probe for it before copying that probe")
 
 
 class HostPolicer(OnHosts, Policer):
@@ -108,7 +109,7 @@ class Rebalance(Timed):
 
 
 class SwitchLimit(Policer):
-    kind: Literal["decap_limit", "mirror_limit"]
+    kind: Literal["decap_limit", "mirror_limit", "processor_limit"]
     switch: str
 
 

@@ -16,6 +16,8 @@ TOR = "tor-0-1"
 OFF, DARK = ({"at": 8, "kind": kind, "switch": TOR} for kind in ("switch_off", "mirror_off"))
 SILENT = {"at": 8, "kind": "host_down", "rack": TOR}
 NO_IP_IN_IP = {"at": 0, "kind": "decap_limit", "switch": TOR, "per_second": 0}
+UNTESTABLE = NO_IP_IN_IP, NO_IP_IN_IP | {"kind": "processor_limit"}
+RACK_OFF = {"at": 8, "kind": "host_off", "rack": TOR}
 
 
 def record_of(events: list[dict], levels: int = 4) -> Record:
@@ -37,10 +39,13 @@ def page(*kinds: str, **fields: object) -> Alert:
         pytest.param("switched_off", [OFF], 2, True, id="off, under the top"),
         pytest.param("switched_off", [OFF], 4, False, id="off, where its probes end far above it"),
         pytest.param("switched_off", [OFF | {"switch": "tor-0-2"}], 2, False, id="another is off"),
-        pytest.param("hosts_and_mirror", [NO_IP_IN_IP, SILENT, DARK], 4, True, id="hosts and mirror"),
-        pytest.param("hosts_and_mirror", [SILENT, DARK], 4, False, id="though loopbacks pass"),
-        pytest.param("hosts_and_mirror", [NO_IP_IN_IP, SILENT | {"at": 2}, DARK], 4, False, id="one after the other"),
-        pytest.param("hosts_and_mirror", [NO_IP_IN_IP, DARK], 4, False, id="the mirror alone"),
+        pytest.param("hosts_and_mirror", [*UNTESTABLE, SILENT, DARK], 4, True, id="hosts and mirror"),
+        pytest.param("hosts_and_mirror", [NO_IP_IN_IP, SILENT, DARK], 4, False, id="though it answers a ping"),
+        pytest.param("rack_off", [RACK_OFF | {"eats_mirror": True}], 4, True, id="a rack is off, and leaves no copies"),
+        pytest.param("rack_off", [RACK_OFF], 4, False, id="its ToR copies the probes for it"),
+        pytest.param("hosts_and_mirror", [UNTESTABLE[1], SILENT, DARK], 4, False, id="though loopbacks pass"),
+        pytest.param("hosts_and_mirror", [*UNTESTABLE, SILENT | {"at": 2}, DARK], 4, False, id="one after the other"),
+        pytest.param("hosts_and_mirror", [*UNTESTABLE, DARK], 4, False, id="the mirror alone"),
         pytest.param("hosts_and_ip_in_ip", [NO_IP_IN_IP | {"at": 8}, SILENT], 4, True, id="hosts and IP-in-IP"),
         pytest.param("hosts_and_ip_in_ip", [NO_IP_IN_IP, SILENT], 4, False, id="which it never ended"),
     ],

@@ -23,6 +23,7 @@ def dark(at: float) -> list[dict]:
 
 EXCLUDED, PAUSE = event(0, "rack_excluded", OTHER_TOR), event(5, "probing_paused", until=11)
 LEAF_OFF, NO_IP_IN_IP = event(1, "switch_off", LEAF), event(0, "decap_limit", TOR, per_second=0)
+UNANSWERING = event(0, "processor_limit", TOR, per_second=0)
 RESTART = event(8, "kill", until=9, process="analyzer-0")
 REBOOT = [event(4, "maintenance", TOR, until=14), event(4, "switch_off", TOR, until=13)]
 
@@ -79,9 +80,9 @@ def test_nor_is_one_that_is_switched_off_beside_a_dead_one() -> None:
     "events", [[EXCLUDED], [], [RESTART | {"at": 9}]], ids=["alone", "beside another", "under a new localizer"]
 )
 def test_a_page_for_one_without_ip_in_ip_lists_its_mirror_and_hosts(events: list[dict]) -> None:
-    """If it is back before those, the packets are the same as if it had come back dead. The checks in `paged` take a
-    page for a sound switch only if it lists the true cause."""
-    assert paged(28, NO_IP_IN_IP, *events, event(7, "switch_off", TOR, until=14), *dark(7)) == [TOR]
+    """If it is back before those and answers no ping, the packets are the same as if it had come back dead. The checks
+    in `paged` take a page for a sound switch only if it lists the true cause."""
+    assert paged(28, NO_IP_IN_IP, *events, event(7, "switch_off", TOR, until=14), *dark(7), UNANSWERING) == [TOR]
 
 
 def test_a_dead_one_is_paged_without_any_ip_in_ip_though_no_proof_comes() -> None:

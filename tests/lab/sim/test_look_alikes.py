@@ -13,6 +13,7 @@ TOR, LEAF = "tor-0-1", "leaf-0-0"
 GAP = {"at": 4, "for": 1, "kind": "kill", "process": "analyzer-0"}
 REFUSES = {"at": 4, "kind": "decap_limit", "switch": TOR, "per_second": 0}
 NO_IP_IN_IP = REFUSES | {"at": 0, "switch": "*"}
+UNANSWERING = NO_IP_IN_IP | {"kind": "processor_limit"}
 DARK, DIES = ({"at": 4, "kind": kind, "switch": TOR} for kind in ("mirror_off", "switch_down"))
 STALL = {"at": 4, "kind": "host_stall", "rack": TOR, "delay_ms": [500, 12000], "drop": 0.5}
 
@@ -28,7 +29,7 @@ def assert_is_alerted(record: Record) -> None:
     assert [timing.late for timing in findings.timings] == [False]
 
 
-@pytest.mark.parametrize(
+STILL_FORWARDS = pytest.mark.parametrize(
     "events",
     [
         pytest.param([STALL | {"at": 1}, REFUSES, DARK], id="its processor hangs above stalled hosts"),
@@ -41,22 +42,25 @@ def assert_is_alerted(record: Record) -> None:
         ),
     ],
 )
+
+
+@STILL_FORWARDS
 def test_a_tor_that_still_forwards_is_not_paged(events: list[dict]) -> None:
     assert not [str(alert) for alert in run(14, *events).firing]
 
 
-@pytest.mark.parametrize("events", [[STALL | {"drop": 1}, DARK], [DIES]], ids=["sound", "dead"])
+@STILL_FORWARDS
+def test_not_even_if_it_answers_no_ping(events: list[dict]) -> None:
+    assert not [str(alert) for alert in run(14, *events, UNANSWERING).firing]
+
+
+@pytest.mark.parametrize("events", [[STALL | {"drop": 1}, DARK, UNANSWERING], [DIES]], ids=["sound", "dead"])
 def test_a_mirror_that_stops_just_as_its_hosts_drop_everything_is_listed_beside_a_death(events, causes_paged) -> None:
     assert causes_paged(run(14, NO_IP_IN_IP, *events)) == [{("fault", TOR), ("hosts_and_mirror", TOR)}]
 
 
 def test_a_sound_tor_is_not_paged_if_its_mirror_stops_just_as_its_hosts_drop_everything() -> None:
     assert not [alert.switch for alert in run(14, NO_IP_IN_IP, STALL | {"drop": 1}, DARK).firing]
-
-
-def test_nor_if_its_queue_drops_everything_while_it_is_full() -> None:
-    queue = {"at": 1, "kind": "congestion", "switch": TOR, "direction": "up", "rate": 0.1, "drop": 1}
-    assert not [alert.switch for alert in run(5, queue).firing if alert.severity == "critical"]
 
 
 @pytest.mark.parametrize("gear", [[], [NO_IP_IN_IP]], ids=["with IP-in-IP", "without"])

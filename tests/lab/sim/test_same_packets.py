@@ -18,6 +18,7 @@ from hopsight_lab.sim.simulation import ZERO, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 TOR = "tor-0-1"
+UNANSWERING = {"at": 0, "kind": "processor_limit", "switch": TOR, "per_second": 0}
 
 
 def heard(
@@ -53,18 +54,23 @@ def test_a_dead_tor_and_one_that_is_off_in_a_fabric_of_two_levels() -> None:
 def test_a_dead_tor_without_ip_in_ip_and_one_whose_mirror_stops_as_its_hosts_fall_silent() -> None:
     refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
     dies, dark = ({"at": 4, "kind": kind, "switch": TOR} for kind in ("switch_down", "mirror_off"))
-    dead = heard(13, refusal, dies)
-    assert dead == heard(13, refusal, dark, {"at": 4, "kind": "host_stall", "rack": TOR, "drop": 1})
+    dead = heard(13, refusal, UNANSWERING, dies)
+    assert dead == heard(13, refusal, UNANSWERING, dark, {"at": 4, "kind": "host_stall", "rack": TOR, "drop": 1})
     assert "its mirror and its hosts stopped together" in dead[1]
 
 
 def test_a_tor_without_ip_in_ip_that_comes_back_dead_and_one_that_is_back_before_its_mirror_and_hosts() -> None:
-    before = [{"at": 0, "kind": "decap_limit", "switch": TOR, "per_second": 0}]
+    before = [{"at": 0, "kind": "decap_limit", "switch": TOR, "per_second": 0}, UNANSWERING]
     before.append({"at": 5, "for": 5, "kind": "switch_off", "switch": TOR})
     dead = heard(18, *before, {"at": 8, "kind": "switch_down", "switch": TOR})
     dark = {"at": 8, "kind": "mirror_off", "switch": TOR}, {"at": 8, "kind": "host_off", "rack": TOR}
     assert dead == heard(18, *before, *dark)
     assert "its mirror and its hosts stopped together" in dead[1]
+
+
+def test_a_tor_that_eats_all_for_its_hosts_and_a_rack_that_is_off_below_one_that_drops_before_it_copies() -> None:
+    faulty = heard(6, *({"at": 2} | loss for loss in drops([TOR], "down", "egress", **EATS)))
+    assert faulty == heard(6, {"at": 2, "kind": "host_off", "rack": TOR} | EATS)
 
 
 def test_a_dead_tor_and_its_leaves_dropping_everything_for_it() -> None:

@@ -72,7 +72,9 @@ class Baselines:
         )  # the first report of that, unless it was silent by then
         self._least_s = _longer_than_a_stall_s(site)
         self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of probing each ToR's hosts
-        self.late_reply_at = np.full(site.nodes, -np.inf)  # for each ToR, when a prober last told of one
+        self.late_reply_at = np.full(
+            site.nodes, -np.inf
+        )  # for each ToR, when a prober last told of one, or of a ping's
         self.answered_at = np.full(site.nodes, -np.inf)  # for each ToR: its rack has answered many that were sent since
         self.is_probed = np.zeros(site.nodes, bool)
         self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
@@ -92,6 +94,8 @@ class Baselines:
                     self._rose_at[prober, counter].append(now)
             self._latest[prober] = now, baseline
             self.lapses.hear_prober(prober, baseline, now)
+            number = self._site.fabric.number
+            self.late_reply_at[[number[name] for name in baseline.pinged if name in number]] = now
             if baseline.hosts[:, SENT].any():
                 if now - self._probed_at > SILENT_S / 2:
                     self.resumed_at = now - baseline.seconds + baseline.idle_s

@@ -30,7 +30,17 @@ from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.evidence.upper_hosts import UpperHosts
 from hopsight.localizer.evidence.ways_home import WaysHome
-from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, SILENT_S, SMALL_SHARE, TEST_RATE
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    GROSS_LOSS,
+    LEAST_EVENTS,
+    LOUD,
+    RECENT_S,
+    SHUT_S,
+    SILENT_S,
+    SMALL_SHARE,
+    TEST_RATE,
+)
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
@@ -194,6 +204,17 @@ class Evidence:
         """Those whose racks are mute just now, and whose egress copies show that they pass the probes on."""
         unanswered = self.mirrors.tallies[:, DELIVERED]
         return [tor for tor in self.baselines.newly_mute(now) if unanswered[tor] > LEAST_EVENTS]
+
+    def to_ping(self, now: float) -> tuple[str, ...]:
+        """The ToRs that would look dead if their mirrors and their hosts had only stopped together. That does not stop
+        loopbacks, so a ToR that returned those for as long as it forwarded is left out."""
+        mirrors, graph, tors = self.mirrors, self.site.graph, set[str]()
+        is_dark = mirrors.were_working() & (mirrors.copied_at < now - 2 * RECENT_S) & self.site.scope.owned
+        for tor in filter(is_dark.item, self.baselines.newly_mute(now) if is_dark.any() else ()):
+            looped_at = self.links.table["passed_at"][ports_of(graph, tor, UPPER)].max()
+            if self.were_unlooped[tor] or looped_at <= max(mirrors.passed_at[tor] - SHUT_S, 0):
+                tors.add(self.site.name_of(tor))
+        return tuple(sorted(tors))
 
     def needs_replies(self, fault: np.void) -> bool:
         """Whether it is a ToR's, and only a missing reply shows that it took a probe for a host. Numbered copies show

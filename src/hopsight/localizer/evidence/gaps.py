@@ -78,6 +78,15 @@ class Gaps:
         lost = (self._lost[np.unique(sides)].sum() for sides in (above, below))
         return any(not tested and runs > LEAST_EVENTS for tested, runs in zip(is_tested, lost, strict=True))
 
+    def twins_of(self, node: int) -> list[int]:
+        """The other switches that lie between its neighbours above and its neighbours below."""
+        graph = self._places.graph
+        between = (
+            {twin for end in self._facing(node, side).tolist() for twin in graph.peer[ports_of(graph, *divmod(end, 2))]}
+            for side in (UPPER, LOWER)
+        )
+        return sorted(map(int, set.intersection(*between) - {node}))
+
     def _facing(self, node: int, side: int) -> np.ndarray:
         """The far side of each link of that side."""
         return np.asarray(2 * self._places.graph.peer[ports_of(self._places.graph, node, side)] + 1 - side)

@@ -41,7 +41,7 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
         if is_link:
             either.causes.append(causes.dead_link(site, [node, graph.peer[uplink]]))
         return either
-    if (fault["pattern"], fault["mode"]) == (OUTAGE, SHOWN) and fault["rate"] <= FULL_SHARE:
+    if is_like_a_full_queue(fault) and fault["rate"] <= FULL_SHARE:
         return causes.outages_or_queue(site, [int(fault["node"])] + [int(graph.peer[port])] * bool(is_link))
     if is_link and _leads_to_only_prober(evidence, uplink, now):
         return causes.link_to_only_prober(site, node, graph.peer[uplink])
@@ -54,6 +54,11 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
         return None
     crossed = rows["path"]["ports"][np.arange(len(rows)), hops] == only
     return causes.link_or_switch(site, node, graph.peer[only]) if is_link or crossed.any(axis=1).all() else None
+
+
+def is_like_a_full_queue(fault: np.void) -> bool:
+    """Whether it takes whole runs after their copies, as a queue does that drops everything while it is full."""
+    return bool((fault["pattern"], fault["mode"]) == (OUTAGE, SHOWN))
 
 
 def _beyond_bundles(evidence: Evidence, rows: np.ndarray, hops: np.ndarray) -> list[int]:
@@ -72,6 +77,10 @@ def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:
     site = evidence.site
     if node in evidence.links.stopped_tors:
         return causes.swallowing_tor(site, node)
+    if node in evidence.starved.tors and evidence.mirrors.is_heard(now, node):
+        return causes.unreached_rack(site, node)
+    if node in evidence.gaps.dead and (twins := evidence.gaps.twins_of(node)):
+        return causes.silent_beside_twins(site, node, twins)
     is_lifeless_tor = node >= site.fabric.first_tor and evidence.lifeless_at[node] > now - ACTIVE_S
     if site.graph.level[node] < site.fabric.levels - 1 and node >= site.fabric.first_tor:
         is_lifeless_tor |= evidence.mirrors.passed_at[node] < now - SHUT_S  # its cell does not try the switches above

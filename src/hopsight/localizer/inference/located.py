@@ -46,6 +46,12 @@ from hopsight.localizer.tuning import (
 from hopsight.topology.graph import DOWN, NONE, UP, UPPER, ports_of, side_of
 
 
+def are_recent(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
+    """For each loss: whether it can be of a fault that goes on. A quiet fault's losses come further apart."""
+    is_quiet = weighing.fault["rate"] < evidence.site.alerting.critical
+    return np.asarray(weighing.rows["at"] > now - ACTIVE_S - SILENT_S * is_quiet)
+
+
 def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     """Which losses neither a host nor one neighbour could have had instead. Those that lie between two switches count
     against a whole switch only if they lie on several of its links, or if `controls` clears those links."""
@@ -84,6 +90,7 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     least = SURE * (may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM))
     # A loss that is as likely another's shows nothing: that neighbour may lose as much on all its links.
     likelier = rows["loss"]["events"] * (2 * weighing.shares - 1).clip(0) * (weighing.shares > least)
+    likelier *= are_recent(evidence, weighing, now)  # or two neighbours' faults, one after the other, would seem spread
     by_neighbour = np.sort(np.bincount(beside["node"] + 1, likelier * is_shared, 3)[1:])
     is_spread = by_neighbour[:-1].sum() > max(LEAST_EVENTS / 2, by_neighbour[-1] / WIDE_MARGIN)
     # A chip's few links may be probed very unevenly.

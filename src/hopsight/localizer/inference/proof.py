@@ -23,7 +23,7 @@ from hopsight.localizer.inference.ended import may_be_of_ended_fault
 from hopsight.localizer.inference.extent import Extent, extent_of
 from hopsight.localizer.inference.link_faults import doubt_about_link, is_on_dead_links, widened
 from hopsight.localizer.inference.listing import surest
-from hopsight.localizer.inference.located import for_neighbours, is_placed
+from hopsight.localizer.inference.located import are_recent, for_neighbours, is_placed
 from hopsight.localizer.inference.look_alikes import (
     had_a_mirror,
     is_like_a_deep_queue,
@@ -62,7 +62,6 @@ from hopsight.localizer.inference.stopped import (
 from hopsight.localizer.inference.unlisted import went_past_unseen
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import (
-    ACTIVE_S,
     ALERT_ODDS,
     CLEAR_ODDS,
     CRITICAL_ODDS,
@@ -144,7 +143,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.rival
     if not is_dead and lacks_witnesses(evidence, weighing, is_sure):
         return Wait.rival
-    is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
+    is_sure &= are_recent(evidence, weighing, now)
     if not len(best := surest(evidence, weighing, is_sure)):
         return Wait.rival
     own = rows["loss"][(weighing.shares > SURE) & ~may_be_hosts(weighing)]

@@ -5,7 +5,6 @@ from hopsight.wire.octets import get8, mix
 from hopsight_lab.network.dataplane.dice import happens, is_in_burst
 from hopsight_lab.network.dataplane.tables import (
     ANY,
-    DECAP_LIMIT,
     DEFAULT_QUEUE,
     EVENTS_PER_NODE,
     NONE,
@@ -14,6 +13,7 @@ from hopsight_lab.network.dataplane.tables import (
 )
 
 LINK_BITS_PER_S = 100e9
+PROCESSOR_PER_S, PROCESSOR_BURST = 100.0, 10.0
 FRAMING_BYTES, SMALLEST_FRAME_BYTES, PREAMBLE_AND_GAP_BYTES = 18, 64, 20
 
 
@@ -51,30 +51,36 @@ def queue_of(dscp):
 
 
 @inner
-def is_over_limit(net, node, slot, limit):
+def _is_empty(net, bucket, per_second, burst):
     """A token bucket. Packets reach it a little out of order, so its time is kept from going back."""
-    if limit.per_second == 0:
+    if per_second == 0:
         return True
-    bucket = net.buckets[node * EVENTS_PER_NODE + slot]
     at = max(bucket.at, net.current[0].wire_at + net.current[0].lag_s)
-    spent = max(0.0, bucket.spent - (at - bucket.at) * limit.per_second)
-    is_over = spent + 1 > limit.burst
+    spent = max(0.0, bucket.spent - (at - bucket.at) * per_second)
+    is_over = spent + 1 > burst
     bucket.at, bucket.spent = at, spent if is_over else spent + 1
     return is_over
 
 
 @inner
-def refuses_to_unwrap(net, here):
-    """The event for which a switch drops the IP-in-IP packet that is addressed to it, or NONE."""
+def is_over_limit(net, node, slot, limit):
+    return _is_empty(net, net.buckets[node * EVENTS_PER_NODE + slot], limit.per_second, limit.burst)
+
+
+@inner
+def policed_by(net, here, kind):
+    """The event of that kind for which a switch drops a packet that is addressed to it, or NONE."""
     for slot in range(EVENTS_PER_NODE):
         index = event_in(net, here, slot)
-        if (
-            index != NONE
-            and net.events[index].kind == DECAP_LIMIT
-            and is_over_limit(net, here, slot, net.events[index])
-        ):
+        if index != NONE and net.events[index].kind == kind and is_over_limit(net, here, slot, net.events[index]):
             return index
     return NONE
+
+
+@inner
+def is_processor_swamped(net, here):
+    """Every switch polices what goes to its processor, whatever the scenario's events add to that."""
+    return _is_empty(net, net.processors[here], PROCESSOR_PER_S, PROCESSOR_BURST)
 
 
 @inner

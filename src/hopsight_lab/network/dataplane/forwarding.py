@@ -6,7 +6,7 @@ from hopsight.base.jit import inner
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.wire.octets import copy_bytes, get32, get64, put32
 from hopsight_lab.network.dataplane.arrival import hand_over
-from hopsight_lab.network.dataplane.conditions import is_mark, lost_at_prober, pass_queue, queue_of, refuses_to_unwrap
+from hopsight_lab.network.dataplane.conditions import is_mark, lost_at_prober, pass_queue, policed_by, queue_of
 from hopsight_lab.network.dataplane.dice import happens, tries_until
 from hopsight_lab.network.dataplane.faults import corrupt, damage, eats_copy, only_damages, strike
 from hopsight_lab.network.dataplane.headers import (
@@ -25,7 +25,7 @@ from hopsight_lab.network.dataplane.headers import (
     tcp_checksum_holds,
     ttl,
 )
-from hopsight_lab.network.dataplane.hosts import RESET_BYTES, answer
+from hopsight_lab.network.dataplane.hosts import RESET_BYTES, answer, answer_as_switch
 from hopsight_lab.network.dataplane.lot import pasted
 from hopsight_lab.network.dataplane.mirror import dispatch_copies, mirror
 from hopsight_lab.network.dataplane.rerouting import default_border, off_by, sending_nic, shut_by, steer
@@ -37,6 +37,7 @@ from hopsight_lab.network.dataplane.tables import (
     CORRUPTED_DROPPED,
     CORRUPTION,
     CUTS_THROUGH,
+    DECAP_LIMIT,
     DOWN,
     FAULTY,
     HOST_DROPPED,
@@ -142,7 +143,8 @@ def _cross(net, here, behind, ahead, leaving_at, now):
     damaged = fault != NONE and only_damages(net, here, net.events[fault])
     dropped = fault != NONE and net.events[fault].kind != CORRUPTION and not damaged
     current.crossed += 1
-    if _is_mirrored(net, here) and not (dropped and eats_copy(net, here, fault, now)):
+    is_uncopied = ahead == NONE and current.refused_by != NONE and net.events[current.refused_by].eats_mirror
+    if _is_mirrored(net, here) and not (is_uncopied or (dropped and eats_copy(net, here, fault, now))):
         mirror(net, here, behind, False, now)
         if traits & COPIES_EARLY and ahead != NONE and (fault == NONE or net.events[fault].at_egress):
             _copy_early(net, here, ahead, leaving_at, now)
@@ -268,9 +270,14 @@ def travel(net, sender, wire_at, now):
                     hand_over(net, here - net.settings[0].first_prober, now)
                     break
             elif goal == here and leaving_at != current.innermost:
-                current.refused_by = refuses_to_unwrap(net, here) if node.traits & LIMITS_DECAP else NONE
+                current.refused_by = policed_by(net, here, DECAP_LIMIT) if node.traits & LIMITS_DECAP else NONE
                 leaving_at += IP_BYTES
                 goal, flow = _route_of(net, leaving_at)
+            elif goal == here:  # the reset then crosses the switch, and so meets the faults of both its ports
+                _forget_stored(net)
+                if not answer_as_switch(net, here):
+                    break
+                leaving_at, (goal, flow) = 0, _route_of(net, 0)
             ahead = _next_hop(net, here, goal, flow)
             if node.tier == PROBER:
                 ahead = default_border(net, here, goal, flow) if ahead == NONE else ahead

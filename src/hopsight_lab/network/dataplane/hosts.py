@@ -1,10 +1,11 @@
-"""A host: its kernel answers a segment for a closed port with a reset, at once unless it is stalled."""
+"""A host: its kernel answers a segment for a closed port with a reset, at once unless it is stalled. So does a
+switch's, behind a policer."""
 
 import math
 
 from hopsight.base.jit import inner
 from hopsight.wire.octets import fold, get8, get16, get32, mix, put8, put16, put32, word_sum
-from hopsight_lab.network.dataplane.conditions import event_in, is_over_limit
+from hopsight_lab.network.dataplane.conditions import event_in, is_over_limit, is_processor_swamped, policed_by
 from hopsight_lab.network.dataplane.dice import between, fraction, happens, later
 from hopsight_lab.network.dataplane.headers import (
     ICMP,
@@ -26,6 +27,7 @@ from hopsight_lab.network.dataplane.tables import (
     HOST_JITTER,
     HOST_POLICER,
     NONE,
+    PROCESSOR_LIMIT,
     REPLY_LEG,
 )
 from hopsight_lab.network.dataplane.truth import blame
@@ -90,15 +92,30 @@ def calm_ticks(time):
 
 
 @inner
+def _is_due_a_reset(frame, current):
+    at = current.start
+    is_bare = at == current.innermost
+    return is_bare and not get8(frame, at + IP_BYTES + 13) & RST and tcp_checksum_holds(frame, at, current.end)
+
+
+@inner
+def answer_as_switch(net, here):
+    """Turns a probe for the switch's own address into its reset. False, with the fate noted, if none is sent."""
+    current, limit = net.current[0], policed_by(net, here, PROCESSOR_LIMIT)
+    if limit != NONE or is_processor_swamped(net, here) or not _is_due_a_reset(net.frame, current):
+        blame(net, HOST_DROPPED, NONE, limit)
+        return False
+    _write_reset(net.frame, current.start, current.end)
+    become_reply(current)
+    return True
+
+
+@inner
 def answer(net, nic, now):
     """Turns the probe into its reset, and says when that leaves: infinity for never, with the fate noted."""
     frame, current, probe = net.frame, net.current[0], net.probe[0]
     at = current.start
-    if (
-        at != current.innermost
-        or get8(frame, at + IP_BYTES + 13) & RST
-        or not tcp_checksum_holds(frame, at, current.end)
-    ):
+    if not _is_due_a_reset(frame, current):
         if probe.fate != CORRUPTED_DROPPED:
             blame(net, HOST_DROPPED, NONE, NONE)
         return math.inf

@@ -10,7 +10,7 @@ from hopsight_lab.network.dataplane.by_address import ByAddress
 PROBER, BORDER, SPINE, LEAF, TOR, FIFTH_LEVEL, NIC = range(7)  # only a topology file has a fifth level
 LOSS, BLACKHOLE, CORRUPTION, HOST_TROUBLE, MIRROR_OFF, MIRROR_LOSS, MIRROR_DELAY = range(7)
 MIRROR_LIMIT, DECAP_LIMIT, HOST_POLICER, CONGESTION, REBALANCE, PROBER_LOSS = range(7, 13)
-HOST_JITTER, HOST_FIREWALL, MIRROR_MTU, CHIP_DESIGN = range(13, 17)
+HOST_JITTER, HOST_FIREWALL, MIRROR_MTU, CHIP_DESIGN, PROCESSOR_LIMIT = range(13, 18)
 # A switch's traits: the events that it is in. PORT_EVENTS is a port that is shut, congested or has a troubled host.
 FAULTY, SPRAYS, LIMITS_DECAP, MIRROR_EVENTS, PORT_EVENTS, OFF = (1 << bit for bit in range(6))
 COPIES_EARLY, INTERLEAVES, CUTS_THROUGH, OVERWRITES_DSCP, COPIES_IN_BAND = (1 << bit for bit in range(6, 11))
@@ -258,6 +258,7 @@ class Tables(ByAddress):
     events: np.ndarray  # EVENT, by index
     node_events: np.ndarray  # int32; EVENTS_PER_NODE indexes for each node
     buckets: np.ndarray  # TOKEN_BUCKET, likewise
+    processors: np.ndarray  # TOKEN_BUCKET, by node; of the policer before a switch's processor
     loss_shares: np.ndarray  # float32, by switch; its background loss as a share of `settings.loss`
     # One for each worker, which the lab's main process can read.
     tally: np.ndarray  # one TALLY
