@@ -32,7 +32,7 @@ lint-when-idle:
 # The first line leaves the tests' bytecode, so that each worker need not make its own.
 every-test: runtime
 	@ls -d tests/*/ | PYTHONDONTWRITEBYTECODE= xargs -n 1 -P $$(nproc) $(BIN)/pytest --collect-only >/dev/null 2>&1 || true
-	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --all-cores --compile "hopsight compile"
+	$(BIN)/pytest --all-cores --compile "hopsight compile"
 
 # As root, on Debian or Ubuntu. Some tests are skipped without them.
 system-packages:

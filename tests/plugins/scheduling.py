@@ -32,6 +32,8 @@ IN_VIRTUAL_TIME = ("tests/lab/sim/", "tests/localizer/")
 OF_STORES = "tests/ledger/store/"
 # For a test marked `cluster` but not `cores`: with stores and api nodes only; and if its module starts a whole Cluster.
 FEW_NODES_CORES, ALL_NODES_CORES = 2, 4
+# Before NumPy loads, as the command does. Its threads would spin on every core after each long dot product.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
 class Needs(NamedTuple):
