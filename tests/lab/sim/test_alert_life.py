@@ -1,5 +1,7 @@
 """What becomes of an alert when something more happens to its switch."""
 
+import math
+
 import pytest
 
 from hopsight.base.records import AlertEvent, Wait
@@ -12,20 +14,25 @@ NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_h
 LOSS = {"at": 0, "kind": "loss", "switch": "leaf-1-1", "rate": 0.003}
 
 
-def told(duration: float, *events: dict, **more: object) -> list[tuple[float, AlertEvent]]:
+def told(duration: float, *events: dict, until: float = math.inf, **more: object) -> list[tuple[float, AlertEvent]]:
     """Each alert event, and when it was written."""
     fields = {"seed": 1, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
     simulation = Simulation(Scenario.model_validate(fields | {"events": events} | more))
-    simulation.run()
+    simulation.run(until=until)
     return [(at - ZERO, event) for at, event in simulation.ledger.alerts]
+
+
+def told_during(duration: float, *events: dict, **more: object) -> list[tuple[float, AlertEvent]]:
+    """The same, until the scenario's events end."""
+    return [(at, event) for at, event in told(duration, *events, until=duration, **more) if at < duration]
 
 
 @pytest.mark.parametrize("kind", ["congestion", "loss"])
 def test_a_switch_that_dies_while_loopbacks_are_sent_round_it_is_called_down(kind: str) -> None:
     before = {"at": 0, "for": 5, "kind": kind, "switch": "tor-1-1", "direction": "down", "rate": 0.02}
     before |= {"stage": "egress"} if kind == "loss" else {}
-    alerts = told(16, before, {"at": 6, "kind": "switch_down", "switch": "tor-1-1"})
-    said = [(event.kind, event.severity) for at, event in alerts if at < 16]
+    alerts = told_during(16, before, {"at": 6, "kind": "switch_down", "switch": "tor-1-1"})
+    said = [(event.kind, event.severity) for _, event in alerts]
     assert (said[0][0], said[-1]) == (kind, ("down", "critical"))
 
 
@@ -77,22 +84,22 @@ def test_one_that_ends_with_it_is_not(fault: dict) -> None:
     ],
 )
 def test_no_all_clear_is_given_for_a_part_that_no_probe_crosses(fault: dict, drained: dict) -> None:
-    alerts = told(40, LOSS | fault, {"at": 3, "switch": "leaf-1-1"} | drained)
-    assert [event.state for at, event in alerts if at < 40] == ["firing"]
+    alerts = told_during(40, LOSS | fault, {"at": 3, "switch": "leaf-1-1"} | drained)
+    assert [event.state for _, event in alerts] == ["firing"]
 
 
 @pytest.mark.parametrize("kind", ["switch_off", "switch_down"])
 def test_no_all_clear_is_given_for_a_link_whose_far_end_is_off_or_dead(kind: str) -> None:
     link = LOSS | {"switch": "leaf-1-0", "peer": "tor-1-1", "rate": 0.05, "direction": "down", "stage": "egress"}
     far_end = told(3, link)[0][1].peer
-    alerts = told(48, link, {"at": 7, "kind": kind, "switch": far_end})
+    alerts = told_during(48, link, {"at": 7, "kind": kind, "switch": far_end})
     assert alerts[0][1].peer == far_end
-    assert not [event for at, event in alerts if at < 48 and event.state == "resolved"]
+    assert not [event for _, event in alerts if event.state == "resolved"]
 
 
 def test_an_open_alert_stops_saying_one_class_or_one_way_when_others_are_lost() -> None:
     tor = LOSS | {"switch": "tor-0-1", "stage": "egress"}
-    alerts = told(
+    alerts = told_during(
         12,
         LOSS | {"for": 4, "rate": 0.01, "direction": "down", "queue": "storage"},
         LOSS | {"at": 5, "rate": 0.01, "direction": "down", "queue": "default"},
@@ -108,12 +115,12 @@ def test_an_open_alert_stops_saying_one_class_or_one_way_when_others_are_lost() 
 def test_a_link_that_one_end_is_alerted_for_does_not_page_again_from_the_other() -> None:
     """With the rack down no reply dies on the link, so its first alert has only loopbacks to stay open by."""
     dead = {"switch": "tor-0-1", "peer": "leaf-0-0", "direction": "up", "stage": "egress", "rate": 1}
-    alerts = told(48, LOSS | dead, {"at": 4, "kind": "host_down", "rack": "tor-0-1"})
-    assert [event.state for at, event in alerts if at < 48 and event.state != "updated"] == ["firing"]
+    alerts = told_during(48, LOSS | dead, {"at": 4, "kind": "host_down", "rack": "tor-0-1"})
+    assert [event.state for _, event in alerts if event.state != "updated"] == ["firing"]
 
 
 def test_a_mended_links_alert_ends_though_its_far_end_has_no_mirror_and_ends_no_ip_in_ip() -> None:
-    alerts = told(
+    alerts = told_during(
         55,
         {"at": 0, "kind": "decap_limit", "switch": "leaf-1-0", "per_second": 0},
         LOSS
@@ -128,22 +135,22 @@ def test_a_mended_links_alert_ends_though_its_far_end_has_no_mirror_and_ends_no_
         },
         {"at": 9, "kind": "mirror_off", "switch": "leaf-1-0"},
     )
-    assert [event.state for at, event in alerts if at < 55 and event.state != "updated"] == ["firing", "resolved"]
+    assert [event.state for _, event in alerts if event.state != "updated"] == ["firing", "resolved"]
 
 
 def test_but_not_while_that_link_still_loses() -> None:
     link = {"at": 5, "switch": "spine-0-0", "peer": "leaf-1-0", "rate": 0.05, "direction": "down", "stage": "egress"}
-    alerts = told(
+    alerts = told_during(
         50,
         {"at": 0, "kind": "decap_limit", "switch": "leaf-1-0", "per_second": 0},
         LOSS | link,
         {"at": 9, "kind": "mirror_off", "switch": "leaf-1-0"},
     )
-    assert [event.state for at, event in alerts if at < 50 and event.state != "updated"] == ["firing"]
+    assert [event.state for _, event in alerts if event.state != "updated"] == ["firing"]
 
 
 def test_no_all_clear_is_given_while_no_copy_arrives() -> None:
-    alerts = told(
+    alerts = told_during(
         52,
         LOSS | {"switch": "tor-0-1", "direction": "down", "rate": 0.3, "for": 4},
         LOSS | {"switch": "tor-0-2", "direction": "up", "rate": 0.02, "for": 4},
@@ -152,23 +159,23 @@ def test_no_all_clear_is_given_while_no_copy_arrives() -> None:
         {"at": 12, "kind": "mirror_off", "switch": "*"},
         settings={"promise": {"loss": 0.01}},
     )
-    assert [event.state for at, event in alerts if at < 52 and event.state != "updated"] == ["firing"] * 4
+    assert [event.state for _, event in alerts if event.state != "updated"] == ["firing"] * 4
 
 
 def test_nor_for_corruption_that_only_the_switchs_own_copies_showed() -> None:
     tors = ("tor-0-0", "tor-0-1", "tor-1-0", "tor-1-1")
     fault = {"at": 0, "kind": "corruption", "rate": 0.2, "direction": "down", "stage": "egress"}
-    alerts = told(
+    alerts = told_during(
         50,
         *(fault | {"switch": tor, "keeps_checksum": True} for tor in tors),
         {"at": 6, "kind": "mirror_off", "switch": "tor-*-[01]"},
         settings={"promise": {"loss": 0.01}},
     )
-    assert [event.state for at, event in alerts if at < 50 and event.state != "updated"] == ["firing"] * 4
+    assert [event.state for _, event in alerts if event.state != "updated"] == ["firing"] * 4
 
 
 def test_no_all_clear_is_given_for_the_port_of_a_host_that_is_off_below_a_leaf_without_a_mirror() -> None:
-    alerts = told(
+    alerts = told_during(
         50,
         LOSS | {"switch": "tor-1-1", "peer": "host-1-1-2", "rate": 0.05, "direction": "up"},
         LOSS | {"switch": "leaf-1-0", "peer": "tor-1-0", "rate": 0.02},
@@ -177,7 +184,7 @@ def test_no_all_clear_is_given_for_the_port_of_a_host_that_is_off_below_a_leaf_w
         {"at": 6, "kind": "mirror_off", "switch": "tor-1-0"},
         fabric=FABRIC | {"tors_per_pod": 2},
     )
-    states = [event.state for at, event in alerts if at < 50 and event.switch == "tor-1-1"]
+    states = [event.state for _, event in alerts if event.switch == "tor-1-1"]
     assert states[0] == "firing" and "resolved" not in states
 
 
@@ -187,22 +194,22 @@ NO_IP_IN_IP = {"at": 5, "kind": "decap_limit", "switch": "leaf-0-0", "per_second
 
 
 def test_small_replies_give_no_all_clear_for_an_uplink_that_loses_large_packets() -> None:
-    alerts = told(42, UPLINK | {"rate": 0.05, "min_bytes": 1000}, NO_IP_IN_IP)
-    assert [event.state for at, event in alerts if at < 42 and event.state != "updated"] == ["firing"]
+    alerts = told_during(42, UPLINK | {"rate": 0.05, "min_bytes": 1000}, NO_IP_IN_IP)
+    assert [event.state for _, event in alerts if event.state != "updated"] == ["firing"]
 
 
 def test_nor_for_large_packets_on_links_that_are_named_from_their_tors() -> None:
     large, events = UPLINK | {"at": 3, "rate": 0.05, "min_bytes": 1000}, []
     for tor, leaf in (("tor-0-1", "leaf-0-0"), ("tor-1-1", "leaf-1-1")):
         events += [large | {"switch": tor, "peer": leaf}, NO_IP_IN_IP | {"at": 12, "switch": leaf}]
-    alerts = told(62, *events, noise=NO_BUSY_HOSTS)
-    said = sorted((event.switch, event.state) for at, event in alerts if at < 62 and event.state != "updated")
+    alerts = told_during(62, *events, noise=NO_BUSY_HOSTS)
+    said = sorted((event.switch, event.state) for _, event in alerts if event.state != "updated")
     assert said == [("tor-0-1", "firing"), ("tor-1-1", "firing")]
 
 
 def test_but_they_do_for_one_that_lost_replies_too() -> None:
-    alerts = told(45, UPLINK | {"rate": 0.05, "for": 8}, NO_IP_IN_IP)
-    assert [event.state for at, event in alerts if at < 45 and event.state != "updated"] == ["firing", "resolved"]
+    alerts = told_during(45, UPLINK | {"rate": 0.05, "for": 8}, NO_IP_IN_IP)
+    assert [event.state for _, event in alerts if event.state != "updated"] == ["firing", "resolved"]
 
 
 @pytest.mark.parametrize(
@@ -215,9 +222,9 @@ def test_but_they_do_for_one_that_lost_replies_too() -> None:
 )
 def test_an_uplink_to_a_leaf_that_goes_dark_is_cleared_only_if_mended(fault: dict, states: list) -> None:
     eaten = UPLINK | {"switch": "leaf-0-0", "peer": "tor-0-1", "stage": "ingress", "eats_mirror": True}
-    alerts = told(52, eaten | fault, NO_IP_IN_IP, {"at": 7, "kind": "mirror_off", "switch": "leaf-0-0"})
+    alerts = told_during(52, eaten | fault, NO_IP_IN_IP, {"at": 7, "kind": "mirror_off", "switch": "leaf-0-0"})
     assert {alerts[0][1].switch, alerts[0][1].peer} == {"leaf-0-0", "tor-0-1"}
-    assert [event.state for at, event in alerts if at < 52 and event.state != "updated"] == states
+    assert [event.state for _, event in alerts if event.state != "updated"] == states
 
 
 @pytest.mark.parametrize(
@@ -232,7 +239,7 @@ def test_so_is_a_black_hole_that_is_named_from_that_leaf(lasts: dict, states: li
         return Wait.far_end if is_held else check(evidence, weighing, now)
 
     monkeypatch.setattr("hopsight.localizer.search.trials.check", check_leaf_first)
-    alerts = told(
+    alerts = told_during(
         58,
         UPLINK | {"at": 3, "kind": "blackhole", "rate": 0.2} | lasts,
         NO_IP_IN_IP | {"at": 7},
@@ -240,4 +247,4 @@ def test_so_is_a_black_hole_that_is_named_from_that_leaf(lasts: dict, states: li
         noise=NO_BUSY_HOSTS,
     )
     assert (alerts[0][1].switch, alerts[0][1].peer) == ("leaf-0-0", "tor-0-1")
-    assert [event.state for at, event in alerts if at < 58 and event.state != "updated"] == states
+    assert [event.state for _, event in alerts if event.state != "updated"] == states

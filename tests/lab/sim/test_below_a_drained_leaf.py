@@ -20,7 +20,7 @@ LINK = {"at": 3, "kind": "loss", "switch": "leaf-0-1", "peer": "tor-0-1", "stage
 
 def paged(work: str, fault: dict) -> set[tuple[str, str | None]]:
     fields = {"duration": 6, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
-    record = Simulation(Scenario.model_validate(fields | {"events": [*WORK[work], fault]})).run()
+    record = Simulation(Scenario.model_validate(fields | {"events": [*WORK[work], fault]})).run(until=6)
     pages = [alert for alert in record.claims if alert.severity == "critical" and alert.seen_at < 6]
     return {(alert.switch, alert.peer) for alert in pages}
 

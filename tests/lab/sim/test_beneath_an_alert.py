@@ -26,7 +26,7 @@ def healthy_share(monkeypatch: pytest.MonkeyPatch, *events: dict) -> float:
 
     monkeypatch.setattr(Surveyor, "report", noting)
     fields = {"duration": ENDS_AT, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": [PORT, *events]}
-    Simulation(Scenario.model_validate(fields)).run()
+    Simulation(Scenario.model_validate(fields)).run(until=ENDS_AT)
     return own.count(Reason.watched) / len(own)
 
 

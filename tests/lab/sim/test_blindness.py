@@ -18,7 +18,7 @@ BLINDING = {
 
 def watch(scenario: Scenario) -> tuple[Record, dict[float, Picture]]:
     pictures: dict[float, Picture] = {}
-    record = Simulation(scenario).run(pictures.__setitem__)
+    record = Simulation(scenario).run(pictures.__setitem__, until=scenario.duration + 1)
     return record, {at: picture for at, picture in pictures.items() if 0 <= at <= scenario.duration}
 
 

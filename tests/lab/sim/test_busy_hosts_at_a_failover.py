@@ -54,6 +54,6 @@ def test_a_host_that_is_switched_off_while_it_is_stalled_is_called_off_and_never
     stall = {"at": 1, "for": 4, "kind": "host_stall", "host": "host-0-0-1", "drop": 1}
     events = [stall, {"at": 5, "kind": "host_off", "host": "host-0-0-1"}]
     fields = {"seed": 1, "duration": 13, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events}
-    readings = Simulation(Scenario.model_validate(fields)).run().coverage
+    readings = Simulation(Scenario.model_validate(fields)).run(until=13).coverage
     kinds = {kind for reading in readings for kind, _ in reading.notices if reading.seen_at <= 13}
     assert kinds & {"hosts_off", "hosts_silent"} == {"hosts_off"}

@@ -1,5 +1,7 @@
 """Some traffic gets from no leaf of a pod to any of its ToRs. Either side may be dropping it, so neither is blamed."""
 
+import math
+
 import pytest
 
 from hopsight_lab.checks.evidence import false_alerts
@@ -16,9 +18,9 @@ WITH_COPIES = {"at": 5, "kind": "loss", "rate": 1, "eats_mirror": True}
 MTU = {"min_bytes": 1000}
 
 
-def run(duration: float, *events: dict, seed: int = 9200000, **more: object) -> Record:
+def run(duration: float, *events: dict, seed: int = 9200000, until: float = math.inf, **more: object) -> Record:
     fields = {"seed": seed, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
-    return Simulation(Scenario.model_validate(fields | more | {"events": events})).run()
+    return Simulation(Scenario.model_validate(fields | more | {"events": events})).run(until=until)
 
 
 def each(switches: list[str], event: dict) -> list[dict]:
@@ -80,7 +82,9 @@ def test_tors_that_drop_much_are_paged_if_one_of_their_pod_does_not() -> None:
 
 
 def test_leaves_that_drop_all_going_down_with_its_copies_are_paged() -> None:
-    record = run(14, *each(LEAVES, ALL_GOING_DOWN | {"at": 4, "stage": "egress", "eats_mirror": True}), seed=9200003)
+    record = run(
+        14, *each(LEAVES, ALL_GOING_DOWN | {"at": 4, "stage": "egress", "eats_mirror": True}), seed=9200003, until=14
+    )
     assert {alert.switch for alert in record.claims if alert.seen_at < 14} == {*LEAVES}
 
 
@@ -118,7 +122,7 @@ def test_and_so_is_the_one_tor_that_does_not_come_back_with_its_pod() -> None:
 
 
 def test_a_tor_that_dies_while_all_of_its_pod_drop_large_packets_is_paged() -> None:
-    record = run(16, *each(TORS, WITH_COPIES | MTU | {"at": 2}), DEAD_TOR | {"at": 6}, seed=1)
+    record = run(16, *each(TORS, WITH_COPIES | MTU | {"at": 2}), DEAD_TOR | {"at": 6}, seed=1, until=16)
     assert [alert.switch for alert in record.firing if alert.seen_at < 16] == [TORS[0]]
 
 

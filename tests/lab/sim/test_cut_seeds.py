@@ -1,5 +1,6 @@
 """Campaigns' seeds that gave a wrong answer, cut short. Each is judged only for that answer."""
 
+import math
 from pathlib import Path
 
 import pytest
@@ -24,5 +25,7 @@ CHECK_OF = {
 
 @pytest.mark.parametrize("name", CHECK_OF)
 def test_the_answer_is_right(name: str) -> None:
-    problems = findings_of(Simulation(load_scenario(SCENARIOS / f"{name}.yaml")).run()).problems
+    scenario = load_scenario(SCENARIOS / f"{name}.yaml")
+    until = scenario.duration if CHECK_OF[name] == "overdue_never_healthy" else math.inf  # it reads no further
+    problems = findings_of(Simulation(scenario).run(until=until)).problems
     assert not [problem.text for problem in problems if problem.check == CHECK_OF[name]]

@@ -1,5 +1,7 @@
 """All the ToRs of a pod die together, as when they share their power. Its leaves seem to drop all that goes down."""
 
+import math
+
 import pytest
 
 from hopsight_lab.record.record import Record
@@ -11,9 +13,9 @@ FABRIC = {"pods": 2, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane":
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
 
 
-def run(*events: dict, **fabric: int) -> Record:
+def run(*events: dict, until: float = math.inf, **fabric: int) -> Record:
     fields = {"seed": 1, "duration": 15, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
-    return Simulation(Scenario.model_validate(fields | {"events": events})).run()
+    return Simulation(Scenario.model_validate(fields | {"events": events})).run(until=until)
 
 
 def each_tor(event: dict, tors: int = 4) -> list[dict]:
@@ -56,7 +58,7 @@ def test_it_gets_none_if_they_are_only_switched_off(switches: list[str]) -> None
 
 def test_leaves_that_all_die_are_each_named() -> None:
     """The spines' copies show to which leaf each probe went."""
-    record = run(*({"at": 5, "kind": "switch_down", "switch": leaf} for leaf in LEAVES), tors_per_pod=3)
+    record = run(*({"at": 5, "kind": "switch_down", "switch": leaf} for leaf in LEAVES), until=15, tors_per_pod=3)
     assert {(alert.switch, alert.either) for alert in record.claims if alert.seen_at < 15} == {
         (it, None) for it in LEAVES
     }

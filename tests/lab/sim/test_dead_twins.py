@@ -76,7 +76,9 @@ def test_a_leaf_that_dies_just_after_two_others_go_off_is_paged_in_time() -> Non
     events += [{"at": 7, "kind": "switch_down", "switch": "leaf-0-2"}]
     fabric = FABRIC | {"tors_per_pod": 2, "leaves_per_pod": 4, "spines_per_plane": 2, "mirror_egress": False}
     fields = {"duration": 20, "seed": 1, "fabric": fabric, "noise": NOISE, "events": events}
-    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1, "stores": 1, "apis": 1}})).run()
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1, "stores": 1, "apis": 1}})).run(
+        until=17
+    )
     assert [alert.switch for alert in record.firing if alert.seen_at < 17] == ["leaf-0-2"]
 
 
@@ -85,5 +87,5 @@ def test_two_of_four_top_switches_that_die_together_are_paged_with_one_prober(se
     events = [{"at": 3, "kind": "switch_down", "switch": f"border-{number}"} for number in range(2)]
     fabric = FABRIC | {"tors_per_pod": 4, "spines_per_plane": 2, "borders": 4, "levels": 2}
     fields = {"duration": 7, "seed": seed, "fabric": fabric, "noise": NOISE, "events": events}
-    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1, "probers": 1}})).run()
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1, "probers": 1}})).run(until=7)
     assert {alert.switch for alert in record.firing if alert.seen_at < 7} == {"border-0", "border-1"}

@@ -10,6 +10,6 @@ def test_the_third_localizer_does_not_begin_from_nothing():
     """Nor do the two that come back replace it with their own empty evidence."""
     failures = [{"kind": "kill", "process": f"analyzer-{number}", "at": 9, "for": 6} for number in (0, 1)]
     fields = {"duration": 20, "fabric": FABRIC, "cluster": {"analyzers": 3}, "events": failures}
-    readings = Simulation(Scenario.model_validate(fields)).run().coverage
+    readings = Simulation(Scenario.model_validate(fields)).run(until=20).coverage
     unwatched = [each.seen_at for each in readings if 9 <= each.seen_at <= 20 and (each.partial or each.unobserved)]
     assert not unwatched

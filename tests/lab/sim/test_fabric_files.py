@@ -35,7 +35,7 @@ def test_quiet_loss_on_a_tor_and_then_on_a_spine_is_named(file: Path) -> None:
 )
 def test_what_is_not_probed_is_reported_and_the_rest_is_healthy(name, unobserved, partial, untested) -> None:
     scenario = on_topology(FILES[0].with_stem(name)).model_copy(update={"duration": 12})
-    reading = next(reading for reading in Simulation(scenario).run().coverage if reading.seen_at == 12)
+    reading = next(reading for reading in Simulation(scenario).run(until=12).coverage if reading.seen_at == 12)
     assert (reading.unobserved, reading.partial) == (unobserved, partial)
     assert any(caveat.endswith(untested) for caveat in reading.caveats)
 

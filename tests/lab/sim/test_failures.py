@@ -118,7 +118,7 @@ def test_but_not_if_it_has_turned_into_other_loss_meanwhile():
     hole, loss = fault | {"at": 1, "for": 12, "kind": "blackhole"}, fault | {"at": 13, "kind": "loss"}
     fields = {"duration": 30, "fabric": FABRIC, "cluster": {"analyzers": 1}}
     events = [hole, loss, fail("kill", "analyzer-0", 12, 2)]
-    alerts = Simulation(Scenario.model_validate(fields | {"events": events})).run().alerts
+    alerts = Simulation(Scenario.model_validate(fields | {"events": events})).run(until=30).alerts
     assert [[alert.kind for alert in alerts if alert.seen_at < at][-1] for at in (12, 30)] == ["blackhole", "loss"]
 
 

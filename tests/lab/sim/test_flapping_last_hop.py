@@ -43,5 +43,5 @@ def test_nor_if_its_spells_are_short_or_its_prober_has_no_other_rack(racks_each:
     events = [{"at": at + 0.2, "for": spell_s} | CAUSES["tor"] | {"switch": "tor-0-0"} for at in range(2, 15, 4)]
     fields = {"seed": 1, "duration": 16, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
     fields["fabric"] = FABRIC | {"erspan": 1, "tors_per_pod": racks_each}
-    readings = [it for it in Simulation(Scenario.model_validate(fields)).run().coverage if 4 < it.seen_at <= 16]
+    readings = [it for it in Simulation(Scenario.model_validate(fields)).run(until=16).coverage if 4 < it.seen_at <= 16]
     assert all("tor-0-0" in reading.not_healthy for reading in readings) and readings[-1].not_healthy == {"tor-0-0"}

@@ -1,5 +1,7 @@
 """A switch above the leaves drops only packets that are larger than any loopback is by the time that it gets there."""
 
+import math
+
 import pytest
 from known_bugs import assert_none
 
@@ -18,9 +20,9 @@ TO_TOR = AT_LEAF | {"peer": "tor-0-0", "stage": "egress"}
 NOTHING_FALSE = [evidence.no_false_alerts, evidence.alert_evidence, coverage.overdue_never_healthy]
 
 
-def run(*events: dict, seed: int = 1) -> Record:
+def run(*events: dict, seed: int = 1, until: float = math.inf) -> Record:
     fields = {"seed": seed, "duration": 17, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
-    return Simulation(Scenario.model_validate(fields | {"events": events})).run()
+    return Simulation(Scenario.model_validate(fields | {"events": events})).run(until=until)
 
 
 @pytest.mark.parametrize(
@@ -71,4 +73,4 @@ def test_a_border_that_drops_them_all_does_not_read_healthy() -> None:
 
 def test_nor_does_a_spine_that_drops_the_least_that_is_due() -> None:
     for seed in range(1, 5):
-        assert_none(problems_in(run(GIANTS | {"rate": 0.001}, seed=seed), [coverage.overdue_never_healthy]))
+        assert_none(problems_in(run(GIANTS | {"rate": 0.001}, seed=seed, until=17), [coverage.overdue_never_healthy]))

@@ -46,7 +46,7 @@ def test_a_tor_that_stopped_ending_ip_in_ip_and_lost_its_rack_at_another_time_is
 def paged_during_work(leaves: list[str], *events: dict) -> list[str]:
     works = [{"at": 0, "kind": "maintenance", "switch": leaf} for leaf in leaves]
     fields = {"seed": 5130, "duration": 20, "fabric": FABRIC, "noise": NOISE, "events": [*works, *events]}
-    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}})).run()
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}})).run(until=20)
     return [alert.switch for alert in record.firing if alert.seen_at < 20]
 
 

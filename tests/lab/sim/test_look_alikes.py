@@ -1,5 +1,7 @@
 """Sound switches that look dead or lossy, and faulty ones that look mended."""
 
+import math
+
 import pytest
 
 from hopsight_lab.record.record import Record
@@ -18,9 +20,9 @@ DARK, DIES = ({"at": 4, "kind": kind, "switch": TOR} for kind in ("mirror_off", 
 STALL = {"at": 4, "kind": "host_stall", "rack": TOR, "delay_ms": [500, 12000], "drop": 0.5}
 
 
-def run(duration: float, *events: dict, **fabric: object) -> Record:
+def run(duration: float, *events: dict, until: float = math.inf, **fabric: object) -> Record:
     fields = {"seed": 1, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
-    return Simulation(Scenario.model_validate(fields | {"duration": duration, "events": events})).run()
+    return Simulation(Scenario.model_validate(fields | {"duration": duration, "events": events})).run(until=until)
 
 
 def assert_is_alerted(record: Record) -> None:
@@ -119,7 +121,7 @@ def test_links_that_flap_page_nobody(events: list[dict], fabric: dict) -> None:
 )
 def test_a_leaf_gets_no_all_clear_for_its_way_down_while_that_leads_nowhere(drains: list[dict]) -> None:
     loss = {"at": 1, "kind": "loss", "switch": LEAF, "rate": 0.05, "direction": "down", "stage": "egress"}
-    record = run(42, loss, *(drain | {"at": 6} for drain in drains), tors_per_pod=2)
+    record = run(42, loss, *(drain | {"at": 6} for drain in drains), until=42, tors_per_pod=2)
     assert [alert.state for alert in record.alerts if alert.seen_at < 42] == ["firing"]
 
 

@@ -20,6 +20,8 @@ def test_localizers_that_fail_in_turn_hand_on_a_notice_only_while_its_loss_goes_
     kills = [{"at": 8 + 7 * turn, "for": 1, "kind": "kill", "process": f"analyzer-{turn % 2}"} for turn in range(5)]
     events = [drops | {"rack": "tor-0-0", "for": 6}, drops | {"rack": "tor-0-1"}, *kills]
     fields = {"seed": 1, "duration": 40, "fabric": FABRIC, "cluster": {"analyzers": 2}, "events": events}
-    readings = [it for it in Simulation(Scenario.model_validate(fields)).run().coverage if 5 <= it.seen_at <= 40]
+    readings = [
+        it for it in Simulation(Scenario.model_validate(fields)).run(until=40).coverage if 5 <= it.seen_at <= 40
+    ]
     assert all(("last_hop_loss", "tor-0-1") in reading.notices for reading in readings)
     assert max(reading.seen_at for reading in readings if ("last_hop_loss", "tor-0-0") in reading.notices) < 6 + 20

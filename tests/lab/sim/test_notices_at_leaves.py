@@ -17,7 +17,7 @@ def test_replies_that_a_leaf_takes_are_not_said_to_vanish_at_the_hosts_for_want_
 def test_loss_at_a_leaf_with_no_mirror_leaves_the_top_switches_healthy():
     loss = {"at": 0, "kind": "loss", "switch": "leaf-1-1", "rate": 0.02, "expect": "either"}
     fields = {"seed": 1, "duration": 10, "fabric": FABRIC | {"unmirrored": ["leaf-1-1"]}, "events": [loss]}
-    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}})).run()
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}})).run(until=10)
     at_end = next(reading for reading in record.coverage if reading.seen_at == 10)
     assert at_end.notices == {("unobserved_loss", "leaf-1-1")}
     assert not at_end.not_healthy & {"border-0", "border-1"}

@@ -1,6 +1,7 @@
 """What goes wrong in only some runs. Each test tries several seeds and stops at the first that fails, so it still shows
 its bug after a change that moves the random draws."""
 
+import math
 from collections.abc import Iterable, Iterator
 
 from known_bugs import assert_none
@@ -24,8 +25,8 @@ def scenario_of(duration: float, fabric: dict, *events: dict, **others: object) 
     return Scenario.model_validate(fields | {"events": events} | others)
 
 
-def runs(scenario: Scenario, seeds: Iterable[int]) -> Iterator[Record]:
-    return (Simulation(scenario.model_copy(update={"seed": seed})).run() for seed in seeds)
+def runs(scenario: Scenario, seeds: Iterable[int], until: float = math.inf) -> Iterator[Record]:
+    return (Simulation(scenario.model_copy(update={"seed": seed})).run(until=until) for seed in seeds)
 
 
 BAD_CHIP = scenario_of(
@@ -66,7 +67,7 @@ def test_a_leafs_outages_are_no_black_hole_above_tors_without_ip_in_ip() -> None
 def test_a_tor_is_told_from_its_link_in_5_s_though_its_other_leaf_loses_as_much() -> None:
     tor = loss("tor-1-1", 0.001, at=0.5, direction="down", eats_mirror=True)
     leaf = loss("leaf-1-1", 0.001, at=0.6, direction="down", stage="egress")
-    for record in runs(scenario_of(5.5, TWO_PODS, tor, leaf), range(65400001, 65400011)):
+    for record in runs(scenario_of(5.5, TWO_PODS, tor, leaf), range(65400001, 65400011), until=6):
         told = [alert.peer for alert in record.claims if alert.switch == "tor-1-1" and alert.seen_at <= 5.5]
         assert not any(told[-1:]), "it is left on one link"
 

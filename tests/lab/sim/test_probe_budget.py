@@ -44,4 +44,4 @@ def test_loss_of_large_packets_never_reads_healthy_though_max_gbit_allows_few() 
     fields = {"seed": 1, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "probing": {"max_gbit": 0.02}}
     simulation = Simulation(Scenario.model_validate(fields | {"duration": 18, "events": events}))
     assert simulation.site.rates.large < simulation.site.rates.needed / 4
-    assert not [*overdue_never_healthy(simulation.run())]
+    assert not [*overdue_never_healthy(simulation.run(until=18))]

@@ -1,5 +1,6 @@
 """Two properties that need no tuning, each on runs that differ in only one thing."""
 
+import math
 import statistics
 
 import pytest
@@ -29,11 +30,13 @@ CONDITIONS = {
 }
 
 
-def run(fault: dict, rate: float, seed: int, seconds: int, *conditions: dict) -> tuple[Findings, set[str]]:
+def run(
+    fault: dict, rate: float, seed: int, seconds: int, *conditions: dict, until: float = math.inf
+) -> tuple[Findings, set[str]]:
     """Also returns the switches that were named for a fault."""
     events = [*({"at": 0} | condition for condition in conditions), {"at": 2, "kind": "loss", "rate": rate} | fault]
     fields = {"fabric": FABRIC, "cluster": {"analyzers": 1 + len(conditions)}, "noise": NOISE, "events": events}
-    record = Simulation(Scenario.model_validate({"duration": 2 + seconds, "seed": seed} | fields)).run()
+    record = Simulation(Scenario.model_validate({"duration": 2 + seconds, "seed": seed} | fields)).run(until=until)
     return findings_of(record), {alert.switch for alert in record.alerts if alert.kind != "congestion"}
 
 
@@ -41,7 +44,8 @@ def run(fault: dict, rate: float, seed: int, seconds: int, *conditions: dict) ->
 def test_a_louder_fault_is_not_alerted_later(name: str) -> None:
     (fault, least), medians = FAULTS[name], {}
     for rate in (least, 0.14, 1.0):
-        medians[rate] = statistics.median(run(fault, rate, seed, 5)[0].timings[0].seconds for seed in range(3))
+        runs = (run(fault, rate, seed, 5, until=2 + 5 + CHANCE_S) for seed in range(3))
+        medians[rate] = statistics.median(findings.timings[0].seconds for findings, _ in runs)
     assert medians[least] < 5 and max(medians.values()) <= medians[least] + CHANCE_S, medians
 
 

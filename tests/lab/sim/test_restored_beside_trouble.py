@@ -35,10 +35,10 @@ def alert_for(fault: str) -> AlertEvent:
     return simulation.ledger.latest_alerts()[TOR].model_copy(update={"seq": 1, "state": "firing"})
 
 
-def stands_at(restored: AlertEvent, *events: dict) -> float:
+def stands_at(restored: AlertEvent, *events: dict, until: float = math.inf) -> float:
     simulation, times = simulation_of(*events), [math.inf]
     simulation.ledger._latest[TOR] = restored
-    simulation.run(lambda at, picture: times.append(at) if TOR in picture.standing else None)
+    simulation.run(lambda at, picture: times.append(at) if TOR in picture.standing else None, until)
     return min(times)
 
 
@@ -51,7 +51,7 @@ def test_one_that_was_mended_does_not_stand(fault: str, trouble: str) -> None:
 
 @pytest.mark.parametrize("troubles", [[], ["a lossy leaf"], ["a stalled rack"]], ids=str)
 def test_one_whose_fault_goes_on_stands_in_time_to_page(troubles: list[str]) -> None:
-    assert stands_at(alert_for("quiet"), FAULTS["quiet"], *(TROUBLES[name] for name in troubles)) < 9
+    assert stands_at(alert_for("quiet"), FAULTS["quiet"], *(TROUBLES[name] for name in troubles), until=9) < 9
 
 
 def test_a_localizer_that_saw_it_end_puts_the_warning_of_congestion_back() -> None:

@@ -118,7 +118,9 @@ def test_an_alert_is_updated_when_its_fault_worsens():
 def test_the_api_says_why_a_suspect_has_no_alert():
     work = {"at": 0, "kind": "maintenance", "switch": "leaf-0-1"}
     pictures = {}
-    simulation(5, work, {"at": 1, "kind": "loss", "switch": "leaf-0-1", "rate": 0.01}).run(pictures.__setitem__)
+    simulation(5, work, {"at": 1, "kind": "loss", "switch": "leaf-0-1", "rate": 0.01}).run(
+        pictures.__setitem__, until=5
+    )
     suspect = pictures[5].suspect("leaf-0-1")
     assert (suspect.waiting_for, suspect.text) == ("maintenance", Wait.maintenance.value)
     assert suspect in pictures[5].report().suspects

@@ -1,5 +1,7 @@
 """Two causes at once, of which one was put on the wrong switch or the wrong part."""
 
+import math
+
 import pytest
 from known_bugs import assert_none
 
@@ -13,9 +15,9 @@ NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_h
 DEATHS = {"at": 1, "kind": "switch_down", "switch": "spine-0-0"}, {"at": 2, "kind": "switch_down", "switch": "tor-0-1"}
 
 
-def run(duration: float, *events: dict, seed: int = 1, **fabric: object) -> Record:
+def run(duration: float, *events: dict, seed: int = 1, until: float = math.inf, **fabric: object) -> Record:
     fields = {"seed": seed, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
-    return Simulation(Scenario.model_validate(fields | {"duration": duration, "events": events})).run()
+    return Simulation(Scenario.model_validate(fields | {"duration": duration, "events": events})).run(until=until)
 
 
 def peers_named(record: Record, switch: str) -> list[str | None]:
@@ -109,7 +111,9 @@ def test_a_link_whose_far_end_is_in_maintenance_does_not_keep_a_mended_switchs_a
         {"at": 2, "kind": "maintenance", "switch": "leaf-0-0"},
         {"at": 4, "kind": "loss", "switch": "leaf-0-0", "rate": 0.05, "peer": "tor-0-1", "stage": "egress"},
     ]
-    resolved = [alert for alert in run(42, *events).alerts if alert.state == "resolved" and alert.seen_at < 42]
+    resolved = [
+        alert for alert in run(42, *events, until=42).alerts if alert.state == "resolved" and alert.seen_at < 42
+    ]
     assert [alert.switch for alert in resolved] == ["tor-0-1"]
 
 
@@ -135,7 +139,7 @@ def test_and_for_far_more_if_the_tor_loses_loopbacks_too() -> None:
 def test_nor_does_it_read_healthy_if_both_lose_about_as_much() -> None:
     tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.02}
     leaf = {"at": 8, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.05, "direction": "across"}
-    assert all("leaf-0-0" in it.not_healthy for it in run(21, tor, leaf).coverage if 18 < it.seen_at <= 21)
+    assert all("leaf-0-0" in it.not_healthy for it in run(21, tor, leaf, until=21).coverage if 18 < it.seen_at <= 21)
 
 
 def test_nor_if_it_loses_far_less() -> None:

@@ -109,5 +109,5 @@ def test_heavy_loss_on_the_way_to_stalled_hosts_is_given_its_rate() -> None:
 def test_no_bound_is_given_for_the_ports_of_hosts_whose_loss_would_not_be_told() -> None:
     run, floors = simulation([STALL | {"at": 5, "delay_ms": [200, 6000]}], {}), {}
     racks = [run.site.fabric.number[name] for name in ("tor-0-0", "tor-0-1")]
-    run.run(lambda at, picture: floors.update({at: [picture.port_floor(tor) < 1 for tor in racks]}))
+    run.run(lambda at, picture: floors.update({at: [picture.port_floor(tor) < 1 for tor in racks]}), until=9)
     assert (floors[4], floors[9]) == ([True, True], [True, False])

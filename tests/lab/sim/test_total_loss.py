@@ -1,5 +1,7 @@
 """Faults that take all or most of what they meet. They look like shut links, policers or silent hosts."""
 
+import math
+
 import pytest
 from known_bugs import assert_none
 
@@ -15,9 +17,9 @@ ALL = {"at": 2, "kind": "loss", "rate": 1}
 OUT = ALL | {"stage": "egress"}
 
 
-def run(*events: dict, **fabric: object) -> Record:
+def run(*events: dict, until: float = math.inf, **fabric: object) -> Record:
     fields = {"fabric": FABRIC | {"spine_chips": 2} | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
-    return Simulation(Scenario.model_validate({"duration": 12, "events": events, **fields})).run()
+    return Simulation(Scenario.model_validate({"duration": 12, "events": events, **fields})).run(until=until)
 
 
 def assert_is_alerted(record: Record) -> None:
@@ -64,7 +66,7 @@ def test_a_tor_with_no_egress_copies_shows_by_its_numbers_what_it_ate_while_no_h
 
 def test_sound_tors_are_healthy_beside_a_dead_border_though_a_spine_has_no_mirror() -> None:
     dead = {"at": 2, "kind": "switch_down", "switch": "border-0"}
-    record = run(dead, tors_per_pod=6, hosts_per_tor=20, unmirrored=["spine-1-0"])
+    record = run(dead, until=10, tors_per_pod=6, hosts_per_tor=20, unmirrored=["spine-1-0"])
     readings = [reading for reading in record.coverage if 6 <= reading.seen_at <= 10]
     doubted = sum(switch.startswith("tor") for reading in readings for switch in reading.partial)
     assert doubted < len(record.layout.tiers["tor"]) * len(readings) / 4

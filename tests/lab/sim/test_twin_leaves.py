@@ -1,6 +1,6 @@
 """Both leaves of a pod lose on their way down, which looks much like all of its ToRs losing on their way in."""
 
-from functools import cache
+import math
 
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
@@ -11,14 +11,15 @@ NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
 LOSS = {"at": 1, "kind": "loss", "direction": "down", "stage": "egress"}
 
 
-def simulate(duration: float, *events: dict) -> Record:
+def simulate(duration: float, *events: dict, until: float = math.inf) -> Record:
     fields = {"duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
-    return Simulation(Scenario.model_validate(fields)).run()
+    return Simulation(Scenario.model_validate(fields)).run(until=until)
 
 
-@cache
 def run(*rates: float) -> Record:
-    return simulate(14, *(LOSS | {"switch": f"leaf-0-{number}", "rate": rate} for number, rate in enumerate(rates)))
+    return simulate(
+        14, *(LOSS | {"switch": f"leaf-0-{number}", "rate": rate} for number, rate in enumerate(rates)), until=14
+    )
 
 
 def test_at_equal_rates_the_pod_has_a_notice_that_stays() -> None:

@@ -11,6 +11,6 @@ def test_its_alert_stops_naming_the_first_class() -> None:
     events = [loss | {"at": 0, "queue": "storage", "rate": 0.1}, loss | {"at": 3, "queue": "default", "rate": 0.003}]
     fields = {"seed": 1, "duration": 13, "fabric": FABRIC, "classes": ["default", "storage"], "events": events}
     fields |= {"cluster": {"analyzers": 1}, "noise": {"loss": 2e-6, "mirror_loss": 0.01}, "probing": {"headroom": 1}}
-    (simulation := Simulation(Scenario.model_validate(fields))).run()
+    (simulation := Simulation(Scenario.model_validate(fields))).run(until=13)
     before, after = ([event for at, event in simulation.ledger.alerts if at - ZERO < until][-1] for until in (3, 13))
     assert (before.traffic_class, after.traffic_class) == ("storage", None)

@@ -16,7 +16,7 @@ def test_no_overdue_fault_reads_healthy_and_sound_tors_do() -> None:
     loss = {"kind": "loss", "rate": 0.001, "direction": "down", "stage": "egress", "min_bytes": 1000}
     events = [flaky, *(loss | {"at": 4 + number, "switch": f"tor-0-{number}"} for number in range(4))]
     fields = {"seed": 1, "duration": 24, "fabric": FABRIC, "cluster": {"analyzers": 1, "probers": 1}, "events": events}
-    record = Simulation(Scenario.model_validate(fields)).run()
+    record = Simulation(Scenario.model_validate(fields)).run(until=24)
     assert_none(problems_in(record, [overdue_never_healthy]))
     meanwhile = [reading for reading in record.coverage if 5 <= reading.seen_at <= 24]
     assert sum("tor-1-0" in reading.not_healthy for reading in meanwhile) < len(meanwhile) / 2

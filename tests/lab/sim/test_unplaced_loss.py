@@ -12,7 +12,7 @@ NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
 def states(duration: float, *events: dict) -> list[str]:
     fields = {"seed": 1, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
     simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
-    simulation.run()
+    simulation.run(until=duration)
     told = [(round(at - ZERO, 1), event.state) for at, event in simulation.ledger.alerts]
     return [state for at, state in told if at < duration and state != "updated"]
 

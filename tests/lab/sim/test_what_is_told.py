@@ -48,7 +48,7 @@ def test_the_only_probers_own_loss_gets_its_notice(fault: dict, notices: set) ->
 def test_racks_that_are_off_or_silent_get_their_notices_while_the_probers_fail_in_turn() -> None:
     racks = [{"at": 1, "kind": "host_off", "rack": "tor-0-1"}, {"at": 1, "kind": "host_down", "rack": "tor-1-1"}]
     pauses = [{"at": 2 + 3 * turn, "for": 2, "kind": "pause", "process": f"prober-{turn % 2}"} for turn in range(3)]
-    record = simulation(11, *racks, *pauses, fabric=FABRIC | {"leaves_per_pod": 2}).run()
+    record = simulation(11, *racks, *pauses, fabric=FABRIC | {"leaves_per_pod": 2}).run(until=11)
     assert {("hosts_off", "tor-0-1"), ("hosts_silent", "tor-1-1")} <= next(
         reading.notices for reading in record.coverage if reading.seen_at == 11
     )
