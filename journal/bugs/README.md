@@ -32,7 +32,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB10](FAB10.md) | A spine that drops every full-size packet is never paged, and reads healthy (partly fixed) | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | none yet |
-| [FALS3](FALS3.md) | Sound spines are named for their leaves' quiet black holes | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FALS4](FALS4.md) | A right page gives a wrong direction, class, rate or link | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial | wrong answer | `localizer/test_top_ups.py` |
@@ -309,6 +308,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB13](FAB13.md) | A spine that loses 0.3% of full-size packets gets only a warning, with too low a rate | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FALS1](FALS1.md) | A ToR's loss on the way up is said to be on the way down | wrong answer | `lab/sim/test_searched_seeds.py` |
 | [FALS2](FALS2.md) | A sound ToR is paged as its policer of IP-in-IP is first overrun | wrong answer | `lab/sim/test_swept_seeds.py` |
+| [FALS3](FALS3.md) | Sound spines are named for their leaves' quiet black holes | wrong answer | `lab/sim/test_swept_seeds.py` |
+| [FALS5](FALS5.md) | Sound spines are paged for the replies that a dead border takes | wrong answer | `lab/sim/test_sound_gear.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |

@@ -7,6 +7,7 @@ from hopsight.api.wording import describe_fault
 from hopsight_lab.checks import detection, evidence
 from hopsight_lab.record.record import Fate, Record
 from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.campaigns import draw_scenario
 from hopsight_lab.sim.findings import findings_of
 from hopsight_lab.sim.simulation import Simulation
 
@@ -19,9 +20,7 @@ UNANSWERING = NO_IP_IN_IP | {"kind": "processor_limit"}
 def simulated(duration: int, *events: dict, **fields: object) -> tuple[Simulation, Record]:
     fields = {"seed": 1, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events} | fields
     simulation = Simulation(Scenario.model_validate(fields))
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(simulation, "_length_s", lambda: duration)
-        return simulation, simulation.run()
+    return simulation, simulation.run(until=duration)
 
 
 def dark(tor: str) -> list[dict]:
@@ -103,3 +102,8 @@ def test_a_queue_that_drops_everything_while_it_is_full_is_never_said_to_be_rule
     for alert in alerts:
         assert alert.loss.low / 2 < rate < 2 * alert.loss.high
         assert all("unless one drops everything" in line for line in alert.ruled_out if line.startswith("Full queues"))
+
+
+def test_replies_for_a_dead_border_are_not_put_on_the_bundles_to_the_other() -> None:
+    scenario = draw_scenario("bundles", 81000004)
+    assert {alert.switch for alert in Simulation(scenario).run(until=13).firing} <= {"border-0", "tor-1-3"}

@@ -81,7 +81,7 @@ class Evidence:
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self.full_size = FullSizeLosses(self.known, self.mirrors.in_view, self.links.ancestors, len(site.fabric))
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
-        self.members = Members(site, self.places, self.mirrors.in_view, self.links)
+        self.members = Members(site, self.known, self.mirrors.in_view, self.links)
         self.upper_hosts = UpperHosts(site, self.places)
         self.unplaced = Unplaced(self.places, now)
         self.cuts = Cuts(site, self.mirrors, now)

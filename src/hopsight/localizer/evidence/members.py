@@ -13,12 +13,22 @@ import numpy as np
 
 from hopsight.base.caches import cached_method
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, PINNED, SORTS, UNMARKED
-from hopsight.localizer.evidence.known import UNPINNED
+from hopsight.localizer.evidence.known import UNPINNED, Known
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
+from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
 from hopsight.localizer.evidence.uplinks import count_at
-from hopsight.localizer.tuning import ACTIVE_S, ALERT_ODDS, DEAD_ODDS, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    ALERT_ODDS,
+    DEAD_ODDS,
+    GROSS_LOSS,
+    LEAST_EVENTS,
+    RECENT_S,
+    SILENT_S,
+    WIDE_MARGIN,
+)
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, Graph, is_above, ports_of, side_of
 
@@ -65,9 +75,9 @@ def way_over_link(graph: Graph, fault: np.void) -> int:
 
 
 class Members:
-    def __init__(self, site: Site, places: Places, in_view: np.ndarray, links: Links) -> None:
-        self._site, self._places, self._in_view, self._links = site, places, in_view, links
-        self._has_bundles, self._choices = bool(places.is_bundle.any()), dict[Key, Choice]()
+    def __init__(self, site: Site, known: Known, in_view: np.ndarray, links: Links) -> None:
+        self._site, self._known, self._places, self._in_view, self._links = site, known, known.places, in_view, links
+        self._has_bundles, self._choices = bool(known.places.is_bundle.any()), dict[Key, Choice]()
         self._ports_for = cached_method(self._find_ports, 4096)
 
     def name(self, losses: np.ndarray, now: float) -> np.ndarray:
@@ -81,12 +91,19 @@ class Members:
             choice.just_lost, choice.lost_at = choice.just_lost + float(marked["runs"].sum()), now
             if now - choice.judged_at > JUDGED_EVERY_S:
                 self._judge(choice, np.array(ports), traffic, now)
+            if choice.port >= 0 and self._leads_to_heavy_loss([port for port in ports if port != choice.port]):
+                choice.port = UNDECIDED
             if choice.port >= 0:
                 graph, losses = self._site.graph, losses.copy()
                 peer, side = int(graph.peer[choice.port]), side_of(graph, graph.far_port[choice.port])
                 losses["path"][those, (losses["last"][those] >> 1) + 1] = peer
                 count_at(self._places, self._in_view, peer, side, marked, now)
         return losses
+
+    def _leads_to_heavy_loss(self, ports: list[int]) -> bool:
+        """A count puts no run on one link while another leads to a switch that is proved to eat much of all."""
+        theirs = self._known.faults[self._site.graph.peer[ports]]
+        return bool(((theirs["rate"] > GROSS_LOSS) & (theirs["mode"] == EATEN) & (theirs["port"] == NONE)).any())
 
     def may_have_taken(self, losses: np.ndarray, now: float) -> np.ndarray:
         """For each loss: whether it lacks a next hop, and a dead member has been shown there or is still to be ruled

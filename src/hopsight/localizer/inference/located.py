@@ -34,6 +34,7 @@ from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ENOUGH,
+    KNOWN_MARGIN,
     LARGE_SHARE,
     LEAST_EVENTS,
     LOUD,
@@ -90,7 +91,7 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     least = SURE * (may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM))
     # A loss that is as likely another's shows nothing: that neighbour may lose as much on all its links.
     likelier = rows["loss"]["events"] * (2 * weighing.shares - 1).clip(0) * (weighing.shares > least)
-    likelier *= are_recent(evidence, weighing, now)  # or two neighbours' faults, one after the other, would seem spread
+    likelier *= rows["explained"] < KNOWN_MARGIN * fault["rate"]  # nor does one that a louder proved fault may have had
     by_neighbour = np.sort(np.bincount(beside["node"] + 1, likelier * is_shared, 3)[1:])
     is_spread = by_neighbour[:-1].sum() > max(LEAST_EVENTS / 2, by_neighbour[-1] / WIDE_MARGIN)
     # A chip's few links may be probed very unevenly.
