@@ -46,6 +46,10 @@ class Fabric:
     upper_hosts: list[str] = field(default_factory=list)
     upper_addresses: list[str] = field(default_factory=list)
     upper_switches: list[str] = field(default_factory=list)
+    # For each port that no probe crosses, switch by switch: see `unprobed.py`. A link has one at each end.
+    unprobed_switches: list[str] = field(default_factory=list)
+    unprobed_interfaces: list[str] = field(default_factory=list)
+    unprobed_peers: list[str] = field(default_factory=list)
 
     def __len__(self) -> int:
         return len(self.names)

@@ -63,6 +63,9 @@ def fabric_of(described: TopologyFile) -> Fabric:
         upper_hosts=[nic.host for nic in part.upper_nics],
         upper_addresses=[nic.address for nic in part.upper_nics],
         upper_switches=[nic.switch for nic in part.upper_nics],
+        unprobed_switches=[port.switch for port in part.unprobed_ports],
+        unprobed_interfaces=[port.interface for port in part.unprobed_ports],
+        unprobed_peers=[port.peer for port in part.unprobed_ports],
     )
 
 

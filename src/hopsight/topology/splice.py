@@ -16,6 +16,7 @@ BY_SWITCH = "names", "tiers", "pods", "level", "address", "mac", "erspan", "egre
 BY_PORT, BY_NIC = ("port_kind", "port_peer", "port_chip", "port_name"), ("nic_address", "nic_host")
 UNCHANGED = "prober_names", "prober_address", "left_out", "with_unprobed_hosts", "untested"
 UPPER_NICS = "upper_hosts", "upper_addresses", "upper_switches"  # unchanged too
+UNPROBED_PORTS = "unprobed_switches", "unprobed_interfaces", "unprobed_peers"  # and so are these
 
 
 def changed_fabric(old: Parsed, fabric: Fabric, new: Parsed) -> Fabric:
@@ -27,7 +28,7 @@ def changed_fabric(old: Parsed, fabric: Fabric, new: Parsed) -> Fabric:
         return fabric
     part = build_fabric(excerpt_of(old, new, fabric, touched))
     _check_places(fabric, part)
-    if _peer_links(old, fabric, touched) != _peer_links(new, part, touched):
+    if _unprobed_ports(fabric, touched) != _unprobed_ports(part, touched):
         raise NotLocal("the links that are not probed have changed")
     has_same_links = sorted(_links(old, touched)) == sorted(_links(new, touched))
     found = _spliced(fabric, part, touched, fabric.names if has_same_links else _in_order(new, fabric, part))
@@ -51,9 +52,9 @@ def _links(parsed: Parsed, switches: set[str]) -> Iterator[tuple[str, str]]:
         yield from ((name, peer) for peer in parsed.switches[name]["ports"] if peer in parsed.switches)
 
 
-def _peer_links(parsed: Parsed, fabric: Fabric, switches: set[str]) -> list[tuple[str, str]]:
-    levels, number = fabric.level.tolist(), fabric.number
-    return [link for link in _links(parsed, switches) if levels[number[link[0]]] == levels[number[link[1]]]]
+def _unprobed_ports(fabric: Fabric, switches: set[str]) -> list[tuple[str, ...]]:
+    ports = zip(*(getattr(fabric, column) for column in UNPROBED_PORTS), strict=True)
+    return [port for port in ports if port[0] in switches]
 
 
 def _tops(fabric: Fabric) -> list[frozenset[str]]:
@@ -98,7 +99,7 @@ def _spliced(fabric: Fabric, part: Fabric, touched: set[str], names: list[str]) 
     columns["port_start"] = np.append(0, np.cumsum(ports)).astype(np.int32)
     columns["nic_switch"] = np.repeat(np.arange(len(names), dtype=np.int32), nics)
     columns["port_peer"][columns["port_kind"] == TO_NIC] = np.arange(nics.sum())
-    others = {field.name for field in fields(Fabric)}.difference(columns, UNCHANGED, UPPER_NICS)
+    others = {field.name for field in fields(Fabric)}.difference(columns, UNCHANGED, UPPER_NICS, UNPROBED_PORTS)
     if any(len(getattr(each, field)) for each in pieces for field in others):
         raise NotLocal("it has tables that cannot be spliced")
     return replace(fabric, **columns)

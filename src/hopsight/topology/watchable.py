@@ -28,6 +28,12 @@ class UpperNic(NamedTuple):
     switch: str
 
 
+class UnprobedPort(NamedTuple):
+    switch: str
+    interface: str
+    peer: str  # a switch or a host
+
+
 @dataclass
 class Watchable:
     clos: TopologyFile
@@ -39,6 +45,7 @@ class Watchable:
     with_unprobed_hosts: list[str] = field(default_factory=list)  # their bonds join no plain pair of ToRs
     peer_links: list[str] = field(default_factory=list)
     paired: list[str] = field(default_factory=list)  # those of `left_out` whose hosts' bonds join no plain pair of ToRs
+    unprobed_ports: list[UnprobedPort] = field(default_factory=list)
 
     @property
     def untested(self) -> list[str]:
@@ -99,6 +106,7 @@ def watchable(described: TopologyFile) -> Watchable:
     bonds = cache(lambda: bonded_hosts(described))
     for switch in described.switches:
         own, is_kept, ports, addresses = level[switch.name], switch.name in kept, [], set[str]()
+        probed = set[str]()  # its hosts above the racks
         for port, peer in enumerate(switch.ports):
             if abs(depth_of(peer, own) - own) == 1:
                 ports.append(port)
@@ -115,10 +123,15 @@ def watchable(described: TopologyFile) -> Watchable:
                         found.with_unprobed_hosts += [switch.name] * (switch.name not in found.with_unprobed_hosts[-1:])
                     else:
                         found.upper_nics.append(UpperNic(peer, address, switch.name))
+                        probed.add(peer)
             elif peer in described.probers:
                 ports.append(port)
             elif is_kept and peer in kept and switch.name < peer:
                 found.peer_links.append(f"{switch.name} to {peer}")
+        if not is_kept or len(ports) < len(switch.ports):
+            probed.update(described.probers, (switch.ports[port] for port in ports if is_kept))
+            named = zip(_port_names(switch, {}), switch.ports, strict=True)
+            found.unprobed_ports += [UnprobedPort(switch.name, *port) for port in named if port[1] not in probed]
         if not is_kept:
             found.left_out.append(switch.name)
             if not described.hosts.keys().isdisjoint(switch.ports):

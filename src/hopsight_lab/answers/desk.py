@@ -70,7 +70,8 @@ class Desk(Simulation):
     def between(self, terms: list[str]) -> BetweenReport:
         if not len((chosen := self._labels.select(terms)).hosts):
             raise NotFound(terms)
-        paths, others = Paths(self._wiring, chosen.hosts, chosen.uppers), self._besides_alerts(self._now)
+        paths = Paths(self._wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
+        others = self._besides_alerts(self._now)
         seen = Seen.at_present(self._picture, self._wiring, self._alerts, others, paths.meets, self._now)
         return between.answer(self._labels, chosen, paths, seen, None, self._picture.blind)
 

@@ -21,7 +21,7 @@ ONE_RACK, ONE_POD, TWO_PODS = "host-0-0-[0-1]", "host-0-[0-1]-0", "host-[0-1]-0-
 
 def now(scene, hosts: str) -> BetweenReport:
     picture, chosen = scene.picture, scene.labels.select([hosts])
-    paths = Paths(scene.wiring, chosen.hosts, chosen.uppers)
+    paths = Paths(scene.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
     seen = Seen.at_present(
         picture, scene.wiring, scene.alerts, happenings.of_picture(picture, [], 0, 0), paths.meets, 0
     )

@@ -15,6 +15,7 @@ from hopsight.base.records import PORT_MEMORY_S, Reason
 from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.ledger.repairs.stretch import LINK_UNSEEN, REWIRED
 from hopsight.topology.names import dotted, interface_of_nic
+from hopsight.topology.unprobed import LINKS_LOST
 
 MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
 UNLOCATED = "ambiguous_loss", "unobserved_loss", "slow_replies", "standing_queue"
@@ -47,7 +48,7 @@ def answer(
     crossed, (nics, port_floor) = seen.switches[paths.is_crossed], _nics(paths, seen, found)
     unrecorded_s = max(0.0, span[1] - span[0] - seconds_within(seen.recorded, *span)) if span else 0.0
     unrecorded_s *= unrecorded_s > UNRECORDED_S or not seen.recorded
-    is_whole = not (crossed["gaps"].any() or unrecorded_s or is_stale)
+    is_whole, unprobed = not (crossed["gaps"].any() or unrecorded_s or is_stale), _doubts_about_ways(paths)
     report = BetweenReport(
         stale=is_stale,
         verdict="unknown",
@@ -56,30 +57,40 @@ def answer(
         until=span[1] if span else None,
         hosts=len(chosen.hosts),
         nics=len(paths.nics),
-        switches=len(crossed),
-        links=np.count_nonzero(paths.has_link),
+        switches=len(paths.switches),
+        links=np.count_nonzero(paths.has_link) + len(paths.unprobed),
         unknown_hosts=chosen.unknown[:MOST_EVENTS],
         labels=dict([*labels.among(chosen.hosts).items()][:MOST_NAMES]),
         events=[Event.of(happening) for happening in found[:MOST_EVENTS]],
         more_events=max(0, len(found) - MOST_EVENTS),
         worst_nics=[nic.model_copy(update={"floor": 1}) for nic in nics] if unrecorded_s else nics,
-        floor=float(f"{crossed['floor'].max():.3g}") if is_whole else 1,
+        floor=float(f"{crossed['floor'].max():.3g}") if is_whole and not unprobed else 1,
         port_floor=1 if unrecorded_s else port_floor,
         gaps=_gaps(fabric.names, seen.switches["reasons"] * (paths.is_crossed & (seen.switches["gaps"] != 0))),
         gaps_s=round(seconds_within(seen.with_gaps, *span), 1) if span else 0,
         unrecorded_s=round(unrecorded_s, 2),
         untested=[*["their traffic with any other host"] * (len(chosen.hosts) > 1), *UNTESTED, *seen.untested],
     )
-    doubts = _doubts_about_links(paths, seen, found) if is_whole else []
+    doubts = [*unprobed, *(_doubts_about_links(paths, seen, found) if is_whole else ())]
     doubts += [happening.text for happening in found if happening.kind == CLOCKS_DIFFER][:1]
     is_clear = report.floor < 1 and report.port_floor < 1 and not (chosen.unknown or doubts)
     if not is_stale:
         report.verdict = _trouble(paths, found, nics) or ("clear" if is_clear else "unknown")  # type: ignore[assignment]
     sentences = [*_sentences(report, chosen, float(crossed["floor"].max())), *doubts]
-    if fabric.left_out and report.links:
-        sentences.append(f"Switches that are not probed may be on their paths too: {listed(fabric.left_out)}.")
     report.answer = STALE if is_stale else " ".join(sentences)
     return report
+
+
+def _doubts_about_ways(paths: Paths) -> list[str]:
+    """By the topology alone."""
+    doubts = []
+    if paths.unprobed:
+        doubts.append(f"Their traffic can cross links that are not probed: {listed([*map(str, paths.unprobed)])}.")
+    if pair := paths.apart():
+        doubts.append("The topology has no path between {} and {}, so theirs is not known.".format(*pair))
+    if paths.wiring.unprobed.are_links_lost and (len(paths.tors) > 1 or len(paths.hosts) == 1):
+        doubts.append(f"Their paths are not all known: {LINKS_LOST}.")
+    return doubts
 
 
 def _doubts_about_links(paths: Paths, seen: Seen, found: list[Happening]) -> list[str]:
@@ -185,7 +196,9 @@ def _sentences(report: BetweenReport, chosen: Selection, floor_while_healthy: fl
         sentences.append(f"For up to {duration(report.gaps_s)}, some switch on their paths was not healthy.")
     if report.unrecorded_s + report.gaps_s < length_s - 1 and floor_while_healthy:
         when = "For the rest" if report.unrecorded_s or report.gaps_s else "Throughout"
-        sentences.append(f"{when}, each switch had probes enough to show {percent(floor_while_healthy)} loss one way.")
+        sentences.append(
+            f"{when}, each probed switch had probes enough to show {percent(floor_while_healthy)} loss one way."
+        )
     if report.verdict == "unknown" and report.port_floor == 1 and not report.unrecorded_s:
         sentences.append(
             "The loss on some of their own links was not measured" + " all the time" * bool(length_s) + "."

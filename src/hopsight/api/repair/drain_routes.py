@@ -85,9 +85,9 @@ def _check(
     node: ApiNode, places: list[Place], works: Collection[Work], since: float = -math.inf, members: Members = UNKNOWN
 ) -> DrainReport:
     picture, alerts = node.tracker.confirmed_picture()
-    if gone := [place.switch for place in places if place.switch not in picture.fabric.number]:
-        raise NotFound(f"{gone[0]} has just left the topology")
     known = node.repairs.labels(picture.fabric)
+    if gone := [place.switch for place in places if place.switch not in known.wiring.unprobed.number]:
+        raise NotFound(f"{gone[0]} has just left the topology")
     parts, least = Parts(picture, known.wiring, alerts), node.config.repair.least_paths
     return check_drain(known, parts, absences(parts, works), dict.fromkeys(places), least, since, members, works)
 

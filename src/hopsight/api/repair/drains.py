@@ -15,6 +15,7 @@ from hopsight.api.repair.members import UNKNOWN, Members, cables_of
 from hopsight.api.repair.parts import LATELY_S, Parts
 from hopsight.api.repair.reliance import relied_on
 from hopsight.api.repair.remains import Remains
+from hopsight.api.repair.unprobed_drains import UnprobedDrain
 from hopsight.api.repair.wiring import Place, by_its_host
 from hopsight.api.wording import counted, listed, percent
 from hopsight.base.repairs import Work
@@ -22,7 +23,8 @@ from hopsight.topology.tiers import Tiers, tiers_of
 
 MOST_RACKS, MOST_NAMES = 20, 200
 VERDICTS = "unsafe", "unknown", "safe"  # the worst first
-MAY_BE_BACK = "hopsight cannot say that it is safe: a part that was out of service may be back. Ask again."
+UNSAFE, NOT_KNOWN = "Unsafe: {}.", "hopsight cannot say that it is safe: {}."
+MAY_BE_BACK = NOT_KNOWN.format("a part that was out of service may be back. Ask again")
 NOT_IN_USE = "it is on no path that is in use"
 MEMBERS_DOWN = "would keep too few paths without the bundles' members that your Prometheus has as down"
 MEMBERS_UNSEEN = (
@@ -44,9 +46,19 @@ def check_drain(
     works: Collection[Work] = (),
 ) -> DrainReport:
     """With `since`, by the monotonic clock, it relies only on what later probes have shown."""
-    given = absent, asked, least, since, members, {Place(work.switch, work.peer) for work in works}
+    reserved = {Place(work.switch, work.peer) for work in works}
+    given = absent, asked, least, since, members, reserved
     reports = (_Drain(labels, parts, tiers, *given).report() for tiers in tiers_of(labels.wiring))
-    return min(reports, key=lambda report: (VERDICTS.index(report.verdict), not report.racks))
+    report, wiring = min(reports, key=lambda each: (VERDICTS.index(each.verdict), not each.racks)), labels.wiring
+    if report.verdict == "unsafe" or not (wiring.fabric.unprobed_peers or wiring.unprobed.are_links_lost):
+        return report
+    out = [*map(wiring.place_at, np.flatnonzero(parts.still_out(since)).tolist())]
+    beyond = UnprobedDrain(wiring, asked, [reserved, out, [*out, *absent]])
+    if danger := beyond.danger():
+        return report.model_copy(update={"verdict": "unsafe", "answer": UNSAFE.format(danger)})
+    if report.verdict == "safe" and (doubt := beyond.doubt()):
+        return report.model_copy(update={"verdict": "unknown", "answer": NOT_KNOWN.format(doubt)})
+    return report
 
 
 def settled(check: Callable[[float], DrainReport], asked_at: float, now: float) -> DrainReport | None:
@@ -140,6 +152,7 @@ class _Drain:
             "members of a bundle that are down": has_bundles and not are_known,
             "members of a bundle that went down since the last scrape": has_bundles and are_known,
             "the switches that are not probed: see `hopsight check`": bool(self._fabric.left_out),
+            "the links that are not probed: see `hopsight check`": self._wiring.unprobed.has_links,
         }
         return DrainReport(
             stale=picture.stale,
@@ -166,9 +179,9 @@ class _Drain:
     def _verdict(self, cut_off: np.ndarray, unseen: list[str]) -> tuple[str, str]:
         """What is unsafe by the topology and the ledger alone is so without any view."""
         if danger := self._danger(cut_off):
-            return "unsafe", f"Unsafe: {danger}."
+            return "unsafe", UNSAFE.format(danger)
         if doubt := self._doubt(unseen):
-            return "unknown", f"hopsight cannot say that it is safe: {doubt}."
+            return "unknown", NOT_KNOWN.format(doubt)
         racks, hosts, seen, whole, kept = self._racks, self._hosts, self._seen, self._whole, []
         if len(racks):
             paths = seen.paths_with_members_down(self._cables[1], self._cables[1])

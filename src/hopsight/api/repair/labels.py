@@ -2,7 +2,7 @@
 
 import fnmatch
 import ipaddress
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -18,6 +18,7 @@ class Selection(NamedTuple):
     hosts: np.ndarray  # their numbers
     unknown: list[str]  # the terms that name no probed host, and the hosts that have a port that is not measured
     uppers: Sequence[int] = ()  # those of their NICs that are on switches above the racks
+    unprobed: Sequence[str] = ()  # those of them that have a port which no probe crosses
 
 
 class Labels:
@@ -36,7 +37,9 @@ class Labels:
         # Host h has the labels _of_hosts[_first[h] : _first[h + 1]].
         self._of_hosts = np.repeat(np.arange(len(labels)), [*map(len, self.members.values())])[order]
         self._first = np.append(0, np.cumsum(np.bincount(hosts, minlength=len(wiring.hosts) if labels else 0)))
-        self._of_uppers = {host: list[int]() for host in wiring.fabric.upper_hosts}
+        self._uppers = set(wiring.fabric.upper_hosts)
+        self._unprobed = wiring.unprobed.switches_of if wiring.fabric.unprobed_peers else {}
+        self._of_uppers = {host: list[int]() for host in (*self._uppers, *self._unprobed)}
         for number, name in enumerate(self.names):
             if len(self.members[name]) < len(labels[name].hosts):
                 for host in self._of_uppers.keys() & labels[name].hosts:
@@ -44,10 +47,10 @@ class Labels:
 
     def is_host(self, name: str) -> bool:
         """Whether it is probed, in a rack or above them."""
-        return name in self.wiring.host_number or name in self._of_uppers
+        return name in self.wiring.host_number or name in self._uppers
 
     def among(self, hosts: np.ndarray, uppers: Iterable[str] = ()) -> dict[str, int]:
-        """How many of those hosts have each label, the commonest first. `uppers` have NICs only above the racks."""
+        """How many of those hosts have each label, the commonest first. `uppers` are in no probed rack."""
         if not self.labels:
             return {}
         sizes = self._first[hosts + 1] - self._first[hosts]
@@ -74,16 +77,33 @@ class Labels:
                 unknown.append(term)
             if term in self.members and 0 < len(hosts) < len(self.labels[term].hosts):
                 unknown += [host for host in self.labels[term].hosts if host not in known]
-        uppers, fabric = self._uppers({*terms, *unknown}, is_chosen), self.wiring.fabric
+        uppers, fabric = self._upper_nics({*terms, *unknown}, is_chosen), self.wiring.fabric
+        unprobed = self._with_unprobed_ports({*terms, *unknown}, is_chosen)
+        unknown += unprobed
         unknown += [fabric.upper_hosts[nic] for nic in uppers]
         unknown += [term for term in others if self._may_mean_more(term)]
-        return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)], uppers)
+        return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)], uppers, unprobed)
 
-    def _uppers(self, terms: set[str], is_chosen: np.ndarray) -> list[int]:
+    def _with_unprobed_ports(self, terms: set[str], is_chosen: np.ndarray) -> list[str]:
+        """Of the hosts that those terms mean, or that are chosen."""
+        if not self._unprobed:
+            return []
+        known, switches = self.wiring.host_number, self.wiring.unprobed.names
+        terms = self._with_matches(terms, self._unprobed)
+        return [
+            host
+            for host, own in self._unprobed.items()
+            if host in terms or any(switches[at] in terms for at in own) or (host in known and is_chosen[known[host]])
+        ]
+
+    def _with_matches(self, terms: set[str], hosts: Collection[str]) -> set[str]:
+        globs = (term for term in terms if is_glob(term) and term not in self.members)
+        return terms.union(*(fnmatch.filter(hosts, glob) for glob in globs))
+
+    def _upper_nics(self, terms: set[str], is_chosen: np.ndarray) -> list[int]:
         """The NICs above the racks that those terms mean, or that belong to the chosen hosts."""
         fabric, known = self.wiring.fabric, self.wiring.host_number
-        globs = (term for term in terms if is_glob(term) and term not in self.members)
-        terms = terms.union(*(fnmatch.filter(fabric.upper_hosts, glob) for glob in globs))
+        terms = self._with_matches(terms, fabric.upper_hosts)
         nics = enumerate(zip(fabric.upper_hosts, fabric.upper_addresses, fabric.upper_switches, strict=True))
         return [nic for nic, own in nics if terms.intersection(own) or (own[0] in known and is_chosen[known[own[0]]])]
 

@@ -108,11 +108,12 @@ class Parts:
         return is_out
 
     def links_left_below(self, switch: int) -> int:
-        """How many of its links to the switches below it may be up."""
+        """How many of its links to the switches below it, or of those that are not probed, may be up."""
         links = np.flatnonzero(self.wiring.upper == switch)
         is_stopped = (age_in(self._link_codes[links]) == STOPPED) & self.is_in_sight[self.wiring.lower[links]]
         is_stopped &= Place(self.wiring.fabric.names[switch]) in self.shut
-        return int(np.count_nonzero(~self.is_out[self.links][links] & ~is_stopped))
+        unprobed = len(self.wiring.unprobed.neighbours_of(switch)) + self.wiring.unprobed.are_links_lost
+        return int(np.count_nonzero(~self.is_out[self.links][links] & ~is_stopped)) + unprobed
 
     def _said_to_be_off(self) -> np.ndarray:
         """For each NIC. The two of a bond have one address, so its ToR counts too."""

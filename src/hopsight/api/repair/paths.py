@@ -1,6 +1,8 @@
 """The switches and links that traffic among some hosts can cross. No I/O."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import combinations
 from typing import Any
 
 import numpy as np
@@ -14,18 +16,53 @@ from hopsight.topology.tiers import tiers_of
 class Paths:
     """Traffic between two racks takes the wiring's shortest ways. For one host, all its ways to the top count."""
 
-    def __init__(self, wiring: Wiring, hosts: np.ndarray, uppers: Sequence[int] = ()) -> None:
-        """`uppers` are further NICs, on switches above the racks."""
+    def __init__(
+        self, wiring: Wiring, hosts: np.ndarray, uppers: Sequence[int] = (), others: Sequence[str] = ()
+    ) -> None:
+        """`uppers` are further NICs, on switches above the racks. `others` are hosts with ports that are not probed."""
         self.wiring, fabric = wiring, wiring.fabric
         self.hosts = {wiring.hosts[host] for host in hosts.tolist()} | {fabric.upper_hosts[nic] for nic in uppers}
+        self.hosts.update(others)
         self.nics = np.flatnonzero(np.isin(wiring.host_of_nic, hosts, kind="table"))
         self.is_crossed = np.zeros(len(fabric), bool)
         self.is_crossed[fabric.nic_switch[self.nics]] = True
-        self.is_crossed[[fabric.number[fabric.upper_switches[nic]] for nic in uppers]] = True
+        unprobed = wiring.unprobed
+        self._further = [(fabric.upper_hosts[nic], fabric.number[fabric.upper_switches[nic]]) for nic in uppers]
+        self._further += [(host, switch) for host in others for switch in unprobed.switches_of[host]]
+        self.is_crossed[[switch for _, switch in self._further if switch < len(fabric)]] = True
         self.tors = np.flatnonzero(self.is_crossed)
         self.has_link = ways_among(wiring, self.tors).has_link if len(self.hosts) > 1 else self._to_the_top()
         self.is_crossed[wiring.lower[self.has_link]] = self.is_crossed[wiring.upper[self.has_link]] = True
+        links = self._listed_links() if unprobed.has_links else np.zeros(0, int)
+        self.unprobed = [Place(*unprobed.ends_of(link)) for link in links[links >= unprobed.first].tolist()]
+        self.has_link[links[links < unprobed.first]] = True
+        if len(self.hosts) > 1:
+            ends = unprobed.ends[:, links]
+            self.is_crossed[ends[ends < len(fabric)]] = True
         self.switches = {fabric.names[switch] for switch in np.flatnonzero(self.is_crossed).tolist()}
+        self.switches.update(end for link in self.unprobed for end in link if end in fabric.left_out)
+
+    def _listed_links(self) -> np.ndarray:
+        """The shortest ways once the links that are not probed count too; routing may take either kind. For one host,
+        such links at the switches above its ToRs."""
+        unprobed = self.wiring.unprobed
+        if len(self.hosts) > 1:
+            return np.flatnonzero(
+                unprobed.links_among(np.union1d(self.tors, [at for _, at in self._further]).astype(int))
+            )
+        uppers = np.setdiff1d(np.flatnonzero(self.is_crossed), self.tors)
+        return unprobed.first + np.flatnonzero(np.isin(unprobed.ends[:, unprobed.first :], uppers).any(axis=0))
+
+    def apart(self) -> list[str]:
+        """Two of the hosts that no listed link joins, if any, as in two fabrics that only a prober is cabled to."""
+        fabric, islands = self.wiring.fabric, self.wiring.unprobed.listed_islands
+        if not islands.any():
+            return []
+        own = defaultdict[str, set[int]](set)
+        for host, switch in (*((fabric.nic_host[n], fabric.nic_switch[n]) for n in self.nics.tolist()), *self._further):
+            own[host].add(int(islands[switch]))
+        kinds = {frozenset(reached): host for host, reached in reversed(own.items())}
+        return next((sorted([kinds[a], kinds[b]]) for a, b in combinations(kinds, 2) if a.isdisjoint(b)), [])
 
     def _to_the_top(self) -> np.ndarray:
         has_link = np.zeros(len(self.wiring.lower), bool)

@@ -113,7 +113,7 @@ def is_it_the_network(
     known = node.repairs.fresh_labels(picture)
     if not len((chosen := known.select(hosts)).hosts):
         raise NotFound(_none_of(chosen.unknown))
-    paths, now = Paths(known.wiring, chosen.hosts, chosen.uppers), time.time()
+    paths, now = Paths(known.wiring, chosen.hosts, chosen.uppers, chosen.unprobed), time.time()
     if span:
         seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
     else:
@@ -148,7 +148,7 @@ def read_timeline(
     span, wiring, now = _span(node, since, until), node.repairs.wiring(node.fabric), time.time()
     which = np.array([where in ("", pod) for pod in wiring.fabric.pods])
     if not which.any():
-        which[[wiring.fabric.number[place.switch] for place in wiring.named([where])]] = True
+        which[[wiring.fabric.number[place.switch] for place in wiring.named_and_probed(where)]] = True
     stretches = node.repairs.recorder.stretches(wiring, *span, now, timeline.widest_for(*span, now))
     return timeline.timeline(wiring, stretches, which, text, *span)
 

@@ -85,7 +85,7 @@ def _places(part: str, wiring: Wiring) -> tuple[str, list[Place]]:
         return part, [
             *dict.fromkeys(wiring.place_of_nic(nic) for nic in np.flatnonzero(wiring.host_of_nic == host).tolist())
         ]
-    if len(places := wiring.named([part])) > 1:
+    if len(places := wiring.named_and_probed(part)) > 1:
         raise BadQuestion(f"{part} is {len(places)} parts: verify one at a time, or their switch")
     return str(places[0]), places
 

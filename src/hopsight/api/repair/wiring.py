@@ -15,6 +15,7 @@ from hopsight.topology.cabling import Cabling, spread
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 from hopsight.topology.names import dotted, interface_of, interface_of_nic, number_hosts
 from hopsight.topology.tiers import tiers_over_servers
+from hopsight.topology.unprobed import Unprobed
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
 
@@ -64,6 +65,16 @@ class Wiring(Cabling):
         return list(self.host_number)
 
     @cached_property
+    def unprobed(self) -> Unprobed:
+        return Unprobed(self)
+
+    def is_unprobed(self, place: Place) -> bool:
+        """Whether the topology lists it, and no probe crosses it."""
+        if not place.peer:
+            return place.switch in self.fabric.left_out
+        return any(peer == place.peer for _, peer in self.unprobed.ports.get(place.switch, ()))
+
+    @cached_property
     def link_rows(self) -> Rows:
         return Rows(self.fabric.address[self.upper], self.uplinks)
 
@@ -101,6 +112,8 @@ class Wiring(Cabling):
         """The same from either end of a link. The switch's `interface` tells one host's ports apart."""
         if peer and (link := self.link(switch, peer)) is not None:
             return self.place_of_link(link)
+        if peer and self.fabric.unprobed_peers and (link := self.unprobed.link(switch, peer)) is not None:
+            return Place(*self.unprobed.ends_of(link))
         nics = self.nics_at(Place(switch, peer)) if peer and interface else []
         own = (self._port_of(nic) for nic in nics if nics[1:] and interface_of_nic(self.fabric, nic) == interface)
         return next(own, Place(switch, peer))
@@ -153,7 +166,7 @@ class Wiring(Cabling):
         return spread(len(self.fabric), switches, self.layers[::-1], self.lower, self.upper)
 
     def hosts_behind(self, places: Iterable[Place]) -> tuple[np.ndarray, list[str]]:
-        """Under any of those parts: the numbers of the hosts in racks, and the names of those that are only above."""
+        """Under any of those parts: the numbers of the hosts in racks, and the names of the others."""
         fabric, tiers, nics, ends, named = self.fabric, tiers_over_servers(self), list[int](), [], set(places)
         for place in named:
             if (link := self.link(place.switch, place.peer) if place.peer else None) is not None:
@@ -166,17 +179,19 @@ class Wiring(Cabling):
         is_behind[self.host_of_nic[nics]] = is_behind[self.host_of_nic[is_below[fabric.nic_switch]]] = True
         ports = zip(fabric.upper_switches, fabric.upper_hosts, strict=True)
         uppers = {host for switch, host in ports if is_below[fabric.number[switch]] or (switch, host) in named}
+        uppers |= self.unprobed.hosts_behind(np.flatnonzero(is_below)) if fabric.unprobed_peers else set()
         is_behind[[self.host_number[host] for host in uppers if host in self.host_number]] = True
         return np.flatnonzero(is_behind), sorted(host for host in uppers if host not in self.host_number)
 
     def named(self, terms: Iterable[str], matcher: Matcher | None = None) -> list[Place]:
-        """Each term is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, and each of those may be a pattern."""
+        """Each term is SWITCH, SWITCH:PEER or SWITCH:INTERFACE, and each of those may be a pattern. Some of the parts
+        may not be probed."""
         places, matcher = dict[Place, None](), matcher or Matcher(len(self.fabric.nic_host))
         ports: dict[str, list[tuple[str, str]]] = {}
         for term in dict.fromkeys(terms):
-            near, far = split_term(term, self.fabric.number)
-            if not (switches := matcher.matching(near, self.fabric.number)):
-                raise NotFound(f"the topology has no {'probed ' * (near in self.fabric.left_out)}switch {near}")
+            near, far = split_term(term, self.unprobed.number)
+            if not (switches := matcher.matching(near, self.unprobed.number)):
+                raise NotFound(f"the topology has no switch {near}")
             matcher.spend(NAME_STEPS * len(switches))
             if by_its_host(port := Place(near, far)) != port and self.nics_at(port):
                 places |= dict.fromkeys(self.ports_in(port))
@@ -185,16 +200,24 @@ class Wiring(Cabling):
             places |= dict.fromkeys(found)
         return list(places)
 
+    def named_and_probed(self, term: str) -> list[Place]:
+        """As `named`. Raises NotFound if none of those is probed."""
+        if not (places := [place for place in self.named([term]) if not self.is_unprobed(place)]):
+            raise NotFound(f"{term} is in the topology, but no probe crosses it: see `hopsight check`")
+        return places
+
     def _links(
         self, switches: list[str], near: str, far: str, matcher: Matcher, listed: dict[str, list[tuple[str, str]]]
     ) -> list[Place]:
         """`listed` has the ports of the switches that the request's earlier terms named."""
-        rows = {switch: self.fabric.ports(self.fabric.number[switch]) for switch in switches}
+        number, unprobed = self.fabric.number, self.unprobed.ports
+        rows = {switch: self.fabric.ports(number[switch]) for switch in switches if switch in number}
         matcher.spend(
             sum((NAME_STEPS if it in listed else PORT_STEPS) * int(own.stop - own.start) for it, own in rows.items())
         )
-        listed |= {switch: self.ports(self.fabric.number[switch]) for switch in switches if switch not in listed}
-        ports = [(switch, *port) for switch in switches for port in listed[switch]]
+        listed |= {switch: self.ports(number[switch]) for switch in rows if switch not in listed}
+        matcher.spend(NAME_STEPS * sum(len(unprobed.get(switch, ())) for switch in switches))
+        ports = [(it, *port) for it in switches for port in (*listed.get(it, ()), *unprobed.get(it, ()))]
         ports = [port for port in ports if port[2] not in self.fabric.prober_names]
         wanted = set(matcher.matching(far, dict.fromkeys(name for _, *names in ports for name in names)))
         if not wanted:
