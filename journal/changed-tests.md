@@ -198,3 +198,12 @@ Not yet read by a second person. See [pings.md](pings.md).
 | `test_look_alikes::test_not_even_if_it_answers_no_ping` | new, so that the five cases of a ToR that still forwards are not made easier by its answers |
 | `checks/either.py`, `test_either` | stricter: silent hosts and a stopped mirror excuse a page only if the ToR answers no ping. A rack that is off excuses one only if its ToR drops before it copies |
 | `test_look_alikes::test_nor_if_its_queue_drops_everything_while_it_is_full` | W2's expected failure, removed. It demanded no page for the bytes for which `test_one_that_drops_all_of_it_is_listed_beside_outages` demands one. `test_sound_gear` now demands that the page is true of a queue |
+
+## When unseen members and unlabelled tops stopped being guessed
+
+Not yet read by a second person.
+
+| what | change |
+| --- | --- |
+| `test_parts::test_a_drain_that_one_dead_member_would_make_unsafe_is_not_safe` | it demanded `safe` for the very drain that [DRN2](bugs/DRN2.md)'s test demands not to be. Its last two drains must now be `unknown`, and `safe` for a share that one cable in each bundle keeps |
+| the two unlabelled cases of `test_wirings` that were [CLI3](bugs/CLI3.md)'s expected failures | they demanded the right count from a wiring that has two readings. They now demand no count, and a range that holds the right one. The labelled cases are as before |

@@ -1,6 +1,6 @@
 # CLI3: With a prober in a rack, an alert names the wrong servers and pages their teams
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/api/repair/test_wirings.py::test_the_servers_behind_a_part_are_the_same_with_a_prober_in_a_rack`, `tests/api/repair/test_wirings.py::test_so_do_servers_on_every_border`, `tests/api/repair/test_wirings.py::test_a_prober_in_an_empty_rack_puts_no_other_pod_behind_its_leaves`
 
@@ -11,7 +11,7 @@
 **Fix.** The api nodes and the localizers both go by `topology/tiers.py`, which finds the top from the wiring. Servers above the racks take labels.
 
 The wiring cannot tell a prober's empty rack from a way out of the fabric ([REA1](REA1.md)), nor borders that all have servers from racks. There the switches' `tier` and `pod` decide.
-
-**Left.** In a file without those labels, all servers count as behind the leaves of such a rack, and only their own behind such borders. So it is for an empty rack in a fabric of one pod.
+Where they do not, both readings are kept, and only what holds by both is said. If they differ for a part, its alert counts no servers, its page has only the labels of those that are surely behind it, and `impact` says how many more may be. `check` asks for the labels.
+To refuse such a file would have kept nodes from starting on one that they run today.
 
 **Cost.** At 12,000 switches the first alert of each localizer after a change of topology takes 0.2 s longer, and so does an api node's first page if there are labels.

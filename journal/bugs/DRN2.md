@@ -1,15 +1,16 @@
 # DRN2: `drain-check` counts a bundle's members as up
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_parts.py::test_a_drain_that_one_dead_member_would_make_unsafe_is_not_safe`, `tests/api/repair/test_members.py::test_one_of_a_sound_racks_two_bundles_may_be_drained`; open: `tests/api/repair/test_parts.py::test_no_drain_is_safe_that_dead_members_in_several_bundles_would_make_unsafe`
+- **Test:** `tests/api/repair/test_parts.py::test_no_drain_is_safe_that_dead_members_in_several_bundles_would_make_unsafe`, `tests/api/repair/test_members.py::test_nor_by_a_scrape_from_before_the_question`
 
 **How it showed.** By reading. No probe shows which member it took, and a bundle's hash goes round one that is down.
 
-**Fix.** With `repair.prometheus`, a drain counts the members whose links were up at the last scrape, in the 500 bundles nearest to its racks. One of a sound rack's two bundles is then `safe`, and members that are down add up.
-Of the other bundles it allows for any one being down to a single cable.
+**First fix.** With `repair.prometheus`, a drain counted the members that were up at the last scrape. Of the other bundles it allowed for any one being down to a single cable.
+Members that were down in several bundles, or had gone down since the scrape, could still leave a rack under its share.
 
-**Cost.** Without link states, the drain of one of a rack's two bundles is `unknown`. Probes cannot do better: with a member down, every probe, reply and copy that hopsight reads is the same.
+**Fix.** A member counts only if Prometheus has scraped it as up since the question. Any other bundle that carries traffic counts as one cable.
+A sample's age is `time() - timestamp(...)` of the selector in the `link_up` query, so only Prometheus's own clock matters. The api node asks again while it waits for probes, for up to 7 s.
 
-**Left.** Without link states, members that are down in several bundles at once can leave a rack under its share, though never cut off. To count each bundle as one cable would make every drain `unknown` where two tiers have bundles.
-With them, so can a member that went down since the last scrape. The answer lists that under `untested`.
+**Cost.** Without link states, nearly every drain above a rack with bundles is `unknown`. With them it is `safe` only if a scrape falls into those 7 s. Probes cannot do better: with a member down, every probe, reply and copy is the same.
+What a collector itself holds back, hopsight cannot see.

@@ -19,7 +19,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
-| [CLI3](CLI3.md) | With a prober in a rack, an alert names the wrong servers and pages their teams (partly fixed) | wrong answer | `api/repair/test_wirings.py` |
 | [CLI11](CLI11.md) | A bad uplink is not named beside quieter loss on its whole switch (partly fixed) | wrong answer | `lab/sim/test_several_links.py` |
 | [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR (partly fixed) | late or missed | `lab/sim/test_two_faults.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
@@ -27,7 +26,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CORE4](CORE4.md) | A page for outages lists probes that the switch's policer dropped (partly fixed) | wrong answer | `localizer/test_listing.py` |
 | [DET1](DET1.md) | A chip's or a switch's loss is put on single links (partly fixed) | wrong answer | `localizer/test_links_beside.py`, `lab/sim/test_on_some_seeds.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none | wrong answer | `lab/sim/test_open_details.py` |
-| [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up (partly fixed) | wrong answer | `api/repair/test_parts.py`, `api/repair/test_members.py` |
 | [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | A spine that drops every full-size packet is never paged, and reads healthy (partly fixed) | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
@@ -271,6 +269,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CHG7](CHG7.md) | An update gave a quiet fault nine times its rate, just after its prober had died | wrong answer | `localizer/test_undercount.py` |
 | [CLI1](CLI1.md) | A drain is `safe` over a lossy uplink, if the ToR's alert is for the whole switch | wrong answer | `api/repair/test_parts.py` |
 | [CLI2](CLI2.md) | `verify` passes a switch in maintenance that drops east-west packets on one link | wrong answer | `api/repair/test_verdicts.py` |
+| [CLI3](CLI3.md) | With a prober in a rack, an alert names the wrong servers and pages their teams | wrong answer | `api/repair/test_wirings.py` |
 | [CLI4](CLI4.md) | Two drains pass that leave two pods joined only by the probers' own switch | wrong answer | `api/repair/test_wirings.py` |
 | [CLI5](CLI5.md) | An api node whose clock is ahead makes a past fault read `clear` | wrong answer | `api/repair/test_clocks.py` |
 | [CLI6](CLI6.md) | An api node that comes back with its clock ahead deletes a maintenance while the other is paused | wrong answer | `ledger/test_countdown.py` |
@@ -296,6 +295,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET4](DET4.md) | A black hole changes its kind 33 times in ten seconds | other | `localizer/test_rise_to_critical.py` |
 | [DOC1](DOC1.md) | A step of the deployment guide exits 2, and the changelog lacks the client's move | other | `cli/test_guide.py` |
 | [DRN1](DRN1.md) | The warning of a forced maintenance can miss a link that was just shut | wrong answer | `api/notify/test_repair_desk.py` |
+| [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up | wrong answer | `api/repair/test_parts.py`, `api/repair/test_members.py` |
 | [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details.py` |
 | [FAB1](FAB1.md) | A link to a prober gets an all-clear when that prober's NIC stops receiving | wrong answer | `lab/sim/test_untested_parts.py` |
 | [FAB2](FAB2.md) | A ToR that drops full-size packets gets its all-clear once their copies stop arriving | wrong answer | `lab/sim/test_retests.py` |
@@ -841,6 +841,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PILE8](PILE8.md) | A switch that is off is paged as down for what its unlisted twin eats | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PILE9](PILE9.md) | A spine whose queue drops most of what meets it is paged for quiet loss | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PORT1](PORT1.md) | Port counters can be those of another switch with a like name | wrong answer | `api/repair/test_counters_by_name.py` |
+| [PROM1](PROM1.md) | The default `link_down` query reads every port as down if a series has no `oper_status` label | wrong answer | `api/repair/test_counters_by_name.py` |
+| [QUEUE1](QUEUE1.md) | `between` finds no fault while `/delay` has 26 ms for the job's class | wrong answer | `api/repair/test_slow_racks.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |
@@ -921,6 +923,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SCALE2](SCALE2.md) | Beside a late prober, a ToR whose outages eat their copies is paged late or never | late or missed | `analyzer/test_evidence.py`, `cluster/test_priority.py` |
 | [SHA1](SHA1.md) | Shadows give a sound leaf a warning for what its ToRs lose | wrong answer | `localizer/test_sightings.py` |
 | [SHA2](SHA2.md) | The trial of a prober that loses large probes raises an exception | crash or hang | `localizer/test_prober_as_suspect.py` |
+| [SITE1](SITE1.md) | `drain-check` calls a drain safe that cuts two buildings apart | wrong answer | `api/repair/test_unprobed.py` |
+| [SITE2](SITE2.md) | `between` clears a path that it never found | wrong answer | `api/repair/test_unprobed.py` |
 | [SIZE1](SIZE1.md) | A request that is too large for etcd is reported as a lost quorum | wrong answer | `ledger/test_large_requests.py` |
 | [SRCH1](SRCH1.md) | A spine that corrupts all that goes up raises an exception in the localizer | crash | `lab/sim/test_kinds.py` |
 | [SRCH2](SRCH2.md) | With a large fleet's rules, a ToR that ends no IP-in-IP is paged as a black hole | wrong answer | `lab/sim/test_searched_seeds.py` |

@@ -287,7 +287,7 @@ _OPENCONFIG = "interfaces_interface_state"
 class PortQueries(Strict):
     """PromQL, in which `$ports` stands for the matchers of some ports. These fit gnmic's names for OpenConfig."""
 
-    link_down: str = f'{_OPENCONFIG}_oper_status{{$ports,oper_status!="UP"}}'
+    link_down: str = f'{_OPENCONFIG}_oper_status{{$ports,oper_status!="UP",oper_status!=""}}'
     link_up: str = f'{_OPENCONFIG}_oper_status{{$ports,oper_status="UP"}}'
     shut: str = f'{_OPENCONFIG}_admin_status{{$ports,admin_status="DOWN"}}'
     discards: str = f"rate({_OPENCONFIG}_counters_out_discards{{$ports}}[2m])"

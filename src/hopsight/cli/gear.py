@@ -56,6 +56,9 @@ def check(
         print(f"  without a mirror session, and so unobserved: {', '.join(outline.unmirrored)}")
     if tors := outline.tors_without_egress_mirror:
         print(f"  ToRs without egress copies, whose loss towards hosts cannot be told from the hosts' own: {tors}")
+    if not outline.is_top_known:
+        print("  not known: whether the probers' switches are racks or borders, so some alerts count no servers.")
+        print("    Give every switch a `tier` and a `pod`.")
     for sentence in outline.untested:
         print(f"  not tested: {sentence}")
 

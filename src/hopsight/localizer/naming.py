@@ -89,13 +89,14 @@ class Naming:
         return [port for port in ports_of(graph, node) if graph.chip[port] == part.chip] or [NONE]
 
     def _lower_end(self, node: int, port: int) -> int:
-        """Of that port's link, the end that is nearer to the servers."""
+        """Of that port's link, the end that is nearer to the servers; NONE if the topology leaves that open."""
         if port == NONE:
             return node
         site, peer, cabling = self._site, int(self._site.graph.peer[port]), self._cabling
         if (link := cabling.link(site.name_of(node), site.name_of(peer))) is None:
             return peer if side_of(site.graph, port) else node
-        return node if self._fleet.names[tiers_over_servers(cabling).lower[link]] == site.name_of(node) else peer
+        ends = {self._fleet.names[tiers.lower[link]] for tiers in tiers_over_servers(cabling)}
+        return NONE if len(ends) > 1 else node if site.name_of(node) in ends else peer
 
     def why_unproved(self, node: int, part: Part, dscps: list[int]) -> str | None:
         """For an alert that ends though its link, or the class of traffic with one of those DSCPs, was not probed."""
@@ -112,10 +113,14 @@ class Naming:
         return self._servers[ends]
 
     def _count_servers(self, *ends: int) -> int | None:
-        """Each end is a switch, or a NIC as in `Graph.peer`. None if no probed host is below them."""
+        """Each end is a switch, or a NIC as in `Graph.peer`. None if no probed host is below them, or if the
+        topology does not show which are."""
         site, fleet, folding = self._site, self._fleet, self._site.scope.folding
         is_end = np.isin(folding.node_of[: len(fleet)] if folding else np.arange(len(fleet)), ends)
-        is_below = tiers_over_servers(self._cabling).below(np.flatnonzero(is_end))[fleet.target_switch]
+        readings = (tiers.below(np.flatnonzero(is_end)) for tiers in tiers_over_servers(self._cabling))
+        is_below, *others = (each[fleet.target_switch] for each in readings)
+        if NONE in ends or any((other != is_below).any() for other in others):
+            return None
         hosts = fleet.target_host
         own = {site.name_of(end) for end in ends if end >= site.nodes}
         return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or None

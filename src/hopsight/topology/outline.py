@@ -7,7 +7,9 @@ from pydantic import BaseModel
 
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
+from hopsight.topology.cabling import Cabling
 from hopsight.topology.fabric import EGRESS_NONE, TO_PROBER, TO_SWITCH, Fabric
+from hopsight.topology.tiers import tiers_over_servers
 from hopsight.wire.uplinks import Uplink
 
 
@@ -21,6 +23,7 @@ class Outline(BaseModel):
     tors_without_egress_mirror: int
     untested: list[str] = []
     tops_without_every_rack: list[str] = []  # no probe for such a rack is sent to them
+    is_top_known: bool = True  # whether it shows which servers are behind each switch
 
     @classmethod
     def of(cls, fabric: Fabric) -> "Outline":
@@ -34,6 +37,7 @@ class Outline(BaseModel):
             tors_without_egress_mirror=int(np.count_nonzero(fabric.egress[fabric.first_tor :] == EGRESS_NONE)),
             untested=fabric.untested,
             tops_without_every_rack=_tops_without_every_rack(fabric),
+            is_top_known=len(tiers_over_servers(Cabling(fabric))) == 1,
         )
 
 

@@ -56,14 +56,27 @@ def tiers_of(wiring: Cabling) -> list[Tiers]:
 
 
 @lru_cache(2)
-def tiers_over_servers(wiring: Cabling) -> Tiers:
-    """By which servers lie behind a part. The wiring cannot tell a prober's empty rack from a way out of the fabric.
-    It is a rack if there are several pods, and it has the `tier` and `pod` of some rack."""
-    fabric, (*others, last) = wiring.fabric, tiers_of(wiring)
-    labels = [*zip(fabric.tiers, fabric.pods, strict=True)] if others else []
-    racks = set(labels[fabric.first_tor :])
-    has_pods = len({pod for _, pod in racks}) > 1
-    return others[0] if has_pods and racks.issuperset(compress(labels, last.is_top)) else last
+def tiers_over_servers(wiring: Cabling) -> list[Tiers]:
+    """By which servers lie behind a part. There are two where it is not known whether the probers' switches are racks
+    or the way out of the fabric, and then only what holds by both may be said.
+
+    They are the way out if no rack has their `tier`. Without servers, they are racks if there are several pods, and
+    they have the `tier` and `pod` of some rack. With servers, they are so if they have a rack's `tier`, or lie as far
+    below the core as any rack does.
+    """
+    fabric, by_probers = wiring.fabric, Tiers.of(wiring, wiring.fabric.level)
+    by_core, *others = tiers_of(wiring)
+    if (by_core.is_top == by_probers.is_top).all() or _are_labelled_apart(fabric, by_probers.is_top):
+        return [by_probers]
+    if others:
+        labels = [*zip(fabric.tiers, fabric.pods, strict=True)]
+        racks = set(labels[fabric.first_tor :])
+        are_racks = len({pod for _, pod in racks}) > 1 and racks.issuperset(compress(labels, by_probers.is_top))
+    else:
+        depth = distances_from(wiring, np.flatnonzero(by_core.is_top))
+        are_racks = {*compress(fabric.tiers, by_probers.is_top)} <= {*fabric.tiers[fabric.first_tor :]}
+        are_racks |= bool(depth[by_probers.is_top].min() >= depth[fabric.first_tor :].max())
+    return [by_core] if are_racks else [by_probers, by_core]
 
 
 def _are_labelled_apart(fabric: Fabric, is_top: np.ndarray) -> bool:

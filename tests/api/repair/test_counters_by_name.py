@@ -1,10 +1,14 @@
 """A Prometheus may have machines whose names begin alike."""
 
+import json
+import shutil
+import subprocess
+
 import httpx
 import pytest
 
 from hopsight.api.repair.port_counters import Prometheus
-from hopsight.base.config import PortCounters
+from hopsight.base.config import PortCounters, PortQueries
 
 
 @pytest.fixture
@@ -34,3 +38,16 @@ def test_two_sites_switches_of_one_name_are_not_taken_for_each_other(report):
 def test_nor_is_the_rest_of_another_switchs_name_taken_for_a_domain(scene, report):
     scene.fabric.number["tor-0-0.b"] = scene.fabric.number["tor-0-1"]
     assert [port.discards for port in report({"tor-0-0": 0, "tor-0-0.b": 7}).ports] == [0]
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus's promtool")
+def test_by_the_default_queries_a_state_without_its_label_is_not_down(tmp_path):
+    """gnmic may be told to map states to numbers."""
+    name, query = "interfaces_interface_state_oper_status", PortQueries().link_down.replace("$ports", 'source="a"')
+    down, numbered = f'{name}{{source="a",oper_status="DOWN"}}', f'{name}{{source="a"}}'
+    case = {
+        "input_series": [{"series": series, "values": "1"} for series in (down, numbered)],
+        "promql_expr_test": [{"expr": query, "exp_samples": [{"labels": down, "value": 1}]}],
+    }
+    (tmp_path / "case.json").write_text(json.dumps({"tests": [case | {"interval": "1m"}]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "case.json"], check=True)

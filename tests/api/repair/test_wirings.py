@@ -142,11 +142,13 @@ def test_a_server_on_one_border_leaves_every_rack_behind_the_borders(scene):
     assert Naming(Site.of(fabric, Promise(), Probing(), b"secret")).servers_below(fabric.number["border-1"]) == servers
 
 
-def servers_behind(fabric, switch: str) -> int:
+def check_servers_behind(fabric, switch: str, count: int, labels: str) -> None:
+    """Without labels the same wiring has two readings, so the alert gives no count, and `impact` a range."""
     wiring, naming = Wiring(fabric), Naming(Site.of(fabric, Promise(), Probing(), b"secret"))
-    count = sum(map(len, wiring.hosts_behind([wiring.place(switch, None)])))
-    assert count == (naming.servers_below(fabric.number[switch]) or 0)
-    return count
+    least, most = (sum(map(len, wiring.hosts_behind([wiring.place(switch, None)], it))) for it in (False, True))
+    said = naming.servers_below(fabric.number[switch])
+    assert (least, most, said) == (count,) * 3 if labels == "labelled" else least <= count <= most and said is None
+    assert least < most or labels == "labelled"
 
 
 def as_labelled(fabric, labels: str):
@@ -157,7 +159,7 @@ def as_labelled(fabric, labels: str):
 @pytest.mark.parametrize("labels", ["labelled", "unlabelled"])
 def test_so_do_servers_on_every_border(scene, labels):
     fabric = as_labelled(replace(scene.fabric, with_unprobed_hosts=["border-0", "border-1"]), labels)
-    assert servers_behind(fabric, "border-1") == len(scene.wiring.hosts), "the wrong servers"
+    check_servers_behind(fabric, "border-1", len(scene.wiring.hosts), labels)
 
 
 @pytest.mark.parametrize("labels", ["labelled", "unlabelled"])
@@ -170,6 +172,4 @@ def test_a_prober_in_an_empty_rack_puts_no_other_pod_behind_its_leaves(labels):
             switch["ports"] = [peer for peer in switch["ports"] if not described["hosts"].pop(peer, None)]
             switch["interfaces"] = []
     fabric = as_labelled(build_fabric(TopologyFile.model_validate(described)), labels)
-    assert servers_behind(fabric, "leaf1-1") == sum(it.startswith("srv1-") for it in described["hosts"]), (
-        "the wrong servers"
-    )
+    check_servers_behind(fabric, "leaf1-1", sum(it.startswith("srv1-") for it in described["hosts"]), labels)

@@ -9,6 +9,7 @@ from hopsight.api.repair.parts import SHUT
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.schema import BetweenReport, Event, Gap, NicReport
+from hopsight.api.repair.slow_racks import LEAST_EXCESS_S, LEAST_RATIO, SLOW_RACK
 from hopsight.api.web import host as host_page
 from hopsight.api.wording import counted, duration, listed, percent
 from hopsight.base.records import PORT_MEMORY_S, Reason
@@ -18,7 +19,7 @@ from hopsight.topology.names import dotted, interface_of_nic
 from hopsight.topology.unprobed import LINKS_LOST
 
 MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
-UNLOCATED = "ambiguous_loss", "unobserved_loss", "slow_replies", "standing_queue"
+UNLOCATED = "ambiguous_loss", "unobserved_loss", "slow_replies", "standing_queue", SLOW_RACK
 UNRECORDED_S = 0.01  # less is rounding
 LEADS = {
     "network": "Very likely. An alert names one of their own ports, one of their ToRs, or its uplink.",
@@ -31,7 +32,8 @@ STALE = "hopsight cannot say: it is blind, or this api node has no fresh analysi
 UNTESTED = [
     "loss on one link between switches that is slight in the mean over its switch's links",
     "loss that lasted only a few seconds, or began in the last ten",
-    "delay, but for standing queues and racks that answer late",
+    f"delay that is no standing queue, and makes no rack {LEAST_RATIO} times and {1000 * LEAST_EXCESS_S:.0f} ms slower "
+    "than most racks, or than itself in another class: see `hopsight delay`",
     *host_page.UNTESTED[1:],
 ]
 _WHY = {1 << reason: (reason.name, reason.sentence) for reason in Reason if reason != Reason.watched}
@@ -183,7 +185,7 @@ def _sentences(report: BetweenReport, chosen: Selection, floor_while_healthy: fl
             f"No fault was found, within these bounds. Each of the {counted(report.switches, 'switch', 'switches')} on "
             f"their paths {state}, with probes enough to show {percent(report.floor)} loss one way. Each of their own "
             f"links lost under {percent(report.port_floor)} {lost} {PORT_MEMORY_S:.0f} s. Less loss than that is not "
-            "ruled out."
+            "ruled out, nor is delay."
         ]
     sentences, length_s = [LEADS[report.verdict]], (report.until or 0) - (report.since or 0)
     if chosen.unknown:

@@ -55,18 +55,19 @@ async def _await_evidence(
 ) -> tuple[DrainReport, Members]:
     """It holds no turn while it waits for probes."""
     members: Members = UNKNOWN
-    if node.repairs.prometheus:
+    if source := node.repairs.prometheus:
         async with QUESTIONS.turn(request):
-            near = node.repairs.prometheus, node.repairs.wiring(node.fabric), await run_sync(_named, node, parts)
-        with move_on_after(MEMBERS_S):
-            async with OUTSIDE.turn(request):
-                members = await run_sync(members_near, *near, abandon_on_cancel=True)
+            near = source, node.repairs.wiring(node.fabric), await run_sync(_named, node, parts)
 
     def look() -> DrainReport | None:
         places, works = _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values()
         return settled(partial(_check, node, places, works, members=members), asked_at, time.monotonic())
 
     while True:
+        if source:  # each time, since only a scrape after the question counts
+            with move_on_after(min(MEMBERS_S, asked_at + EVIDENCE_S - time.monotonic())):
+                async with OUTSIDE.turn(request):
+                    members = await run_sync(members_near, *near, abandon_on_cancel=True)
         viewed_at = max(node.tracker.picture().made_after, asked_at)
         async with QUESTIONS.turn(request):
             if report := await run_sync(look):

@@ -28,11 +28,11 @@ MAY_BE_BACK = NOT_KNOWN.format("a part that was out of service may be back. Ask 
 NOT_IN_USE = "it is on no path that is in use"
 MEMBERS_DOWN = "would keep too few paths without the bundles' members that your Prometheus has as down"
 MEMBERS_UNSEEN = (
-    "would keep enough paths only if all members of the bundles are up, which no probe shows; "
-    "link states from `repair.prometheus` would"
+    "would keep enough paths only if enough members of the bundles are up, which no probe shows; "
+    "link states that `repair.prometheus` has scraped since the question would"
 )
-BUNDLES = " Enough are kept if any one bundle is down to a single cable. No probe shows which members are up."
-BUNDLES_SEEN = " Enough members of the bundles were up at your Prometheus's last scrape."
+BUNDLES = " Each bundle without its members' link states is counted as a single cable."
+BUNDLES_SEEN = " Enough members of the bundles are up, by your Prometheus."
 
 
 def check_drain(
@@ -96,7 +96,7 @@ class _Drain:
         self._labels, self._parts, self._asked, self._least, self._since = labels, parts, asked, least, since
         wiring = self._wiring = labels.wiring
         fabric = self._fabric = wiring.fabric
-        self._cables, self._reserved = cables_of(wiring, members), reserved.difference(asked)
+        self._cables, self._reserved = cables_of(wiring, members, since), reserved.difference(asked)
         self._absent = {place: why for place, why in absent.items() if place not in asked}
         # Each of these lacks more than the one before. A part in maintenance may still be in use, as may a silent
         # server, so neither hides whom this drain touches.
@@ -184,7 +184,7 @@ class _Drain:
             return "unknown", NOT_KNOWN.format(doubt)
         racks, hosts, seen, whole, kept = self._racks, self._hosts, self._seen, self._whole, []
         if len(racks):
-            paths = seen.paths_with_members_down(self._cables[1], self._cables[1])
+            paths = seen.paths_over(self._cables[0])
             worst = racks[np.argmin(paths[racks] / whole.paths[racks])]
             who = f"each of {len(racks):,} racks" if len(racks) > 1 else self._fabric.names[worst]
             at_least = " at least" * bool(len(racks) > 1 or paths[worst] < self._sound.paths[worst])
@@ -272,7 +272,7 @@ class _Drain:
             return general + self._but_for_racks_out_of_sight()
         least, most = self._cables
         for cables, why in ((most, MEMBERS_DOWN), (least, MEMBERS_UNSEEN)):
-            paths = self._seen.paths_with_members_down(cables, most)[self._racks]
+            paths = self._seen.paths_over(cables)[self._racks]
             if len(racks := self._racks[paths < self._needed(self._racks)]):
                 return f"{listed(self._parts_at(racks[:MOST_NAMES]))} {why}"
         without_paths = np.flatnonzero(self._is_rack & (self._sound.paths == 0))

@@ -19,6 +19,7 @@ from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.relapses import Relapses
+from hopsight.api.repair.slow_racks import of_slow_racks
 from hopsight.api.repair.verify_results import VerifyResults
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.tracker import Tracker
@@ -144,6 +145,8 @@ class RepairKeeper:
     def besides_alerts(self, picture: Picture, since: float, now: float) -> Iterator[Happening]:
         yield from happenings.of_picture(picture, self.works, since, now)
         yield from of_queues(self.delays.queues(picture, time.monotonic()), since, now)
+        seconds = self.delays.seconds(picture, time.monotonic())
+        yield from of_slow_racks(picture.fabric, self.delays.classes, seconds, since, now)
 
     def seen_in(
         self, wiring: Wiring, names: Collection[str], span: tuple[float, float], matters: Callable[[Happening], object]

@@ -17,10 +17,13 @@ MOST_BUNDLES = 500  # chosen: so that one query names a few thousand ports at mo
 
 
 class Cables(NamedTuple):
-    """Of one bundle that carries traffic: how many are surely up, and how many may be."""
+    """Of one bundle that carries traffic."""
 
-    least: int
-    most: int
+    most: int  # how many may be up
+    up: list[list[float]]  # for each of its ends: when each member was last seen to be up, by the monotonic clock
+
+    def least(self, since: float) -> int:
+        return min(self.most, max(1, *(sum(at >= since for at in end) for end in self.up)))
 
 
 Members = Mapping[Place, Cables]
@@ -36,20 +39,21 @@ def members_near(source: Prometheus | None, wiring: Wiring, drained: Iterable[Pl
         for bundle in bundles
         for pair in [(bundle.switch, str(bundle.peer))]
     }
-    links, found = source.links({port for both in ends.values() for end in both for port in end}, wiring), {}
+    links, scraped_at = source.links({port for both in ends.values() for end in both for port in end}, wiring)
+    found = {}
     for bundle, both in ends.items():
         most = max(1, min(sum(links.get(port) in ("up", None) for port in end) for end in both))
-        least = max(1, *(sum(links.get(port) == "up" for port in end) for end in both))
-        found[bundle] = Cables(min(least, most), most)
+        up = [[scraped_at.get(port, -np.inf) for port in end if links.get(port) == "up"] for end in both]
+        found[bundle] = Cables(most, up)
     return found
 
 
-def cables_of(wiring: Wiring, members: Members) -> tuple[np.ndarray, np.ndarray]:
-    """`Cables.least` and `Cables.most`, for each link."""
+def cables_of(wiring: Wiring, members: Members, since: float) -> tuple[np.ndarray, np.ndarray]:
+    """For each link: how many of its cables have been seen to be up since then, and how many may be."""
     least, most = np.ones_like(wiring.cables), wiring.cables.copy()
     for bundle, cables in members.items():
         if (link := wiring.link(bundle.switch, str(bundle.peer))) is not None:
-            least[link], most[link] = np.minimum(cables, wiring.cables[link])
+            least[link], most[link] = np.minimum([cables.least(since), cables.most], wiring.cables[link])
     return least, most
 
 

@@ -3,6 +3,7 @@
 import json
 import math
 import re
+import time
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import suppress
@@ -19,6 +20,7 @@ from hopsight.base.records import AlertEvent
 
 QUERY_S, MOST_PORTS = 2.0, 16
 LINK_QUERIES = "link_up", "link_down"
+SELECTOR = re.compile(r"[\w:]*\s*\{[^{}]*\$ports[^{}]*\}")
 NO_ANSWER = httpx.HTTPError, ValueError, LookupError, TypeError
 
 Port = tuple[str, str]  # a switch and its interface
@@ -85,11 +87,22 @@ class Prometheus:
             ports=known[:MOST_PORTS], readings=[*readings, *_drops(known, [states[port] for port in {*named, *own}])]
         )
 
-    def links(self, ports: Collection[Port], wiring: Wiring) -> dict[Port, str | None]:
-        """Each one's `PortState.link`. Nothing is known if Prometheus gives no clear answer."""
+    def links(self, ports: Collection[Port], wiring: Wiring) -> tuple[dict[Port, str | None], dict[Port, float]]:
+        """Each one's `PortState.link`; and for those that are up, a monotonic time that their scrape was no earlier
+        than. Nothing is known if Prometheus gives no clear answer."""
         with suppress(SameName, *NO_ANSWER):
-            return {port: state.link for port, state in self._states(ports, wiring, LINK_QUERIES).items()}
-        return {}
+            scraped_at = self._scraped_at(ports, wiring)  # first, so that no state is older than that
+            return {port: state.link for port, state in self._states(ports, wiring, LINK_QUERIES).items()}, scraped_at
+        return {}, {}
+
+    def _scraped_at(self, ports: Collection[Port], wiring: Wiring) -> dict[Port, float]:
+        """By the samples' ages on Prometheus's own clock. Only a plain selector has its samples' own times."""
+        asked_at, found = time.monotonic(), dict[Port, float]()
+        for selector in SELECTOR.findall(self._settings.queries.link_up):
+            for machine, interface, age_s in self._ask(f"time() - timestamp({selector})", ports):
+                port = _switch_in(machine, wiring), interface
+                found[port] = min(found.get(port, asked_at), asked_at - age_s)
+        return found
 
     def _states(self, ports: Collection[Port], wiring: Wiring, only: Collection[str] = ()) -> dict[Port, PortState]:
         """By all queries, or `only` those. Raises SameName."""

@@ -17,21 +17,12 @@ class Remains:
         self._wiring, self._tiers, size = wiring, tiers, len(wiring.fabric)
         has_switch, has_link, self._has_nic = np.split(is_there, [size, size + len(wiring.lower)])
         self._has_switch, self._has_link = has_switch, has_link & has_switch[tiers.upper]
-        self.paths = self._paths_over(wiring.cables * self._has_link)  # from each switch to the top
+        self.paths = self.paths_over(wiring.cables)  # from each switch to the top
         self._is_reached = has_switch & (self.paths > 0)
 
-    def paths_with_members_down(self, least: np.ndarray, most: np.ndarray) -> np.ndarray:
-        """The fewest `paths`, or fewer, if each link has its `most` cables, but any one only its `least`."""
-        tiers, least, most = self._tiers, least * self._has_link, most * self._has_link
-        paths, lost = self._paths_over(most), np.zeros(len(self.paths))
-        for links in tiers.layers if (most > least).any() else ():
-            upper, lower = tiers.upper[links], tiers.lower[links]
-            lost += np.bincount(lower, lost[upper] * most[links], len(lost))  # one further up may be on all its ways
-            np.maximum.at(lost, lower, paths[upper] * (most[links] - least[links]))
-        return np.asarray(paths - lost)
-
-    def _paths_over(self, cables: np.ndarray) -> np.ndarray:
-        tiers = self._tiers
+    def paths_over(self, cables: np.ndarray) -> np.ndarray:
+        """As `paths`, if each link has only so many cables."""
+        tiers, cables = self._tiers, cables * self._has_link
         paths = (self._has_switch & tiers.is_top).astype(float)
         for links in tiers.layers:
             paths += np.bincount(tiers.lower[links], paths[tiers.upper[links]] * cables[links], len(paths))

@@ -158,12 +158,14 @@ def impact(node: Node, switch: str, limit: Annotated[int | None, Query(ge=0, le=
     """The servers and labels that are now behind the parts which the switch's last alert names."""
     claim, known = last_alert(node, switch).claim, node.repairs.fresh_labels(node.tracker.picture())
     places = happenings.faulty_places(claim, known.wiring)
-    hosts, uppers = known.wiring.hosts_behind(exposed_places(claim, known.wiring))
+    hosts, uppers = known.wiring.hosts_behind(exposed := exposed_places(claim, known.wiring))
+    most = sum(map(len, known.wiring.hosts_behind(exposed, or_may_be=True)))
     return Impact(
         switch=switch,
         parts=[*map(str, places)],
         ends=ends_of(claim, known.wiring),
         count=len(hosts) + len(uppers),
+        perhaps=most - len(hosts) - len(uppers),
         servers=[*(known.wiring.hosts[host] for host in hosts[:limit].tolist()), *uppers][:limit],
         labels=dict([*known.among(hosts, uppers).items()][:limit]),
     )

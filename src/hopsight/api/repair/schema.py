@@ -99,6 +99,7 @@ class Impact(BaseModel):
     parts: list[str] = Field(description="as `drain-check`, `maintenance` and `verify` take them")
     ends: list[list[tuple[str, str]]] = Field(description="for each part that is a link: its ports, at both ends")
     count: int
+    perhaps: int = Field(0, description="how many more may be, where the topology's `tier` and `pod` do not tell")
     servers: list[str] = Field(description="all of them, unless `limit` was given")
     labels: LabelCounts
 

@@ -2,7 +2,7 @@
 
 import hashlib
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import cached_property
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from hopsight.base.sightings import Rows
 from hopsight.topology.cabling import Cabling, spread
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
 from hopsight.topology.names import dotted, interface_of, interface_of_nic, number_hosts
-from hopsight.topology.tiers import tiers_over_servers
+from hopsight.topology.tiers import Tiers, tiers_over_servers
 from hopsight.topology.unprobed import Unprobed
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
@@ -165,9 +165,16 @@ class Wiring(Cabling):
         """For each switch, whether it is one of those or on the probers' way to one."""
         return spread(len(self.fabric), switches, self.layers[::-1], self.lower, self.upper)
 
-    def hosts_behind(self, places: Iterable[Place]) -> tuple[np.ndarray, list[str]]:
-        """Under any of those parts: the numbers of the hosts in racks, and the names of the others."""
-        fabric, tiers, nics, ends, named = self.fabric, tiers_over_servers(self), list[int](), [], set(places)
+    def hosts_behind(self, places: Collection[Place], or_may_be: bool = False) -> tuple[np.ndarray, list[str]]:
+        """Surely under any of those parts: the numbers of the hosts in racks, and the names of the others."""
+        (numbers, names), *others = (self._hosts_under(places, tiers) for tiers in tiers_over_servers(self))
+        for more_numbers, more_names in others:
+            numbers = np.union1d(numbers, more_numbers) if or_may_be else np.intersect1d(numbers, more_numbers)
+            names = sorted({*names, *more_names} if or_may_be else {*names} & {*more_names})
+        return numbers, names
+
+    def _hosts_under(self, places: Iterable[Place], tiers: Tiers) -> tuple[np.ndarray, list[str]]:
+        fabric, nics, ends, named = self.fabric, list[int](), [], set(places)
         for place in named:
             if (link := self.link(place.switch, place.peer) if place.peer else None) is not None:
                 ends.append(int(tiers.lower[link]))
