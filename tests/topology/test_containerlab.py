@@ -130,3 +130,26 @@ def test_each_address_of_a_server_stays_under_the_tor_that_its_link_leads_to(tmp
     described, _ = import_containerlab(file, [])
     tors = [switch.name for switch in described.switches if "both" in switch.ports]
     assert dict(zip(tors, described.hosts["both"], strict=True)) == given
+
+
+def test_a_server_that_runs_a_routers_image_is_not_taken_for_a_spine() -> None:
+    with pytest.raises(BadInput, match=r"gpu1, gpu2: may be a switch, or a server .* --host"):
+        import_containerlab(lab := LABS / "servers-run-frr.clab.yml", [])
+    described, _ = import_containerlab(lab, [], hosts=["gpu1", "gpu2"])
+    assert (len(described.switches), len(described.hosts), tops(described)) == (4, 3, ["spine1", "spine2"])
+
+
+def test_each_plane_gets_the_prober() -> None:
+    described, _ = import_containerlab(LABS / "two-planes.clab.yml", [])
+    assert (len(described.switches), tops(described)) == (6, ["p0-spine", "p1-spine"])
+    assert [*map(len, described.hosts.values())] == [2, 2]
+
+
+def test_a_prober_that_has_no_path_to_a_plane_is_told_so(tmp_path: Path) -> None:
+    lab = yaml.safe_load((LABS / "two-planes.clab.yml").read_text())
+    for plane in "01":
+        lab["topology"]["nodes"][f"station{plane}"] = {"kind": "linux"}
+        lab["topology"]["links"].append({"endpoints": [f"station{plane}:eth1", f"p{plane}-spine:eth9"]})
+    (file := tmp_path / "lab.clab.yml").write_text(yaml.safe_dump(lab))
+    with pytest.raises(BadInput, match="no path leads from it to p1-leaf1"):
+        import_containerlab(file, ["station0", "station1"])

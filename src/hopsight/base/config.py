@@ -249,9 +249,14 @@ class Security(Strict):
             files.authority = files.authority and folder / files.authority
 
 
+HeaderName = Annotated[str, Field(pattern=r"^[A-Za-z0-9_-]+$")]
+HeaderValue = Annotated[str, Field(pattern=r"^[!-~]([ -~]*[!-~])?$", coerce_numbers_to_str=True)]
+
+
 class Receiver(Strict):
     url: HttpUrl
     ca_file: Path | None = Field(None, description="trust this authority instead of the system's")
+    headers: dict[HeaderName, HeaderValue] = Field({}, description="sent with each request, such as X-Scope-OrgID")
 
 
 class Alertmanager(Receiver):

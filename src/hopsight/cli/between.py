@@ -27,7 +27,8 @@ def hosts_given(hosts: list[str] | None, file: Path | None) -> list[str]:
         text = sys.stdin.buffer.read().decode("utf-8-sig", "surrogateescape")
     else:
         text = read_text(file) if file else ""
-    words = (re.sub(r":[0-9]+$", "", word) for line in text.splitlines() for word in line.partition("#")[0].split())
+    words = (word for line in text.splitlines() for word in line.partition("#")[0].split())
+    words = (re.sub(r"^([^:]+):[0-9]+$", r"\1", word) for word in words)  # an IPv6 address has more colons
     given = [*(hosts or ()), *(word for word in words if not word.startswith(("slots=", "max_slots=", "max-slots=")))]
     if not given:
         raise BadInput(f"{file}: names no host" if file else "give some hosts, or a file of them with --hosts")

@@ -1,19 +1,16 @@
 """`hopsight labels`: which team or job each host belongs to."""
 
-import csv
-import io
 import os
-import re
 import sys
-from collections import defaultdict
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hopsight.base.inputs import BadInput, read_text, validate
+from hopsight.base.inputs import BadInput, validate
 from hopsight.cli.between import Hosts, HostsFile, hosts_given
 from hopsight.cli.inventory import TOKEN_VARIABLE
+from hopsight.cli.label_tables import checked, read_table
 from hopsight.cli.probing import By, Note
 from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, connect, login_name
 
@@ -22,18 +19,10 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Give hosts labels such as team=search or job=4711.", no_args_is_help=True)
 
-SEPARATORS = ",;\t"  # no key may hold one, so the first row shows which is used
-
 Name = Annotated[str, typer.Argument(metavar="KEY=VALUE")]
-
-
-def _checked(name: str, source: str = "") -> str:
-    from hopsight.base.repairs import LABEL_PATTERN
-
-    if not (re.fullmatch(LABEL_PATTERN, name) and name.isprintable()):
-        form = "a key of letters, digits and _, and a value of up to 100 characters with no comma"
-        raise BadInput(f"{source}{name!a}: a label is KEY=VALUE, with {form}")
-    return name
+AllowRemovals = Annotated[
+    bool, typer.Option("--allow-removals", help="Take labels off unlisted hosts, though some names match no host.")
+]
 
 
 def _show(label: "LabelReport") -> None:
@@ -60,7 +49,7 @@ def set_label(
     from hopsight.api.repair.client import RepairClient
     from hopsight.api.repair.schema import LabelRequest
 
-    name, fields = _checked(name), {"hosts": hosts_given(hosts, file), "by": by or login_name(), "note": note}
+    name, fields = checked(name), {"hosts": hosts_given(hosts, file), "by": by or login_name(), "note": note}
     asked = validate(fields, LabelRequest, "labels")
     with connect(apis, config_file) as client:
         _show(RepairClient(client).set_label(name, asked))
@@ -71,7 +60,7 @@ def remove(name: Name, apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG
     """Take a label off all of its hosts."""
     from hopsight.api.repair.client import RepairClient
 
-    _checked(name)
+    checked(name)
     with connect(apis, config_file) as client:
         RepairClient(client).remove_label(name)
     print(f"no host has the label {name}")
@@ -91,35 +80,12 @@ def list_all(apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json:
 @app.command("import")
 def import_table(
     file: Annotated[Path, typer.Argument(help="CSV, whose first row names the columns: host, and then each key.")],
+    allow_removals: AllowRemovals = False,
     apis: Apis = None,
     config_file: ConfigFile = LOCAL_CONFIG,
 ) -> None:
     """Take labels from an inventory's export. They replace all that have the same keys."""
-    _replace(*read_table(file), f"from {file.name}", apis, config_file)
-
-
-def read_table(file: Path) -> tuple[list[str], dict[str, list[str]]]:
-    """The keys, and each label's hosts."""
-    text, labels = read_text(file), defaultdict[str, list[str]](list)
-    separator = max(SEPARATORS, key=text.lstrip().partition("\n")[0].count)
-    reader = csv.reader(io.StringIO(text), delimiter=separator)
-    try:
-        rows = [(reader.line_num, [cell.strip() for cell in row]) for row in reader if "".join(row).strip()]
-    except csv.Error as error:
-        raise BadInput(f"{file}:{reader.line_num}: {error}") from error
-    if len(rows) < 2 or all(len(row) < 2 for _, row in rows):
-        raise BadInput(f"{file}: expected a first row such as `host,team,job`, and then a row for each host")
-    keys = [cell.lower() for cell in rows[0][1]]
-    if (hosts_at := next((at for at, key in enumerate(keys) if key in ("host", "name")), None)) is None:
-        raise BadInput(f"{file}:{rows[0][0]}: no column is called `host` or `name`; the first row must name them")
-    del keys[hosts_at]
-    for line, values in rows[1:]:
-        if not hosts_at < len(values) <= len(keys) + 1 or not (host := values.pop(hosts_at)):
-            raise BadInput(f"{file}:{line}: expected a host and at most {len(keys)} more columns")
-        for key, value in zip(keys, values, strict=False):
-            if value:
-                labels[_checked(f"{key}={value}", f"{file}:{line}: ")].append(host)
-    return [key for key in keys if key], labels
+    _replace(*read_table(file), f"from {file.name}", allow_removals, apis, config_file)
 
 
 @app.command("import-netbox")
@@ -127,6 +93,7 @@ def import_netbox(
     url: Annotated[str, typer.Option(envvar="NETBOX_URL", help=f"Its token comes from ${TOKEN_VARIABLE}.")],
     site: Annotated[list[str], typer.Option(help="A site's slug; may be repeated.")],
     key: Annotated[str, typer.Option(help="The key that the tenants become values of.")] = "team",
+    allow_removals: AllowRemovals = False,
     apis: Apis = None,
     config_file: ConfigFile = LOCAL_CONFIG,
 ) -> None:
@@ -135,29 +102,44 @@ def import_netbox(
 
     if not (token := os.environ.get(TOKEN_VARIABLE)):
         raise BadInput(f"${TOKEN_VARIABLE}: is needed; one that may only read is enough")
-    labels = {_checked(f"{key}={tenant}"): hosts for tenant, hosts in netbox.by_tenant(url, token, site).items()}
-    _replace([key], labels, "from NetBox", apis, config_file)
+    tenants = netbox.by_tenant(url, token, site, without_too=True)
+    labels = {checked(f"{key}={tenant}") if tenant else f"{key}=": hosts for tenant, hosts in tenants.items()}
+    _replace([key], labels, "from NetBox", allow_removals, apis, config_file)
 
 
 def _replace(
-    keys: list[str], labels: dict[str, list[str]], note: str, apis: list[str] | None, config_file: Path
+    keys: list[str],
+    labels: dict[str, list[str]],
+    note: str,
+    may_remove: bool,
+    apis: list[str] | None,
+    config_file: Path,
 ) -> None:
-    """If none of the hosts is probed it is the wrong inventory, and nothing is removed."""
+    """Nothing is changed until all the names have been matched."""
     from hopsight.api.client import Missing
     from hopsight.api.repair.client import RepairClient
-    from hopsight.api.repair.schema import LabelRequest
+    from hopsight.api.repair.schema import ImportRequest, LabelRequest
+    from hopsight.api.wording import listed
 
+    if not (wanted := {name: hosts for name, hosts in labels.items() if name.partition("=")[2]}):
+        raise BadInput("no host has a value for any key, so nothing was changed")
     with connect(apis, config_file) as client:
-        repairs, taken = RepairClient(client), set()
-        for name, hosts in labels.items():
+        repairs, names = RepairClient(client), [*dict.fromkeys(host for hosts in labels.values() for host in hosts)]
+        found = repairs.match_import(validate({"hosts": names, "keys": keys}, ImportRequest, "labels"))
+        if {*found.unmatched, *found.switches}.issuperset(host for hosts in wanted.values() for host in hosts):
+            raise BadInput("none of those labels has a probed host, so nothing was changed")
+        if found.unmatched and found.left_out and not may_remove:
+            raise BadInput(
+                f"nothing was changed: {listed(found.left_out)} would lose labels, and may be meant by a name that "
+                f"matches no host: {listed(found.unmatched)}. Correct the names, or give --allow-removals"
+            )
+        for name, hosts in wanted.items():
+            hosts = [found.meant.get(host, host) for host in hosts]
             try:
                 _show(repairs.set_label(name, LabelRequest(hosts=hosts, literal=True, by=login_name(), note=note)))
-                taken.add(name)
             except Missing as refusal:
                 print(f"{name}: {refusal}", file=sys.stderr)
-        if not taken:
-            raise BadInput("none of those labels has a probed host, so nothing was changed")
         for old in repairs.labels():
-            if old.name.partition("=")[0] in keys and old.name not in taken:
+            if old.name.partition("=")[0] in keys and old.name not in wanted:
                 repairs.remove_label(old.name)
                 print(f"{old.name}: removed")

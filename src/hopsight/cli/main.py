@@ -1,5 +1,6 @@
 """The `hopsight` command. Command modules import what they need inside each command, so every role starts small."""
 
+import io
 import os
 import sys
 from importlib.metadata import version
@@ -80,6 +81,8 @@ def main() -> None:
         os.environ.setdefault(pool, "1")
     # `make setup` puts etcd beside the interpreter, and nobody should have to activate the environment.
     os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), *os.get_exec_path()])
+    if isinstance(sys.stdout, io.TextIOWrapper):  # names are any text, and a locale may be ASCII
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         sys.exit(app(prog_name="hopsight", standalone_mode=False) or 0)
     except typer.Abort:

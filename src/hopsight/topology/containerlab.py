@@ -204,7 +204,8 @@ def _hosts(wiring: _Wiring, ports: Ports, others: set[str], given: set[str], not
     general = unknown | {name for name in ports if wiring.kind_of(name) in kinds.GENERAL}
     routers = {name for name in general if ROUTER_IMAGE.search(wiring.image_of(name))}
     hosts = given | {name for name in ports if wiring.kind_of(name) in kinds.TESTERS} - others
-    for name in (name for name in ports if name in general - others - given):
+    guessed = [name for name in ports if name in general - others - given]
+    for name in guessed:
         peers = {peer for peer, _ in ports[name]}
         is_router = name in unknown or (
             name in routers if routers else not peers.isdisjoint(general - unknown - others)
@@ -214,11 +215,27 @@ def _hosts(wiring: _Wiring, ports: Ports, others: set[str], given: set[str], not
         if len(peers) > 1 or name in routers | unknown:
             taken, other = ("host", "switch") if name in hosts else ("switch", "host")
             notes.append(f"guessed: {name} is a {taken}. If not, give --{other} {name}")
+    # Servers that speak BGP run a router's image too. With no host on it, such a node is wired just as a spine is.
+    is_image_shared = not routers.isdisjoint(hosts.intersection(guessed))
+    for_sure = ports.keys() - general - hosts
+    unclear = [
+        name
+        for name in guessed
+        if name in routers - hosts
+        and hosts.isdisjoint(peers := {peer for peer, _ in ports[name]})
+        and (is_image_shared or peers <= for_sure)
+    ]
+    if unclear:
+        raise BadInput(
+            f"{', '.join(unclear)}: may be a switch, or a server that runs a router's image. Name each with --switch "
+            "or --host"
+        )
     return [name for name in ports if name in hosts]
 
 
 def _tops(ports: Ports, switches: list[str], hosts: list[str]) -> list[str]:
-    """The highest switch that is above the most racks, and those at its height that share a rack with it."""
+    """The highest switch that is above the most racks, and those at its height that share a rack with it. Then
+    the same for the racks that no link joins to those, as in another plane."""
     layer = {name for name in switches if any(peer in hosts for peer, _ in ports[name])}
     racks, height = {name: {name} for name in layer}, dict.fromkeys(layer, 0)
     while layer:
@@ -228,9 +245,15 @@ def _tops(ports: Ports, switches: list[str], hosts: list[str]) -> list[str]:
                 above[peer] |= racks[name]
                 height[peer] = height[name] + 1
         layer, racks = set(above), racks | above
-    reached = [name for name in switches if name in racks]
-    best = max(reached, key=lambda name: (len(racks[name]), height[name]), default="")
-    return [name for name in reached if height[name] == height[best] and racks[name] & racks[best]]
+    tops = set[str]()
+    while reached := [name for name in switches if name in racks and (height[name] or not tops)]:
+        best = max(reached, key=lambda name: (len(racks[name]), height[name]))
+        layer = {name for name in reached if height[name] == height[best] and racks[name] & racks[best]}
+        tops |= layer
+        while layer:
+            racks = {name: own for name, own in racks.items() if name not in layer}
+            layer = {peer for name in layer for peer, _ in ports[name] if peer in racks}
+    return [name for name in switches if name in tops]
 
 
 def _free_port(taken: list[str]) -> str:

@@ -54,13 +54,13 @@ def _rows(endpoint: Any, fields: str, **filters: object) -> list[Row]:
         found += more
 
 
-def by_tenant(url: str, token: str, sites: list[str]) -> dict[str, list[str]]:
-    """The names of the active devices, by the slug of their tenant."""
+def by_tenant(url: str, token: str, sites: list[str], without_too: bool = False) -> dict[str, list[str]]:
+    """The names of the active devices, by the slug of their tenant. It is empty for those without one."""
     found: dict[str, list[str]] = {}
     with _asking(url, token) as api:
         for device in _rows(api.dcim.devices, "id,name,tenant", site=sites, status="active"):
-            if device["name"] and device["tenant"]:
-                found.setdefault(device["tenant"]["slug"], []).append(device["name"])
+            if device["name"] and (device["tenant"] or without_too):
+                found.setdefault(device["tenant"]["slug"] if device["tenant"] else "", []).append(device["name"])
     return found
 
 

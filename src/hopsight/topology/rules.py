@@ -193,7 +193,8 @@ def _shape(described: TopologyFile) -> Iterator[Mistake]:
     for number, switch in enumerate(described.switches):
         place: Place = ("switches", number, "ports")
         if switch.name not in level:
-            yield Mistake(place, "no path leads to it from a prober", "List its uplinks")
+            cure = "List its uplinks. If it is in a fabric of its own, link every prober to the top of that too"
+            yield Mistake(place, "no path leads to it from a prober", cure)
             continue
         if switch.name in switch.ports:
             yield Mistake((*place, switch.ports.index(switch.name)), "it is linked to itself", "Leave that port out")
@@ -217,6 +218,12 @@ def _reach(described: TopologyFile, level: dict[str, int], racks: set[str], lowe
             continue
         for _ in range(lowest):
             layer = set().union(*map(below.__getitem__, layer))
-        if missed := racks - layer:
+        if not (missed := racks - layer):
+            continue
+        alone = described.model_copy(update={"probers": {name: ""}})
+        if unreached := missed - levels_of(alone).keys():
+            cure = "Link every prober to the top of each fabric, or run a cluster for each"
+            yield Mistake(("probers", name), f"no path leads from it to {min(unreached)}", cure)
+        else:
             problem = f"it is farther from {min(missed)} than another prober is"
             yield Mistake(("probers", name), problem, "Put all probers at one tier, and in racks of one depth")

@@ -347,6 +347,21 @@ def test_a_query_needs_only_the_api_and_can_read_nothing_but_the_views(desk, tmp
         assert isinstance(query(sql).exception, BadInput) and file.read_text() == "not for viewers"
 
 
+def test_an_import_that_cannot_match_a_name_takes_no_label_away(run, tmp_path):
+    def imported(*rows: str, options: str = "") -> tuple[int, dict[str, int]]:
+        (table := tmp_path / "squads.csv").write_text("\n".join(["host,squad", *rows]))
+        code, listed = run(f"labels import {table} {options}")[0], run("labels list --json")[1].splitlines()
+        return code, {it["name"]: it["hosts"] for it in map(json.loads, listed) if it["name"].startswith("squad=")}
+
+    both = {"squad=a": 1, "squad=b": 1}
+    assert imported("host-0-3-0,a", "host-0-3-1,b") == (0, both)
+    assert imported("host-0-3-0.hall1.example.net,a", "host-0-3-1,b") == (0, both)
+    assert imported("hots-0-3-0,a", "host-0-3-1,c") == (2, both)
+    assert imported("host-0-3-0.east,a", "host-0-3-0.west,b", "host-0-3-1,b") == (2, both)
+    assert imported("panel,c", "host-0-3-0,", "host-0-3-1,b") == (0, {"squad=b": 1})
+    assert imported("panel,b", "host-0-3-0,a", options="--allow-removals") == (0, {"squad=a": 1, "squad=b": 0})
+
+
 def test_an_inventorys_other_devices_give_their_owner_to_no_server(run, tmp_path):
     rows = ["name,tenant", "host-0-2-0,search", "tor-0-2,network", "host-0-2-1 bmc,plant", "panel [A],plant"]
     (table := tmp_path / "devices.csv").write_text("\n".join(rows))

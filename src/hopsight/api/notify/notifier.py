@@ -76,6 +76,7 @@ class Notifier(ABC):
         trust = trust_for(receiver)
         unshared = httpx.Limits(max_keepalive_connections=0)  # each call's deadline begins with its connection
         self._http = httpx.Client(timeout=REQUEST_S, verify=trust, limits=unshared, headers={"user-agent": "hopsight"})
+        self._http.headers.update(receiver.headers)
 
     @property
     def is_up(self) -> bool | None:

@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.api.repair.clocks import CLOCKS_DIFFER
 from hopsight.api.repair.happenings import is_in_service, within
-from hopsight.api.repair.labels import Labels, Selection
+from hopsight.api.repair.labels import NO_IPV6, Labels, Selection
 from hopsight.api.repair.parts import SHUT
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Seen
@@ -192,6 +192,7 @@ def _sentences(report: BetweenReport, chosen: Selection, floor_while_healthy: fl
         sentences.append(
             f"{counted(len(chosen.unknown), 'name is', 'names are')} of no host whose ports are all measured."
         )
+        sentences += [NO_IPV6] * any(name.count(":") > 1 for name in chosen.unknown)
     if report.unrecorded_s:
         sentences.append(f"Nothing was recorded for {duration(report.unrecorded_s)} of the {duration(length_s)}.")
     if report.gaps_s:

@@ -13,6 +13,8 @@ from hopsight.api.repair.schema import (
     CounterReport,
     DelayTable,
     Impact,
+    ImportReport,
+    ImportRequest,
     LabelReport,
     LabelRequest,
     TimelineReport,
@@ -42,6 +44,10 @@ class RepairClient:
             "PUT", f"/labels/{in_path(name)}", SLOW_PATH_PATIENCE_S, params=as_of, json=asked.model_dump()
         )
         return LabelReport.model_validate(reply.json())
+
+    def match_import(self, asked: ImportRequest) -> ImportReport:
+        reply = self._client.ask("PUT", "/labels/dry-run", SLOW_PATH_PATIENCE_S, json=asked.model_dump())
+        return ImportReport.model_validate(reply.json())
 
     def remove_label(self, name: str) -> None:
         self._client.ask(

@@ -9,9 +9,12 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.api.repair.patterns import Matcher, is_glob
+from hopsight.api.repair.schema import ImportReport
 from hopsight.api.repair.wiring import Wiring
 from hopsight.base.repairs import Label
 from hopsight.topology.watchable import has_unprobed_hosts
+
+NO_IPV6 = "hopsight keeps no IPv6 address: give such a host by its name."
 
 
 class Selection(NamedTuple):
@@ -66,6 +69,8 @@ class Labels:
         whole = {entry: None for entry in entries if entry in self.members or entry in known}
         matcher = Matcher(len(self.wiring.fabric.nic_host))
         terms = dict.fromkeys([*whole, *matcher.expanded(" ".join(entry for entry in entries if entry not in whole))])
+        if meant := self._meant(terms):
+            terms = dict.fromkeys(meant.get(term, term) for term in terms)
         is_chosen, unknown = np.zeros(len(known), bool), []
         is_chosen[[known[term] for term in terms if term in known]] = True
         others = [term for term in terms if term not in known]
@@ -83,6 +88,31 @@ class Labels:
         unknown += [fabric.upper_hosts[nic] for nic in uppers]
         unknown += [term for term in others if self._may_mean_more(term)]
         return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)], uppers, unprobed)
+
+    def _is_listed(self, name: str) -> bool:
+        return name in self.wiring.host_number or name in self._of_uppers
+
+    def _meant(self, terms: Collection[str]) -> dict[str, str]:
+        """For those that are a host's name or address in another spelling."""
+        switches, named = self.wiring.unprobed.number, set(filter(self._is_listed, terms))
+        others = [it for it in terms if not (it in named or it in switches or it in self.members or is_glob(it))]
+        return self.wiring.host_names.meant(others, named) if others else {}
+
+    def match_import(self, names: list[str], keys: set[str]) -> ImportReport:
+        wiring, meant = self.wiring, self._meant(names)
+        fabric, switches = wiring.fabric, wiring.unprobed.number
+        by_address = dict(zip(fabric.upper_addresses, fabric.upper_hosts, strict=True))
+        by_address |= {address: wiring.hosts[host] for address, (host,) in self._by_address([*meant.values()]).items()}
+        hosts = {name: by_address.get(own := meant.get(name, name), own) for name in names}
+        labelled = {
+            host for name, label in self.labels.items() if name.partition("=")[0] in keys for host in label.hosts
+        }
+        return ImportReport(
+            meant={name: host for name, host in hosts.items() if host != name},
+            switches=[name for name in hosts if name in switches],
+            unmatched=[name for name, host in hosts.items() if not (self._is_listed(host) or name in switches)],
+            left_out=sorted(filter(self._is_listed, labelled.difference(hosts.values()))),
+        )
 
     def _with_unprobed_ports(self, terms: set[str], is_chosen: np.ndarray) -> list[str]:
         """Of the hosts that those terms mean, or that are chosen."""

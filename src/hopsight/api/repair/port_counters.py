@@ -47,7 +47,8 @@ class Prometheus:
     def __init__(self, settings: PortCounters) -> None:
         """Raises BadInput if its token or its certificate cannot be read."""
         self._settings, self._url = settings, f"{str(settings.url).rstrip('/')}/api/v1/query"
-        self._http = httpx.Client(timeout=QUERY_S, verify=trust_for(settings), headers=bearer(settings.token_file))
+        self._http = httpx.Client(timeout=QUERY_S, verify=trust_for(settings), headers=settings.headers)
+        self._http.headers.update(bearer(settings.token_file))
 
     def report(self, claim: AlertEvent, wiring: Wiring) -> CounterReport:
         named = [port for ends in ends_of(claim, wiring) for port in ends]

@@ -1,6 +1,7 @@
 """The routes for labels, `between`, an alert's impact and counters, the timeline and delay."""
 
 import time
+from itertools import filterfalse
 from typing import Annotated
 
 import numpy as np
@@ -12,7 +13,7 @@ from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LISTS, OUTSIDE, PAGES, QUESTIONS, SPANS
 from hopsight.api.repair import between, happenings, timeline
 from hopsight.api.repair.absences import exposed_places
-from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.labels import NO_IPV6, Labels
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.port_counters import ends_of
@@ -22,6 +23,8 @@ from hopsight.api.repair.schema import (
     CounterReport,
     DelayTable,
     Impact,
+    ImportReport,
+    ImportRequest,
     LabelReport,
     LabelRequest,
     TimelineReport,
@@ -57,16 +60,28 @@ def labels(
     return [_label_report(known, known.labels[each]) for each in known.names if name in ("", each)]
 
 
+@router.put("/labels/dry-run", responses=problems(400, 503))
+def match_import(node: Node, asked: ImportRequest) -> ImportReport:
+    """Which hosts an inventory's names mean, and which would lose a label by its import. It changes nothing."""
+    node.repairs.label_store.read()
+    return node.repairs.labels(node.fabric).match_import(_printable(asked.hosts), set(asked.keys))
+
+
+def _printable(names: list[str]) -> list[str]:
+    for name in filterfalse(str.isprintable, names):
+        raise BadQuestion(f"{name[:100]!a}: is not a host's name")
+    return names
+
+
 @router.put("/labels/{name:path}", responses=problems(400, 404, 409, 428, 503))
 def set_label(node: Node, name: LabelName, asked: LabelRequest, caller: Caller, as_of: AsOf) -> LabelReport:
     """Gives the label to these hosts, and to no others. A host may have several values of one key. Safe to repeat."""
     known = node.repairs.fresh_labels(node.tracker.picture())
     chosen = known.select_devices(asked.hosts) if asked.literal else known.select(asked.hosts)
-    if not (len(chosen.hosts) or any(map(known.is_host, chosen.unknown))):
+    is_replaced = asked.literal and name in known.labels  # by an inventory, whose hosts for it may be yet to come
+    if not (len(chosen.hosts) or any(map(known.is_host, chosen.unknown)) or is_replaced):
         raise NotFound(_none_of(chosen.unknown))
-    hosts = sorted(
-        [*(known.wiring.hosts[host] for host in chosen.hosts.tolist()), *filter(str.isprintable, chosen.unknown)]
-    )
+    hosts = sorted([*(known.wiring.hosts[host] for host in chosen.hosts.tolist()), *_printable(chosen.unknown)])
     label = Label(
         name=name, hosts=tuple(hosts), by=caller.name if caller else asked.by, note=asked.note, at=time.time()
     )
@@ -95,7 +110,8 @@ def _label_report(known: Labels, label: Label) -> LabelReport:
 
 
 def _none_of(unknown: list[str]) -> str:
-    return f"there is no probed host or label {listed(unknown)}".rstrip()
+    has_ipv6 = any(name.count(":") > 1 for name in unknown)
+    return f"there is no probed host or label {listed(unknown)}".rstrip() + f". {NO_IPV6}" * has_ipv6
 
 
 @router.get("/between", responses=problems(400, 404, 503), dependencies=SPANS.for_route)

@@ -13,12 +13,7 @@ LabelCounts = Annotated[
 ]
 
 
-class LabelRequest(Signature):
-    hosts: list[str] = Field(
-        min_length=1, fail_fast=True, description="names, ranges such as gpu[01-64], globs, addresses or ToRs"
-    )
-    literal: bool = Field(False, description="each is one device's name or address, as an inventory lists them")
-
+class _LongRequest(BaseModel):
     @model_validator(mode="before")
     @classmethod
     def _has_few_fields(cls, given: object) -> object:
@@ -26,6 +21,25 @@ class LabelRequest(Signature):
         if isinstance(given, dict) and len(given) > 2 * len(cls.model_fields):
             raise ValueError(f"expected only {', '.join(cls.model_fields)}")
         return given
+
+
+class LabelRequest(_LongRequest, Signature):
+    hosts: list[str] = Field(
+        min_length=1, fail_fast=True, description="names, ranges such as gpu[01-64], globs, addresses or ToRs"
+    )
+    literal: bool = Field(False, description="each is one device's name or address, as an inventory lists them")
+
+
+class ImportRequest(_LongRequest):
+    hosts: list[str] = Field(min_length=1, fail_fast=True, description="every device that an inventory lists")
+    keys: list[str] = Field(fail_fast=True, description="of the labels that it is to replace")
+
+
+class ImportReport(BaseModel):
+    meant: dict[str, str] = Field(description="the host or address for each name that the topology spells otherwise")
+    switches: list[str]
+    unmatched: list[str] = Field(description="the names of no host and no switch")
+    left_out: list[str] = Field(description="the hosts that have a label with such a key, and that it does not list")
 
 
 class LabelReport(BaseModel):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.api.repair.host_names import HostNames
 from hopsight.api.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher, split_term
 from hopsight.base.caches import cached_method
 from hopsight.base.sightings import Rows
@@ -63,6 +64,10 @@ class Wiring(Cabling):
     @cached_property
     def hosts(self) -> list[str]:
         return list(self.host_number)
+
+    @cached_property
+    def host_names(self) -> HostNames:
+        return HostNames([*self.hosts, *self.fabric.upper_hosts, *self.unprobed.switches_of])
 
     @cached_property
     def unprobed(self) -> Unprobed:
