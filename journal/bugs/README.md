@@ -106,7 +106,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ROLL1](ROLL1.md) | After an upgrade and a restart of Alertmanager, an earlier page of 0.2.0 gets no all-clear | wrong answer | none yet |
 | [ROLL2](ROLL2.md) | A restart of an api node pages a link that was mended in maintenance | wrong answer | none yet |
 | [ROLL4](ROLL4.md) | An open alert of 0.2.0 pages again on upgrading, if Alertmanager's clock is behind | other | none yet |
-| [RUN6](RUN6.md) | `preflight` passes a mirror that lacks one rule of one class, or one port (partly fixed) | wrong answer | `preflight/test_in_the_lab.py` |
 | [RUN8](RUN8.md) | After a ledger is founded anew, a webhook keeps its lost alerts, and lasting pages are cleared (partly fixed) | wrong answer | `api/notify/test_after_a_loss.py` |
 | [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
@@ -296,6 +295,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DOC1](DOC1.md) | A step of the deployment guide exits 2, and the changelog lacks the client's move | other | `cli/test_guide.py` |
 | [DRN1](DRN1.md) | The warning of a forced maintenance can miss a link that was just shut | wrong answer | `api/notify/test_repair_desk.py` |
 | [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up | wrong answer | `api/repair/test_parts.py`, `api/repair/test_members.py` |
+| [ECN1](ECN1.md) | Probes are not ECN-capable, so a sound, busy lossless queue can drop them and no RoCE | wrong answer | `lab/sim/test_ecn.py` |
 | [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details.py` |
 | [FAB1](FAB1.md) | A link to a prober gets an all-clear when that prober's NIC stops receiving | wrong answer | `lab/sim/test_untested_parts.py` |
 | [FAB2](FAB2.md) | A ToR that drops full-size packets gets its all-clear once their copies stop arriving | wrong answer | `lab/sim/test_retests.py` |
@@ -343,6 +343,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [I28](I28.md) | A damaged `authority.key` gave a traceback | crash or hang | `cli/test_careless_commands.py` |
 | [I29](I29.md) | A path that cannot be written gave a traceback | crash or hang | `cli/test_careless_commands.py` |
 | [I30](I30.md) | A huge `decode --port` gave a traceback | crash or hang | `cli/test_careless_commands.py` |
+| [IMPORT1](IMPORT1.md) | Servers that run FRR import as switches, and an IPv6 address in a hostfile loses its last group | wrong answer | `topology/test_containerlab.py`, `api/repair/test_host_names.py` |
 | [K3](K3.md) | While spines keep changing, no alert is written anywhere | lost page | `lab/sim/test_changing_topology.py` |
 | [K4](K4.md) | An exception that one suspect always raises holds every page of its cell | lost page | `lab/sim/test_failing_trials.py` |
 | [K5](K5.md) | One machine's clock ends a maintenance early, or holds pages back after it | late or missed | `ledger/test_countdown.py` |
@@ -374,6 +375,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L22](L22.md) | No `hosts_silent` for a dead rack | late or missed | `lab/sim/test_what_is_told.py` |
 | [L23](L23.md) | No `hosts_off` or `hosts_silent` for a rack while nodes fail | late or missed | `lab/sim/test_what_is_told.py` |
 | [L24](L24.md) | A 0.1% black hole goes to and fro between `loss` and `blackhole` | wrong answer | `localizer/test_black_holes.py` |
+| [LABEL1](LABEL1.md) | `labels import` removes labels and exits 0 when names carry a domain | lost data | `api/notify/test_repair_desk.py`, `api/repair/test_host_names.py`, `cli/test_label_tables.py` |
 | [LEAK1](LEAK1.md) | `mirror-config` binds the operator's SONiC mirror table to more ports | leak | `cli/test_switches.py` |
 | [LEAK2](LEAK2.md) | On EOS, `mirror-config` opens ways past the operator's ACLs | leak | `cli/test_switches.py` |
 | [LEAK3](LEAK3.md) | A revoked token stays valid if the configuration's file is a link that is switched | wrong answer | `security/test_switched_folder.py` |
@@ -840,6 +842,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PILE7](PILE7.md) | A leaf's alert for a dead link gains a sound link | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PILE8](PILE8.md) | A switch that is off is paged as down for what its unlisted twin eats | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PILE9](PILE9.md) | A spine whose queue drops most of what meets it is paged for quiet loss | wrong answer | `lab/sim/test_piled_up_trouble.py` |
+| [PLAN1](PLAN1.md) | `plan` understates copies 10 to 58 times on a small fabric with background loss | wrong answer | `cli/test_plan.py` |
 | [PORT1](PORT1.md) | Port counters can be those of another switch with a like name | wrong answer | `api/repair/test_counters_by_name.py` |
 | [PROM1](PROM1.md) | The default `link_down` query reads every port as down if a series has no `oper_status` label | wrong answer | `api/repair/test_counters_by_name.py` |
 | [QUEUE1](QUEUE1.md) | `between` finds no fault while `/delay` has 26 ms for the job's class | wrong answer | `api/repair/test_slow_racks.py` |
@@ -882,6 +885,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [RUN3](RUN3.md) | `import-containerlab` swaps a two-homed server's addresses | wrong answer | `topology/test_containerlab.py` |
 | [RUN4](RUN4.md) | `import-netbox` takes a server's oldest VLAN, not its primary address | wrong answer | `topology/test_netbox_answers.py` |
 | [RUN5](RUN5.md) | After a restore, a node that was down at a `resume` pauses the fleet when it returns | lost data | `ledger/test_any_order_of_restores.py` |
+| [RUN6](RUN6.md) | `preflight` passes a mirror that lacks one rule of one class, or one port | wrong answer | `preflight/test_in_the_lab.py` |
 | [RUN7](RUN7.md) | Across an upgrade, a webhook's repeat has another `webhook-id` | other | `upgrade/test_webhook_ids.py` |
 | [RUN9](RUN9.md) | `hopsight compile` leaves out three loops, which a node then compiles on duty | late or missed | `cli/test_warm_up.py` |
 | [S1](S1.md) | A store with one flipped bit is never replaced | lost data | `ledger/store/test_spreading_damage.py` |
@@ -921,6 +925,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SAFE11](SAFE11.md) | An api node whose clock is ahead ends another's verification early | late or missed | `api/repair/test_verify_results.py` |
 | [SCALE1](SCALE1.md) | A prober ignores orders in which a marked boost follows an unmarked one | late or missed | `prober/test_orders.py` |
 | [SCALE2](SCALE2.md) | Beside a late prober, a ToR whose outages eat their copies is paged late or never | late or missed | `analyzer/test_evidence.py`, `cluster/test_priority.py` |
+| [SETUP1](SETUP1.md) | `mirror-config` is silent on set-ups that cannot work, and moves marks to another queue on EOS | wrong answer | `cli/test_obstacles.py` |
 | [SHA1](SHA1.md) | Shadows give a sound leaf a warning for what its ToRs lose | wrong answer | `localizer/test_sightings.py` |
 | [SHA2](SHA2.md) | The trial of a prober that loses large probes raises an exception | crash or hang | `localizer/test_prober_as_suspect.py` |
 | [SITE1](SITE1.md) | `drain-check` calls a drain safe that cuts two buildings apart | wrong answer | `api/repair/test_unprobed.py` |

@@ -10,8 +10,10 @@ from typer.testing import CliRunner
 
 from hopsight.base.inputs import BadInput
 from hopsight.cli.main import app
+from hopsight.cli.sandbox import on_topology
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
 
 EXAMPLE = Path(__file__).parents[2] / "deploy" / "hopsight.yaml"
 FABRIC = {"pods": 2, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
@@ -65,3 +67,13 @@ def test_it_needs_a_topology_or_a_configuration(monkeypatch) -> None:
     monkeypatch.delenv("HOPSIGHT_CONFIG", raising=False)
     with pytest.raises(BadInput, match="give a topology file, or --config"):
         plan()
+
+
+def test_a_sound_fabric_with_background_loss_makes_copies_within_the_planned_range() -> None:
+    file, noise = EXAMPLE.parents[1] / "drills/topologies/rail-with-spines.yaml", {"loss": 2e-6, "mirror_loss": 0.01}
+    scenario = Scenario.model_validate(
+        on_topology(file).model_dump(exclude_unset=True) | {"duration": 10, "noise": noise}
+    )
+    planned, made = costs(file), Simulation(scenario).run().run.copies_sent / scenario.duration
+    assert 2 * planned["copies"] < made < planned["most_copies"]
+    assert f"{planned['copies']:,} at least" in plan(file) and f"{planned['most_copies']:,} at most" in plan(file)

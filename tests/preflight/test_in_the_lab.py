@@ -229,7 +229,7 @@ def test_so_is_one_that_lacks_it_for_one_class_or_port(
     ]
 
 
-def test_a_port_that_a_mirror_lacks_is_found_without_ip_in_ip(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_port_that_a_mirror_lacks_is_not_passed_without_ip_in_ip(monkeypatch: pytest.MonkeyPatch) -> None:
     def without_that_port(probes: list[bytes], seconds: float) -> tuple[list[bytes], list[bytes]]:
         answers, copies = Lab.exchange(lab, probes, seconds)
         read = ((packet, decoder.decode(0, packet)) for packet in copies)
@@ -238,4 +238,14 @@ def test_a_port_that_a_mirror_lacks_is_found_without_ip_in_ip(monkeypatch: pytes
     lab = Lab({"kind": "decap_limit", "switch": "*", "per_second": 0})
     decoder, port = Decoder(Probing().port, build_fabric(lab.listed)), ("tor-0-1", lab.switches["leaf-0-1"].mac)
     monkeypatch.setattr(lab, "exchange", without_that_port)
-    assert "mirror_incomplete" in changes(lab.preflight()), "the port is missed"
+    assert "tor-0-1 from leaf-0-1" in untested_ports(lab.preflight()), "the port is missed"
+
+
+def untested_ports(report: Report) -> set[str]:
+    return {name for it in report.findings if it.kind == "mirror_untested" for name in it.names if " from " in name}
+
+
+def test_nor_is_one_of_several_parallel_links_or_a_peer_link() -> None:
+    assert not untested_ports(Lab().preflight())
+    assert "tor-0-1 from leaf-0-1" in untested_ports(Lab(parallel_links=2).preflight())
+    assert "leaf1 from leaf2" in untested_ports(Lab(file=TOPOLOGIES / "two-ips-peer-link.yaml").preflight())

@@ -78,11 +78,8 @@ def show_timeline(report: TimelineReport) -> None:
 
 
 def show_impact(impact: Impact) -> None:
-    rest = impact.count - len(impact.servers)
-    say(
-        f"Behind {listed(impact.parts)}: {', '.join(impact.servers) or 'no server' + ' for certain' * bool(impact.perhaps)}"
-        + f" and {rest:,} more" * bool(rest)
-    )
+    rest, none = impact.count - len(impact.servers), "no server" + " for certain" * bool(impact.perhaps)
+    say(f"Behind {listed(impact.parts)}: {', '.join(impact.servers) or none}" + f" and {rest:,} more" * bool(rest))
     if impact.perhaps:
         say(f"{impact.perhaps:,} more may be: the topology's `tier` and `pod` do not show which way is up.")
     if impact.labels:

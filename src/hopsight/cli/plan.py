@@ -22,10 +22,11 @@ REPORT = """\
                     {unmirrored_to_hosts:>12,} to hosts, not mirrored
                     {loopbacks:>12,} loopbacks, pinned switch by switch
                     {follow_up_allowance:>12,} more at most, to follow up missing replies
-  copies a second   {copies:>12,}
+  copies a second   {copies:>12,} at least, while no probe and no copy is lost
+                    {most_copies:>12,} at most, with all the follow-up
   Gbit/s            {probe_gbit:>12} of probes
                     {prober_gbit:>12} from each of the topology's probers ({probers_listed})
-                    {copy_gbit:>12} of copies
+                    {copy_gbit:>12} of copies, at least
   the busiest host  {host_probes:>12,} probes a second, or {host_mbit} Mbit/s; with follow-up, up to {nic_cap:,} a NIC
   processes         {probers:>12} probers and {analyzers} analyzers, one of each to spare
   steady cores      {prober_cores:>12} for probers and {analyzer_cores} for analyzers, as measured on shared rings
@@ -33,7 +34,9 @@ REPORT = """\
                     {other_cores:>12} for the localizers ({localizers}), stores and api nodes
   archive, GB a day {archive_gb_a_day:>12} at least, and up to {most_archive_gb_a_day} with all the follow-up
 
-The least probed ToR is covered down to {tor_floor:.3%} loss."""
+The least probed ToR is covered down to {tor_floor:.3%} loss.
+Even a sound fabric loses a little, which sets off follow-up. In a small one that can make tens of times the
+least copies, so size no policer by those. `hopsight simulate` counts them, and probing.budget lowers the most."""
 TOO_FEW_LARGE = """\
 Only {large_share:.0%} of the large probes that the promise needs fit under the caps, so switches may read `partial`.
 Add probers, or raise probing.max_gbit, max_rate or budget."""

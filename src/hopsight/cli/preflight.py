@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+UNTESTED = "mirror_untested", "beyond", "left_out"  # kinds of finding
+
 
 @app.command(rich_help_panel=PANEL)
 def preflight(
@@ -102,4 +104,9 @@ def _show(report: "Report") -> None:
         print(f"{'CHANGE' if finding.change else 'note'}: {some(finding.names)}: {finding.text}.")
         if finding.change:
             print(f"  {finding.change}.")
-    print("Nothing has to change." if report.passed else "Run it again after those changes. --json lists every name.")
+    if not report.passed:
+        print("Run it again after those changes. --json lists every name.")
+    elif any(finding.kind in UNTESTED for finding in report.findings):
+        print("Nothing that was tested has to change. --json lists all that was not.")
+    else:
+        print("Nothing has to change.")

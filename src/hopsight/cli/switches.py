@@ -63,6 +63,7 @@ class _Printer:
 
     def printout(self, switch: "Switch") -> "Printout":
         from hopsight.topology import eos, sonic
+        from hopsight.topology.obstacles import UNCHECKED, obstacles
         from hopsight.topology.switch_setup import bound_ports, queue_warnings, setup_of
 
         file, warnings, is_eos = self.running, list[str](), self.system == System.eos
@@ -82,9 +83,9 @@ class _Printer:
         found = (eos.Eos(setup, config) if is_eos else sonic.Sonic(setup, chip, self.qos_map, database)).printout()
         if found.needs_undo and not self.only_undo:
             raise BadInput(f"{found.needs_undo}. Run what --undo prints, and save its configuration again")
-        warnings += found.warnings + queue_warnings(
-            self.probing, self.classes, running.traffic_classes if running else {}
-        )
+        present = running.default_classes | running.traffic_classes if running else {}
+        warnings += found.warnings + queue_warnings(self.probing, self.classes, present)
+        warnings += obstacles(switch, ports, self.described, self.probing, running) if running else [UNCHECKED]
         for name, classes in database.maps_of(ports).items() if database else ():
             if name != self.qos_map:
                 warnings += queue_warnings(self.probing, {}, classes, f"--qos-map {name} ")

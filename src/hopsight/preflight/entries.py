@@ -1,10 +1,10 @@
 """Which ports marked probes are known to have entered by, without a copy."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from hopsight.preflight.probes import Probe, Test
-from hopsight.topology.fabric import Fabric
+from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
 from hopsight.wire.probe import ACK, RST
 
 Entry = tuple[str, str]  # a switch, and its neighbour on that port
@@ -12,13 +12,35 @@ Entry = tuple[str, str]  # a switch, and its neighbour on that port
 
 def uncopied_entries(fabric: Fabric, prober: str, probes: Iterable[Probe]) -> dict[Entry, list[Probe]]:
     """The answered probes that entered by each port at which none was copied."""
+    tried, copied = _entries(fabric, prober, probes)
+    return {entry: through for entry, through in tried.items() if entry not in copied}
+
+
+def unshown_entries(fabric: Fabric, prober: str, probes: Iterable[Probe], switches: Iterable[int]) -> list[Entry]:
+    """Those switches' ports at which no copy is known to have been made. No probe can be aimed at one of several
+    parallel links, at a link that is not probed, or without IP-in-IP at any link."""
+    copied, found = _entries(fabric, prober, probes)[1], list[Entry]()
+    names = {TO_SWITCH: fabric.names, TO_NIC: fabric.nic_host, TO_PROBER: fabric.prober_names}
+    others = defaultdict[str, list[str]](list)
+    for switch, peer in zip(fabric.unprobed_switches, fabric.unprobed_peers, strict=True):
+        others[switch].append(peer)
+    for name, rows in ((fabric.names[switch], fabric.ports(switch)) for switch in switches):
+        links = Counter(zip(fabric.port_kind[rows].tolist(), fabric.port_peer[rows].tolist(), strict=True))
+        peers = [(names[kind][peer], count) for (kind, peer), count in links.items()]
+        unshown = [peer for peer, count in peers if count > 1 or (name, peer) not in copied]
+        found += [(name, peer) for peer in dict.fromkeys(unshown + others[name])]
+    return found
+
+
+def _entries(fabric: Fabric, prober: str, probes: Iterable[Probe]) -> tuple[dict[Entry, list[Probe]], set[Entry]]:
+    """The answered probes by each port, and the ports at which some was copied."""
     tried, copied = defaultdict[Entry, list[Probe]](list), set[Entry]()
     for probe in probes:
         if probe.answer and probe.answer_dscp == probe.dscps[0] and (found := _entry_of(fabric, prober, probe)):
             entry, is_copied = found
             tried[entry].append(probe)
             copied.update([entry] * is_copied)
-    return {entry: through for entry, through in tried.items() if entry not in copied}
+    return tried, copied
 
 
 def _entry_of(fabric: Fabric, prober: str, probe: Probe) -> tuple[Entry, bool] | None:

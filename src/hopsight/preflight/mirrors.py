@@ -48,6 +48,10 @@ def judge_mirrors(survey: Survey, crossed: set[int], report: Report) -> None:
             report.add("unmirrored", [name], "no mirror, as the topology says, so it will be unobserved")
     for lack, names in _lacks(survey).items():
         report.add("mirror_incomplete", names, f"it copies {lack}", "Load again what `hopsight mirror-config` prints")
+    text = "no probe shows whether its mirror copies all that enters there. Check that on the switch"
+    report.add("mirror_untested", [" from ".join(entry) for entry in survey.untested_entries()], text)
+    text = "too few probes to hosts crossed it to show that its mirror copies them and their replies, in each class"
+    report.add("mirror_untested", _with_untested_rules(survey), text)
     short = {seen.switch for probe in survey.probes for seen in probe.sightings if seen.is_cut_short}
     text = "copies of large packets come cut short or in fragments, which can hide damage and probes in many layers"
     report.add("short_copies", sorted(short), text, "Turn truncation off, and give the copies' way an MTU of 1,600")
@@ -60,14 +64,30 @@ def judge_mirrors(survey: Survey, crossed: set[int], report: Report) -> None:
     report.add("mirror_limited", [fabric.names[switch] for switch in limited], text, "Raise the mirror's rate limit")
 
 
+def _legs(survey: Survey) -> Counter[tuple[str, int, bool]]:
+    """How many answered probes to hosts were copied: by switch, mark, and whether it was their reply."""
+    legs = Counter[tuple[str, int, bool]]()
+    for probe in survey.probes:
+        if probe.test == Test.host and (probe.answer, probe.answer_dscp) == (RST | ACK, probe.dscps[0]):
+            legs.update({(seen.switch, probe.dscps[0], seen.is_reply) for seen in probe.sightings})
+    return legs
+
+
+def _with_untested_rules(survey: Survey) -> list[str]:
+    def is_open(name: str, mark: int) -> bool:
+        counts = [legs[name, mark, is_reply] for is_reply in (False, True)]
+        return not min(counts) and max(counts) < LEAST_PASSED
+
+    legs, names = _legs(survey), (survey.fabric.names[switch] for switch in survey.switches)
+    return [name for name in names if name in survey.erspan and any(is_open(name, it) for it in survey.probing.marks)]
+
+
 def _lacks(survey: Survey) -> dict[str, list[str]]:
     """The switches whose mirrors work but lack a rule or a port, by what they do not copy."""
-    turned, copied, legs = Counter[tuple[str, int]](), set[tuple[str, int]](), Counter[tuple[str, int, bool]]()
+    turned, copied, legs = Counter[tuple[str, int]](), set[tuple[str, int]](), _legs(survey)
     for probe in (probe for probe in survey.probes if probe.answer):
         if probe.test == Test.unwrap:
             turned[survey.fabric.names[probe.route[0]], probe.dscps[0]] += 1
-        if probe.test == Test.host and (probe.answer, probe.answer_dscp) == (RST | ACK, probe.dscps[0]):
-            legs.update({(seen.switch, probe.dscps[0], seen.is_reply) for seen in probe.sightings})
         copied.update((seen.switch, probe.dscps[0]) for seen in probe.sightings)
     lacks = defaultdict[str, list[str]](list)
     for (name, mark), count in turned.items():

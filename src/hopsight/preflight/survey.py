@@ -8,7 +8,7 @@ from typing import Protocol
 
 from hopsight.analyzer.decode import Decoder
 from hopsight.base.config import Probing
-from hopsight.preflight.entries import Entry, uncopied_entries
+from hopsight.preflight.entries import Entry, uncopied_entries, unshown_entries
 from hopsight.preflight.probes import Probe, Sighting, Test, read_answer, source_port
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import build_graph
@@ -65,6 +65,12 @@ class Survey:
         """At the switches that do send copies."""
         found = uncopied_entries(self.fabric, self._prober, self.probes)
         return {(switch, peer): tried for (switch, peer), tried in found.items() if switch in self.erspan}
+
+    def untested_entries(self) -> list[Entry]:
+        """At the same switches: the ports that are shown neither to be copied, nor not to be."""
+        copying = (switch for switch in self.switches if self.fabric.names[switch] in self.erspan)
+        lacking = {entry for entry, tried in self.uncopied_entries().items() if len(tried) >= ENTRY_TRIES}
+        return [it for it in unshown_entries(self.fabric, self._prober, self.probes, copying) if it not in lacking]
 
     def _plan(self) -> Iterator[Probe]:
         """One turn through everything after another, so that no switch or host gets two probes in a row."""

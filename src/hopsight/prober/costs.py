@@ -12,6 +12,7 @@ from hopsight.plan.rounds import NICS, RACKS, SWITCHES, Avoided, Plan
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_NONE, Fabric
+from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.probe import IP_BYTES, TCP_BYTES
 
 FRAME_BYTES, SHORTEST_FRAME_BYTES = 38, 84  # Ethernet's header, checksum, preamble and gap; the least on a wire
@@ -38,7 +39,8 @@ class Costs:
     unmirrored_to_hosts: int
     loopbacks: int
     follow_up_allowance: int
-    copies: int
+    copies: int  # while no probe and no copy is lost
+    most_copies: int  # with the whole allowance of follow-up spent on the probes that are copied most
     probe_gbit: float
     copy_gbit: float
     probers: int  # with one to spare
@@ -119,6 +121,7 @@ def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
         loopbacks=round(rate[is_loopback].sum()),
         follow_up_allowance=round(rates.follow_up),
         copies=round(copies),
+        most_copies=round(copies + rates.follow_up * MAX_HOPS * (1 + (fabric.egress != EGRESS_NONE).any())),
         probe_gbit=round(float(bits.sum()) / 1e9, 2),
         copy_gbit=round(float(copy_bytes) * 8e-9, 2),
         probers=max(math.ceil(probes / PROBES_PER_PROBER), _probers_for_promise(site)) + 1,

@@ -23,6 +23,7 @@ from hopsight.wire.lanes import (
 )
 from hopsight.wire.probe import (
     DONT_FRAGMENT,
+    FIRST_HALF_WORD,
     IP_BYTES,
     IP_IN_IP,
     PATTERN_COUNT,
@@ -53,7 +54,7 @@ def _checksum(total):
 
 @inner
 def _ip_words(length, protocol, dscp, source, destination):
-    first, third = (0x4500 | dscp << 2) << 16 | length, (TTL << 8 | protocol) << 16
+    first, third = (FIRST_HALF_WORD | dscp << 2) << 16 | length, (TTL << 8 | protocol) << 16
     third |= _checksum(_halves(first) + DONT_FRAGMENT + _halves(third) + _halves(source) + _halves(destination))
     swap = in_network_order
     return swap(first), swap(DONT_FRAGMENT), swap(third), swap(source), swap(destination)

@@ -18,7 +18,14 @@ class Eos:
     present: RunningConfig | None
 
     def printout(self) -> Printout:
-        return Printout("\n".join(self._commands()), "\n".join(self._undo()), None, self._warnings())
+        return Printout("\n".join(self._commands()), "\n".join(self._undo()), None, self._warnings(), self._needs_undo)
+
+    @property
+    def _needs_undo(self) -> str | None:
+        tunnel = self.present.our_tunnel if self.present else None
+        if tunnel and tunnel != (self.setup.address, self.setup.analyzers):
+            return "its session {} sends copies from {} to {}, and a load may not replace that".format(NAME, *tunnel)
+        return None
 
     @property
     def _guarded(self) -> list[str]:

@@ -6,12 +6,16 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from hopsight.base.inputs import BadInput, read_text
-from hopsight.topology.switch_setup import NAME, Running
+from hopsight.topology.switch_setup import NAME, Routed, Running, ipv4_prefixes
 
 GUARD = f"{NAME}-decap"  # a decap-group takes any source, so an ACL on the ports has to keep others out
 PORT = re.compile(r"(Ethernet\d+(/\d+)*|Port-Channel\d+)(\.\d+)?")
 ONE_INTERFACE = re.compile(rf"{PORT.pattern}|(?!(?i:et|po))[A-Z][A-Za-z-]+\d+(/\d+)*(\.\d+)?|defaults")
 FILTER = r"(?:ip access-group (\S+) in|traffic-policy input (\S+))\b"
+POLICY = r"(?:service-policy type qos \w+|service-profile|traffic-policy \w+) (\S+)"
+WITH_WRED = re.compile(r"tx-queue (\d+)\s*\n(?:(?!.*tx-queue|!|interface ).*\n)*?\s*random-detect")
+DEFAULT_CLASSES = {dscp: "10234567"[dscp // 8] for dscp in range(64)}  # by EOS's manual; it does not print them
+MOST_VLANS = 4094
 
 
 @dataclass(frozen=True)
@@ -19,6 +23,7 @@ class RunningConfig:
     running: Running
     interfaces: dict[str, list[str]]  # each one's commands, and then its profile's
     access_lists: dict[str, dict[int, str]]  # each one's rules, in the order of their numbers
+    our_tunnel: tuple[str, ...] | None  # from where and to where an earlier load sends the copies
 
     @classmethod
     def read(cls, path: Path) -> "RunningConfig":
@@ -39,15 +44,30 @@ class RunningConfig:
                 commands += _values(profiles[profile], "command (.*)")
         groups = {name: _values(commands, r"channel-group (\d+)") for name, commands in interfaces.items()}
         bundle_of = {name: f"Port-Channel{numbers[0]}" for name, numbers in groups.items() if numbers}
-        maps = re.findall(r"^qos map dscp ([\d ]+) to traffic-class (\d+)", text, re.MULTILINE)
-        classes = {int(dscp): number for values, number in maps for dscp in values.split()}
+        maps = re.findall(r"^qos map dscp ([\d ,-]+) to traffic-class (\d+)", text, re.MULTILINE)
+        classes = {dscp: number for values, number in maps for dscp in _numbers(values)}
         management = [line for name, lines in interfaces.items() if name.startswith("Management") for line in lines]
         networks = _values(management, r"ip address ([\d.]+/\d+)")
         lists = {name: _numbered(lines) for name, lines in _blocks(text, "ip access-list").items()}
         interfaces = {bundle: [] for bundle in bundle_of.values()} | interfaces
         hostname = next(iter(_values(text.splitlines(), r"hostname (\S+)")), "")
-        running = Running({*interfaces}, bundle_of, classes, management=networks, hostname=hostname)
-        return cls(running, interfaces, lists)
+        routed, ports = _routed(interfaces), [*filter(PORT.fullmatch, interfaces)]
+        running = Running(
+            {*interfaces},
+            bundle_of,
+            classes,
+            management=networks,
+            hostname=hostname,
+            default_classes=DEFAULT_CLASSES,
+            routed=routed,
+            vlans={port: _vlans_on(interfaces[port], routed) for port in ports if port not in routed},
+            rewriting={port: _rewriting(interfaces[port], text) for port in ports},
+            classes_with_wred={*WITH_WRED.findall(text)},
+        )
+        session = re.search(
+            rf"^monitor session {NAME} destination .*source (\S+) destination (\S+)", text, re.MULTILINE
+        )
+        return cls(running, interfaces, lists, session.groups() if session else None)
 
     def filter_on(self, interface: str) -> str | None:
         """The operator's own ACL or traffic policy on what enters there."""
@@ -79,6 +99,45 @@ class RunningConfig:
             return ports
         routed = {port for port in ports if "." in port or "no switchport" in self.interfaces[port]}
         return [port for port in ports if port in routed or self.filter_on(port)] + vlans
+
+
+def _routed(interfaces: dict[str, list[str]]) -> dict[str, Routed]:
+    """With the VLANs that VXLAN carries, whether or not they have an interface."""
+    tunnels = [line for name, lines in interfaces.items() if name.startswith("Vxlan") for line in lines]
+    vlans = {f"Vlan{n}" for listed in _values(tunnels, r"vxlan vlan (?:add )?([\d,-]+) vni") for n in _numbers(listed)}
+    vrfs, found = _values(tunnels, r"vxlan vrf (\S+) vni"), {}
+    for name, commands in ({vlan: list[str]() for vlan in sorted(vlans)} | interfaces).items():
+        is_switched = PORT.fullmatch(name) and "." not in name and "no switchport" not in commands
+        prefixes = ipv4_prefixes(_values(commands, r"ip address (?:virtual )?([\d.]+/\d+)"))
+        if (prefixes or not is_switched) and not name.startswith("Management"):
+            vrf = next(iter(_values(commands, r"vrf (?:forwarding )?(?!default$)(\S+)$")), "")
+            found[name] = Routed(name, prefixes, vrf, name in vlans or vrf in vrfs)
+    return found
+
+
+def _vlans_on(commands: list[str], routed: dict[str, Routed]) -> list[str]:
+    """Of a switched port."""
+    if "switchport mode trunk" not in commands:
+        return [f"Vlan{number}" for number in _values(commands, r"switchport access vlan (\d+)") or ["1"]]
+    if allowed := _values(commands, r"switchport trunk allowed vlan (?:add )?([\d,-]+)"):
+        return [f"Vlan{number}" for listed in allowed for number in _numbers(listed)]
+    return [name for name in routed if name.startswith("Vlan")]
+
+
+def _rewriting(commands: list[str], text: str) -> list[str]:
+    """A policy is not followed to its classes and ACLs. It is named if anything in the file sets a DSCP or a queue."""
+    has_setter = re.search(r"^\s*set (dscp|traffic.class)\b", text, re.MULTILINE)
+    found = [
+        f"the policy {name} may change a probe's DSCP or queue" for name in _values(commands, POLICY) if has_setter
+    ]
+    is_rewriting = re.search(r"^qos rewrite dscp", text, re.MULTILINE) and "qos trust dscp" not in commands
+    return found + ["`qos rewrite dscp` applies unless the port trusts DSCP"] * bool(is_rewriting)
+
+
+def _numbers(listed: str) -> list[int]:
+    """As in `10-12,20`, or `0 1`."""
+    ranges = re.findall(r"(\d+)(?:-(\d+))?", listed)
+    return [number for first, last in ranges for number in range(int(first), min(int(last or first), MOST_VLANS) + 1)]
 
 
 def _blocks(text: str, heading: str) -> dict[str, list[str]]:

@@ -20,8 +20,11 @@ AS_BOUND = "_AS_BOUND"  # in the name of a rule in the operator's table, whose p
 DIALECT = Dialect(
     "SONiC", re.compile(r"Ethernet\d+(/\d+)*|PortChannel\d{1,4}"), "Ethernet0 or PortChannel1", sonic_name
 )
-# The stock tunnel's modes, as on most chips. With `pipe` each layer keeps its own DSCP and TTL.
-TUNNEL = {"tunnel_type": "IPINIP", "dscp_mode": "pipe", "ecn_mode": "copy_from_outer", "ttl_mode": "pipe"}
+TUNNEL = {
+    "tunnel_type": "IPINIP",
+    "ecn_mode": "copy_from_outer",
+    "ttl_mode": "pipe",
+}  # as the stock tunnel, on any chip
 
 
 @dataclass(frozen=True)
@@ -31,9 +34,10 @@ class Chip:
     gre_type: int
     erspan: tuple[int, ...]  # the types that its copies may be, the commonest first
     has_egress_stage: bool
+    is_broadcom: bool = False
 
 
-ANY_CHIP = Chip(ERSPAN_1_OR_2, (1, 2), has_egress_stage=False)
+ANY_CHIP = Chip(ERSPAN_1_OR_2, (1, 2), has_egress_stage=False, is_broadcom=True)
 SPECTRUM_CHIP = Chip(SPECTRUM, (1,), has_egress_stage=True)
 TOFINO_CHIP = Chip(ERSPAN_3, (3,), has_egress_stage=False)
 
@@ -59,6 +63,10 @@ class Sonic:
 
     def _needs_undo(self) -> str | None:
         """What an earlier load left that may copy others' packets. `config load` can take nothing away."""
+        session = self.present.MIRROR_SESSION.get(NAME, {}) if self.present else {}
+        for field, value in self._config_db["MIRROR_SESSION"][NAME].items():
+            if session and str(session.get(field, "")).lower() != value.lower():
+                return f"its session {NAME} has another {field}, {session.get(field)}, and SONiC ignores a change"
         for table in self._widened:
             return f"its table {table} seems to have been given our ports, where its own rules then copy too"
         wanted = {_rule_name(*match) for match in self.setup.matches}
@@ -114,6 +122,8 @@ class Sonic:
             )
         if self.setup.leaving and "egress" not in self._stages:
             warnings.append("Egress copies are left out, since most chips refuse that stage: say `egress: none`.")
+        if not self.chip.is_broadcom and not self.present:
+            warnings.append("Without --running the tunnel names no QoS map, so what it unwraps may change its queue.")
         for table, ports in self._widened.items():
             warnings.append(f"The undo leaves {table} only {', '.join(ports)}: check that it had no others.")
         return warnings
@@ -181,7 +191,16 @@ class Sonic:
             f"TUNNEL_DECAP_TERM_TABLE:{name}:{self.setup.address}": {"term_type": "P2P", "src_ip": prober}
             for name, prober in names.items()
         }
-        return {f"TUNNEL_DECAP_TABLE:{name}": TUNNEL for name in names}, ends
+        return {f"TUNNEL_DECAP_TABLE:{name}": TUNNEL | self._tunnel_queues for name in names}, ends
+
+    @property
+    def _tunnel_queues(self) -> dict[str, str]:
+        """As SONiC chooses for its stock tunnel, so that what is unwrapped stays in its queue."""
+        if self.chip.is_broadcom:
+            is_leaf = self.present and "LeafRouter" in str(self.present.metadata.get("type"))
+            return {"dscp_mode": "pipe" if is_leaf else "uniform"}
+        has_map = self.present and self.qos_map in self.present.DSCP_TO_TC_MAP
+        return {"dscp_mode": "pipe"} | ({"decap_dscp_to_tc_map": self.qos_map} if has_map else {})
 
     def _decapsulation(self) -> list[dict[str, Any]]:
         """For `swssconfig`, since config_db has no place for it."""

@@ -1,12 +1,13 @@
 """What SONiC's config_db says of a switch's ports, mirror tables and queues."""
 
+import re
 from pathlib import Path
 from typing import Any
 
 from pydantic import BaseModel, Field, field_validator
 
-from hopsight.base.inputs import read_model
-from hopsight.topology.switch_setup import NAME, Running
+from hopsight.base.inputs import BadInput, read_data, validate
+from hopsight.topology.switch_setup import NAME, Routed, Running, ipv4_prefixes
 
 Entries = dict[str, dict[str, Any]]  # a table of config_db
 
@@ -45,10 +46,28 @@ class ConfigDb(BaseModel):
     PORT_QOS_MAP: Entries = {}
     ACL_TABLE: dict[str, AclTable] = {}
     ACL_RULE: dict[str, AclRule] = {}
+    MIRROR_SESSION: Entries = {}
+    INTERFACE: Entries = {}
+    LOOPBACK_INTERFACE: Entries = {}
+    PORTCHANNEL_INTERFACE: Entries = {}
+    VLAN_INTERFACE: Entries = {}
+    VLAN_SUB_INTERFACE: Entries = {}
+    VLAN_MEMBER: Entries = {}
+    VXLAN_TUNNEL_MAP: Entries = {}
+    QUEUE: Entries = {}
+    TC_TO_QUEUE_MAP: Entries = {}
 
     @classmethod
     def read(cls, path: Path) -> "ConfigDb":
-        return read_model(path, cls)
+        data = read_data(path)
+        is_nested = isinstance(data, dict) and any(re.fullmatch(r"asic\d+", str(key)) for key in data)
+        if is_nested or "asic_name" in (database := validate(data, cls, str(path))).metadata:
+            raise BadInput(f"{path}: is of a switch with several ASICs, and those are not supported")
+        return database
+
+    @property
+    def metadata(self) -> dict[str, Any]:
+        return self.DEVICE_METADATA.get("localhost", {})
 
     def running(self, qos_map: str) -> Running:
         return Running(
@@ -58,8 +77,50 @@ class ConfigDb(BaseModel):
             aliases={str(port["alias"]): name for name, port in self.PORT.items() if "alias" in port},
             neighbours={port: str(far.get("name")) for port, far in self.DEVICE_NEIGHBOR.items()},
             management=[key.partition("|")[2] for key in self.MGMT_INTERFACE if "|" in key],
-            hostname=str(self.DEVICE_METADATA.get("localhost", {}).get("hostname", "")),
+            hostname=str(self.metadata.get("hostname", "")),
+            routed=self._routed(),
+            vlans=self._vlans(),
+            rewriting=self._rewriting(),
+            classes_with_wred=self._classes_with_wred(),
         )
+
+    def _routed(self) -> dict[str, Routed]:
+        """With the VLANs that VXLAN carries, whether or not they have an interface."""
+        entries = self.INTERFACE | self.LOOPBACK_INTERFACE | self.PORTCHANNEL_INTERFACE | self.VLAN_INTERFACE
+        entries |= self.VLAN_SUB_INTERFACE
+        carried = sorted({str(entry.get("vlan")) for entry in self.VXLAN_TUNNEL_MAP.values()})
+        prefixes = {name: list[str]() for name in carried}
+        for name, *prefix in (key.split("|", 1) for key in entries):
+            prefixes.setdefault(name, []).extend(prefix)
+        found = {}
+        for name, own in prefixes.items():
+            vnet, vrf = (str(entries.get(name, {}).get(field, "")) for field in ("vnet_name", "vrf_name"))
+            vrf = vnet or vrf * (vrf != "default")
+            found[name] = Routed(name, ipv4_prefixes(own), vrf, name in carried or bool(vnet))
+        return found
+
+    def _vlans(self) -> dict[str, list[str]]:
+        found = dict[str, list[str]]()
+        for vlan, _, port in (key.partition("|") for key in self.VLAN_MEMBER):
+            found.setdefault(port, []).append(vlan)
+        return found
+
+    def _rewriting(self) -> dict[str, list[str]]:
+        """A class and its mark share a traffic class, so no map from that can keep the two apart."""
+        maps = {key: _referred(entry.get("tc_to_dscp_map")) for key, entry in self.PORT_QOS_MAP.items()}
+        return {
+            port: [f"the TC_TO_DSCP_MAP {name} rewrites the DSCP of what leaves"]
+            for key, name in maps.items()
+            for port in (self.PORT if key == "global" else key.split(","))
+            if name
+        }
+
+    def _classes_with_wred(self) -> set[str]:
+        """On any port. A key of QUEUE ends with a number, or with a range such as 3-4."""
+        ranges = [key.rpartition("|")[2] for key, entry in self.QUEUE.items() if entry.get("wred_profile")]
+        queues = {queue for queue in "01234567" for own in ranges if own[:1] <= queue <= own[-1:]}
+        mapped = {str(number) for own in self.TC_TO_QUEUE_MAP.values() for number in own if str(own[number]) in queues}
+        return mapped if self.TC_TO_QUEUE_MAP else queues
 
     def mirror_table(self, stage: str) -> str | None:
         """SONiC allows one in each stage."""
@@ -79,6 +140,10 @@ class ConfigDb(BaseModel):
         members = {key.partition("|")[2] for key in self.PORTCHANNEL_MEMBER if key.partition("|")[0] in ports}
         users = {*ports, *members, "global"}
         entries = (entry for key, entry in self.PORT_QOS_MAP.items() if users.intersection(key.split(",")))
-        # Older releases write a reference, as [DSCP_TO_TC_MAP|AZURE].
-        names = (str(entry.get("dscp_to_tc_map", "")).strip("[]").rpartition("|")[2] for entry in entries)
+        names = (_referred(entry.get("dscp_to_tc_map")) for entry in entries)
         return {name: self._classes_in(name) for name in names if name}
+
+
+def _referred(value: object) -> str:
+    """Older releases write a reference, as [DSCP_TO_TC_MAP|AZURE]."""
+    return str(value or "").strip("[]").rpartition("|")[2]

@@ -4,7 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
-from ipaddress import ip_address, ip_interface
+from ipaddress import IPv4Interface, ip_address, ip_interface
 from itertools import product
 
 from hopsight.base.config import Probing
@@ -27,6 +27,23 @@ class Dialect:
 
 
 @dataclass(frozen=True)
+class Routed:
+    """An interface that has addresses, or could have: a port, a subinterface, a VLAN or a loopback."""
+
+    name: str
+    prefixes: list[IPv4Interface]
+    vrf: str = ""  # empty for the default one
+    is_in_vxlan: bool = False
+
+
+def ipv4_prefixes(texts: Iterable[str]) -> list[IPv4Interface]:
+    try:
+        return [IPv4Interface(text) for text in texts if ":" not in text]
+    except ValueError as error:
+        raise BadInput(f"an interface's address: {error}") from error
+
+
+@dataclass(frozen=True)
 class Running:
     """What a switch's running configuration says of its ports and queues."""
 
@@ -37,6 +54,18 @@ class Running:
     neighbours: dict[str, str] = field(default_factory=dict)  # by port
     management: list[str] = field(default_factory=list)  # the management ports' addresses, as 192.0.2.7/24
     hostname: str = ""
+    default_classes: dict[int, str] = field(default_factory=dict)  # for the DSCPs that it does not print
+    routed: dict[str, Routed] = field(default_factory=dict)  # without the management ports
+    vlans: dict[str, list[str]] = field(default_factory=dict)  # by port, the interfaces of those that it carries
+    rewriting: dict[str, list[str]] = field(default_factory=dict)  # by port, in words: what may change a DSCP there
+    classes_with_wred: set[str] = field(default_factory=set)
+
+    def class_of(self, dscp: int) -> str | None:
+        return self.traffic_classes.get(dscp, self.default_classes.get(dscp))
+
+    def routed_on(self, port: str) -> list[Routed]:
+        names = [name for name in self.routed if name == port or name.startswith(f"{port}.")]
+        return [self.routed[name] for name in (*names, *self.vlans.get(port, ())) if name in self.routed]
 
     def is_for_management(self, address: str) -> bool:
         try:
@@ -167,7 +196,9 @@ def queue_warnings(
     warnings = []
     for label, traffic in probing.classes.items():
         wanted, marked = present.get(traffic.dscp), str(given.get(traffic.mark, present.get(traffic.mark)))
-        if marked != wanted if wanted else traffic.mark not in given:
+        if not wanted and traffic.mark in given:
+            warnings.append(f"Check that DSCP {traffic.dscp} is in traffic class {marked}, where its mark is put.")
+        elif marked != wanted:
             cure = f"give {option}--traffic-class {label}={wanted or 'N'}"
             warnings.append(f"DSCP {traffic.mark} must share a queue with DSCP {traffic.dscp}: {cure}.")
     return warnings

@@ -67,7 +67,7 @@ class Unprobed:
     def links_among(self, switches: np.ndarray) -> np.ndarray:
         """For each link, whether a shortest way between two of the switches takes it."""
         is_searched = ~self._joins_twins(np.ones(self.ends.shape[1], bool))
-        has_link = np.isin(self.ends, switches).all(axis=0)
+        has_link = np.logical_and(*np.isin(self.ends, switches))
         has_link[is_searched] |= links_among(len(self.names), self.ends[:, is_searched], switches)
         return np.asarray(has_link)
 
@@ -97,7 +97,7 @@ class Unprobed:
         if not self.switches_of:
             return set()
         is_behind, probed = np.isin(np.arange(len(self.names)), [*switches]), len(self._cabling.fabric)
-        islands = self.islands((self.ends >= probed).all(axis=0))
+        islands = self.islands(np.logical_and(*(self.ends >= probed)))
         near, far = self.ends[:, self.first :]
         is_behind |= np.isin(islands, islands[far[is_behind[near] & (far >= probed)]])
         return {host for host, own in self.switches_of.items() if is_behind[own].any()}

@@ -12,6 +12,9 @@ MAX_PAYLOAD = MTU - IP_BYTES - TCP_BYTES
 IP_IN_IP, TCP, GRE = 4, 6, 47
 SYN, RST, ACK = 0x02, 0x04, 0x10
 TTL, DONT_FRAGMENT, WINDOW = 64, 0x4000, 1024
+# Version 4, no options, and ECN-capable as ECT(0). A busy queue with WRED then marks a probe, as it does RoCE, where it
+# would drop another packet. Nothing here reads the ECN bits, which a switch may change.
+FIRST_HALF_WORD = 0x4502
 
 
 def _noise(label: bytes, length: int) -> np.ndarray:
@@ -40,7 +43,7 @@ PATTERN_DIGESTS = _running(_patterns.view(np.uint32).astype(np.int64) * DIGEST_W
 
 @step
 def _write_ip(data, at, length, protocol, dscp, source, destination):
-    first = (0x4500 | dscp << 2) << 16 | length
+    first = (FIRST_HALF_WORD | dscp << 2) << 16 | length
     third = (TTL << 8 | protocol) << 16
     checksum = fold(first + DONT_FRAGMENT + third + source + destination) ^ 0xFFFF
     put64(data, at, first << 32 | DONT_FRAGMENT)

@@ -175,13 +175,13 @@ def impact(node: Node, switch: str, limit: Annotated[int | None, Query(ge=0, le=
     claim, known = last_alert(node, switch).claim, node.repairs.fresh_labels(node.tracker.picture())
     places = happenings.faulty_places(claim, known.wiring)
     hosts, uppers = known.wiring.hosts_behind(exposed := exposed_places(claim, known.wiring))
-    most = sum(map(len, known.wiring.hosts_behind(exposed, or_may_be=True)))
+    all_hosts, all_uppers = known.wiring.hosts_behind(exposed, or_may_be=True)
     return Impact(
         switch=switch,
         parts=[*map(str, places)],
         ends=ends_of(claim, known.wiring),
         count=len(hosts) + len(uppers),
-        perhaps=most - len(hosts) - len(uppers),
+        perhaps=len(all_hosts) + len(all_uppers) - len(hosts) - len(uppers),
         servers=[*(known.wiring.hosts[host] for host in hosts[:limit].tolist()), *uppers][:limit],
         labels=dict([*known.among(hosts, uppers).items()][:limit]),
     )

@@ -18,9 +18,9 @@ def of_slow_racks(
     middle = np.maximum(np.isfinite(seconds).sum(axis=1, keepdims=True) - 1, 0) // 2
     of_most = np.take_along_axis(np.sort(seconds, axis=1), middle, axis=1)  # those that are not known sort last
     usual = np.fmin.reduce(np.fmin(seconds, of_most), axis=2, keepdims=True)
-    is_slow = ((seconds >= LEAST_RATIO * usual) & (seconds >= usual + LEAST_EXCESS_S)).any(axis=0)
+    is_slow = np.logical_or(*(seconds >= np.maximum(LEAST_RATIO * usual, usual + LEAST_EXCESS_S)))
     for rack in np.flatnonzero(is_slow.any(axis=1)).tolist():
-        tor, queue = fabric.names[fabric.first_tor + rack], np.where(is_slow[rack], seconds[1, rack], 0).argmax()
+        tor, queue = fabric.names[fabric.first_tor + rack], int(np.where(is_slow[rack], seconds[1, rack], 0).argmax())
         own_ms, usual_ms = 1000 * seconds[1, rack, queue], 1000 * usual[1, rack, 0]
         text = (
             f"round trips to the hosts of {tor} take {own_ms:.3g} ms at p99 in the class {classes[queue]}, and others "

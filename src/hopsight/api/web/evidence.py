@@ -84,7 +84,7 @@ def _ethernet(source: int, destination: int) -> bytes:
 def _reset_for(syn: bytes) -> bytes:
     source_port, closed_port, sequence = struct.unpack_from("!HHI", syn, IP_BYTES)
     addresses, token = syn[16:20] + syn[12:16], (sequence + 1 + len(syn) - IP_BYTES - TCP_BYTES) % 2**32
-    ip = struct.pack("!BBHHHBB", 0x45, syn[1], IP_BYTES + TCP_BYTES, 0, DONT_FRAGMENT, TTL, TCP)
+    ip = struct.pack("!BBHHHBB", 0x45, syn[1] & 0xFC, IP_BYTES + TCP_BYTES, 0, DONT_FRAGMENT, TTL, TCP)
     tcp = struct.pack("!HHIIBBH", closed_port, source_port, 0, token, 0x50, RST | ACK, 0)
     pseudo_header = addresses + struct.pack("!HH", TCP, TCP_BYTES)
     return ip + _checksum(ip + addresses) + addresses + tcp + _checksum(pseudo_header + tcp) + bytes(2)

@@ -1,0 +1,42 @@
+"""Probes are ECN-capable in every layer, and a switch that marks them changes no outcome."""
+
+import numpy as np
+import pytest
+
+from hopsight.wire.probe import IP_BYTES, IP_IN_IP
+from hopsight.wire.trains import Packets, offsets_of
+from hopsight_lab.network.model import Network
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
+
+ECT_0, CE = 2, 3
+SHAPE = {"pods": 1, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 3}
+FAULT = {"at": 1, "kind": "loss", "switch": "leaf-0-0", "rate": 0.02}
+
+
+def mark(packets: Packets) -> set[int]:
+    """Sets CE in each IP header, and mends its checksum. Returns the values that they had."""
+    data, at, before = packets.data, np.array(offsets_of(packets.trains), int), set[int]()
+    while len(at):
+        before.update((data[at + 1] & 3).tolist())
+        data[at + 1] |= CE
+        data[at + 10] = data[at + 11] = 0
+        total = (data[at[:, None] + np.arange(IP_BYTES)].astype(int) * np.tile([256, 1], IP_BYTES // 2)).sum(axis=1)
+        data[at + 10], data[at + 11] = np.divmod(-total % 0xFFFF, 256)
+        at = at[data[at + 9] == IP_IN_IP] + IP_BYTES
+    return before
+
+
+def test_a_run_in_which_every_probe_is_marked_has_the_same_alerts_and_coverage(monkeypatch: pytest.MonkeyPatch) -> None:
+    def marking(network: Network, senders: np.ndarray, packets: Packets, *rest: object) -> None:
+        sent_with.update(mark(packets))
+        carry(network, senders, packets, *rest)
+
+    scenario, carry, sent_with = Scenario(duration=6, fabric=SHAPE, events=[FAULT]), Network.carry_mixed, set[int]()
+    plain = Simulation(scenario).run(until=6)
+    monkeypatch.setattr(Network, "carry_mixed", marking)
+    marked = Simulation(scenario).run(until=6)
+    assert sent_with == {ECT_0}
+    assert {(alert.switch, alert.kind) for alert in marked.claims} == {("leaf-0-0", "loss")}
+    assert (marked.claims, marked.coverage) == (plain.claims, plain.coverage)
+    assert marked.run.copies_sent == plain.run.copies_sent
