@@ -215,3 +215,4 @@ Not yet read by a second person.
 | what | change |
 | --- | --- |
 | `test_in_the_lab::test_a_port_that_a_mirror_lacks_is_found_without_ip_in_ip`, [RUN6](bugs/RUN6.md)'s expected failure | its scenario stays. It demanded that the port is found to be lacking; as `..._is_not_passed_without_ip_in_ip` it demands that the port is named as not tested. That is weaker: the bug is closed by a weaker statement |
+| `test_in_the_lab.is_of_storage` | this stand-in for a mirror's rule matched the whole byte of the DSCP. Since probes have ECT it takes any ECN bits, as a switch does |

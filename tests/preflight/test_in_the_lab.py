@@ -161,7 +161,7 @@ def test_a_spine_that_drops_one_class_or_size_is_found_though_probes_to_hosts_ge
 
 @pytest.mark.parametrize(
     "lacks",
-    [lambda packet, _: bytes([0x08, 0x00, 0x45, 27 << 2]) in packet, lambda _, copy: copy.leg == "reply"],
+    [lambda packet, _: is_of_storage(packet), lambda _, copy: copy.leg == "reply"],
     ids=["a mark", "replies"],
 )
 def test_a_mirror_that_lacks_one_rule_is_found(monkeypatch: pytest.MonkeyPatch, lacks: Callable) -> None:
@@ -177,7 +177,7 @@ def test_a_mirror_that_lacks_one_rule_is_found(monkeypatch: pytest.MonkeyPatch, 
 
 
 def is_of_storage(packet: bytes) -> bool:
-    return bytes([0x08, 0x00, 0x45, 27 << 2]) in packet
+    return any(bytes([0x08, 0x00, 0x45, 27 << 2 | ecn]) in packet for ecn in range(4))
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ def uncopied_entries(fabric: Fabric, prober: str, probes: Iterable[Probe]) -> di
 
 def unshown_entries(fabric: Fabric, prober: str, probes: Iterable[Probe], switches: Iterable[int]) -> list[Entry]:
     """Those switches' ports at which no copy is known to have been made. No probe can be aimed at one of several
-    parallel links, at a link that is not probed, or without IP-in-IP at any link."""
+    parallel links, at a link that is not probed, or without IP-in-IP at any link. Each prober tests its own."""
     copied, found = _entries(fabric, prober, probes)[1], list[Entry]()
     names = {TO_SWITCH: fabric.names, TO_NIC: fabric.nic_host, TO_PROBER: fabric.prober_names}
     others = defaultdict[str, list[str]](list)
@@ -27,6 +27,7 @@ def unshown_entries(fabric: Fabric, prober: str, probes: Iterable[Probe], switch
     for name, rows in ((fabric.names[switch], fabric.ports(switch)) for switch in switches):
         links = Counter(zip(fabric.port_kind[rows].tolist(), fabric.port_peer[rows].tolist(), strict=True))
         peers = [(names[kind][peer], count) for (kind, peer), count in links.items()]
+        peers = [(peer, count) for peer, count in peers if peer == prober or peer not in fabric.prober_names]
         unshown = [peer for peer, count in peers if count > 1 or (name, peer) not in copied]
         found += [(name, peer) for peer in dict.fromkeys(unshown + others[name])]
     return found

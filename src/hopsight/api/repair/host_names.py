@@ -1,11 +1,14 @@
 """The host that a name means, where a scheduler or an inventory spells it otherwise than the topology. No I/O."""
 
-import ipaddress
+import re
+import socket
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
 
 LONGEST_NAME = 255  # as in DNS
+MOST_DOTS = 8  # chosen: a name is cut at no later one, which bounds the work for it
+ADDRESS, IPV4_IN_IPV6 = re.compile(r"([0-9a-fA-F:.]+)(/[0-9]+)?"), bytes(10) + b"\xff\xff"
 
 
 class HostNames:
@@ -42,14 +45,14 @@ class HostNames:
 
 def _forms_of(name: str) -> list[str]:
     """The whole name, and then without more and more of its domain."""
-    labels = name.casefold().removesuffix(".").split(".")
+    labels = name.casefold().removesuffix(".").split(".", MOST_DOTS)
     return [".".join(labels[:count]) for count in range(len(labels), 0, -1)]
 
 
 def _address_in(name: str) -> str | None:
     """Without its prefix length. A RoCE GID holds an IPv4 address."""
-    if name[:1].isdigit() or ":" in name:
-        with suppress(ValueError):
-            address = ipaddress.ip_interface(name).ip
-            return str(getattr(address, "ipv4_mapped", None) or address)
+    if found := ADDRESS.fullmatch(name):
+        with suppress(OSError):
+            packed = socket.inet_pton(socket.AF_INET6, found[1] if ":" in found[1] else f"::ffff:{found[1]}")
+            return socket.inet_ntoa(packed[-4:]) if packed.startswith(IPV4_IN_IPV6) else found[1]
     return None

@@ -1,7 +1,7 @@
 """The labels as they fall on one topology's hosts, and hosts by name, pattern, address or label. No I/O."""
 
 import fnmatch
-import ipaddress
+import socket
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -163,7 +163,7 @@ class Labels:
     def _by_address(self, terms: list[str]) -> dict[str, list[int]]:
         wanted, addresses = {}, self.wiring.fabric.nic_address
         for term in terms:
-            with suppress(ValueError):
-                wanted[int(ipaddress.IPv4Address(term))] = term
+            with suppress(OSError, ValueError):
+                wanted[int.from_bytes(socket.inet_pton(socket.AF_INET, term))] = term
         nics = np.flatnonzero(np.isin(addresses, [*wanted])).tolist() if wanted else []
         return {wanted[int(addresses[nic])]: [int(self.wiring.host_of_nic[nic])] for nic in nics}

@@ -32,7 +32,7 @@ class LabelRequest(_LongRequest, Signature):
 
 class ImportRequest(_LongRequest):
     hosts: list[str] = Field(min_length=1, fail_fast=True, description="every device that an inventory lists")
-    keys: list[str] = Field(fail_fast=True, description="of the labels that it is to replace")
+    keys: list[str] = Field([], fail_fast=True, description="of the labels that it is to replace")
 
 
 class ImportReport(BaseModel):
