@@ -296,12 +296,11 @@ def test_nor_does_unproved_loss_on_one_link_hold_open_the_alert_for_a_fault_that
 
 
 @pytest.mark.parametrize("strays", [1, 2])
-def test_in_a_large_fleet_one_stray_and_the_faults_old_losses_do_not_end_its_clean_spell(new_bench, strays: int):
+def test_one_stray_and_the_faults_old_losses_do_not_end_its_clean_spell(new_bench, strays: int):
     bench = new_bench(searching=True)
     routes, trials = bench.to_hosts(TOR), bench.watch.trials
     trial = proved(bench, TOR, routes, 0.002, behind="leaf-*")
     trials.count_afresh(trial, bench.now)
-    trials.is_crowded = True
     for lost, seconds in ((6, 4.5), (strays, 2)):
         bench.drop(TOR, 1, behind="leaf-*")
         bench._dropped = lambda _, runs, run: np.tile(np.arange(run) == 3, (runs, 1))

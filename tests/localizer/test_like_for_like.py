@@ -8,7 +8,7 @@ from hopsight.localizer.inference.work import allowance
 OWN, HOSTS = 10, 20
 
 
-def margin_over_its_twin(seed: int, is_hurried: bool) -> float:
+def margin_over_its_twin(seed: int, crowding: float) -> float:
     """Cause 1 predicts just what cause 0 does, as a full queue does on a sprayed link. Beside them a rack's hosts lose
     many probes, unevenly, so that the search finds their causes only a few at a time."""
     random, at_hosts = np.random.default_rng(seed), OWN + np.arange(HOSTS)
@@ -22,8 +22,8 @@ def margin_over_its_twin(seed: int, is_hurried: bool) -> float:
         np.full(OWN + HOSTS, 1e-4),
         allowance(),
     )
-    return float(compare(mixture, is_hurried)[0])
+    return float(compare(mixture, crowding)[0])
 
 
 def test_a_fault_does_not_beat_a_cause_that_predicts_the_same_for_less() -> None:
-    assert max(margin_over_its_twin(seed, is_hurried) for seed in range(200) for is_hurried in (False, True)) < 0
+    assert max(margin_over_its_twin(seed, crowding) for seed in range(200) for crowding in (0.0, 1.0)) < 0

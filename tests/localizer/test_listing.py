@@ -3,7 +3,6 @@
 import numpy as np
 
 from hopsight.localizer.events import Events
-from hopsight.localizer.inference import listing
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.topology.graph import UP
@@ -11,8 +10,7 @@ from hopsight.topology.graph import UP
 TOR = "tor-1-1"
 
 
-def test_in_a_large_fleet_they_are_of_different_moments(bench, monkeypatch):
-    monkeypatch.setattr(listing, "LARGE_FLEET", 10)
+def test_they_are_of_different_moments(bench):
     bench.drop(TOR, 0.001, ahead="leaf-*")
     bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks("tor-1-*"), seconds=1.5, rate=60_000)
     times = bench.verdict(TOR).rows["at"]

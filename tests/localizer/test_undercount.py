@@ -4,7 +4,6 @@ import pytest
 
 from hopsight.base.records import Loss
 from hopsight.localizer.events import Events
-from hopsight.localizer.inference import undercount
 from hopsight.localizer.recount import allowing_for
 from hopsight.localizer.search.trial import Aim
 from hopsight.topology.graph import DOWN
@@ -29,8 +28,7 @@ def test_the_interval_allows_for_the_last_probes_of_runs(bench):
     assert loss.low < 0.02 < loss.high < 0.03
 
 
-def test_in_a_large_fleet_so_does_the_estimate(bench, monkeypatch):
-    monkeypatch.setattr(undercount, "LARGE_FLEET", 10)
+def test_so_does_the_estimate(bench):
     loss = with_short_runs(bench)
     assert loss.estimate == pytest.approx(0.02, rel=0.25)
     assert loss.lost / loss.of == pytest.approx(loss.estimate, rel=0.01)
@@ -78,9 +76,8 @@ def test_probes_that_were_counted_while_the_copies_before_the_fault_were_lost_do
     assert loss.estimate > 0.03 / 4 and loss.low < 0.03 < loss.high
 
 
-def test_losses_that_are_told_late_and_by_themselves_are_no_sudden_rise(bench, monkeypatch):
+def test_losses_that_are_told_late_and_by_themselves_are_no_sudden_rise(bench):
     """A round's last look brings only the losses that had to wait. When its prober has died, nothing else comes."""
-    monkeypatch.setattr(undercount, "LARGE_FLEET", 10)
     routes = bench.loopbacks("spine-0-*")
     bench.drop(SPINE, 0.001, behind="border-*")
     bench.probe(routes, seconds=2)

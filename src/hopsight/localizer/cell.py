@@ -11,10 +11,11 @@ import numpy as np
 from hopsight.base.records import Coverage
 from hopsight.cluster.messages import Evidence, MirrorHealth, Orders
 from hopsight.cluster.shared import Shared
+from hopsight.localizer.budget import between, crowding_of
 from hopsight.localizer.sharing import Sharing
 from hopsight.localizer.strays import Strays
 from hopsight.localizer.true_paths import TruePaths
-from hopsight.localizer.tuning import FULL_RATE, LARGE_FLEET
+from hopsight.localizer.tuning import FULL_RATE
 from hopsight.localizer.watch import Watch
 from hopsight.plan.rounds import BOOST, NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
 from hopsight.plan.site import Site
@@ -44,9 +45,9 @@ def site_of(site: Site, cell: int, folded: Callable[[int], Folding] | None = Non
     folding = folded(cell) if folded else Folding.of(site.fabric, site.graph, site.cells, cell)
     even_share = max(float(np.mean(site.cells.of_switch == cell)), 1 / len(site.cells))
     scope = Scope(folding.owned, folding.switches, site.nodes, min(OVERBOOKING * even_share, 1.0), folding)
-    marked = site.rates.marked
-    if site.nodes > LARGE_FLEET:  # whose background would use up all that each cell is given; see `Dispatcher.orders`
-        marked = min(max(even_share * marked, 2 * FULL_RATE), marked)
+    # A crowded fleet's background would use up all that each cell is given: see `Dispatcher._give_reserve`.
+    least = min(max(even_share * site.rates.marked, 2 * FULL_RATE), site.rates.marked)
+    marked = between(site.rates.marked, least, crowding_of(site.nodes))
     (graph, listed), rates = build_graph(folding.fabric), replace(site.rates, marked=marked)
     site = CellSite(*(getattr(site, field.name) for field in fields(site)))
     return replace(

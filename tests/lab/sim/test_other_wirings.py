@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopsight.localizer.search import trials
+from hopsight.localizer.budget import crowding_of
 from hopsight_lab.scenario.schema import Scenario, SwitchFault
 from hopsight_lab.sim.campaigns import draw_scenario
 from hopsight_lab.sim.simulation import Simulation
@@ -58,10 +58,10 @@ def test_a_scenarios_probing_rule_is_in_force_while_it_lasts(rule: dict, unobser
     assert [len(readings[at]) for at in (1, 6, 20)] == [0, unobserved, 0]
 
 
-def test_a_small_fabric_gets_a_large_fleets_rules_only_for_that_run() -> None:
+def test_a_small_fabric_gets_a_large_fleets_budget_only_for_that_run() -> None:
     with every_fleet_is_large():
-        assert trials.LARGE_FLEET == 0
-    assert trials.LARGE_FLEET > 0
+        assert crowding_of(40) == 1
+    assert crowding_of(40) == 0
 
 
 def test_a_chips_alert_keeps_its_chip_and_pages_once_while_rules_keep_probes_off_the_other_chips() -> None:

@@ -10,23 +10,23 @@ import numpy as np
 
 from hopsight.base.jit import kernel
 from hopsight.cluster.messages import TALLIES, Boosted, Evidence
-from hopsight.localizer.tuning import LARGE_FLEET
+from hopsight.localizer.budget import crowding_of
 from hopsight.plan.rounds import join
 from hopsight.plan.site import Site
 
-TOGETHER_S = 0.08  # chosen: looks at rounds that began within two follow-up rounds are read as one
+TOGETHER_S = 0.08  # chosen: looks at rounds that began within two follow-up rounds are read as one, in a crowded fleet
 
 Letters = list[tuple[str, tuple]]
 
 
 class Merger:
     def __init__(self, site: Site) -> None:
-        self._is_needed, self._together_s = site.scope.fleet_nodes > LARGE_FLEET, TOGETHER_S * site.batching
+        self._together_s = TOGETHER_S * site.batching * crowding_of(site.scope.fleet_nodes)
         self._row_of = np.zeros(site.nodes * TALLIES, np.int32)  # scratch: all 0 between calls
 
     def merged(self, received: Letters) -> Letters:
         """Each joined message stands in the place of its first part."""
-        if not self._is_needed or len(received) < 2:
+        if not self._together_s or len(received) < 2:
             return received
         groups = defaultdict[object, list](list)
         for number, (sender, message) in enumerate(received):

@@ -38,7 +38,6 @@ from hopsight.localizer.tuning import (
     ENOUGH,
     GROSS_LOSS,
     KNOWN_MARGIN,
-    LARGE_FLEET,
     LARGE_SHARE,
     LEAST_EVENTS,
     LOUD,
@@ -175,8 +174,8 @@ def _place_of_own(known: Known, weighing: Weighing) -> list[np.void]:
     too wide, and its rate is then thinned by probes that never met the fault."""
     fault, rows, node = weighing.fault, weighing.rows, int(weighing.fault["node"])
     is_all_own = np.average(weighing.shares, weights=rows["loss"]["probes"]) > SURE
-    # A large fleet's racks always have some full queue, whose losses would hold up the proof itself.
-    is_beside_queue = len(known.faults) > LARGE_FLEET and weighing.is_queueing and fault["events"] > LEAST_EVENTS
+    # The losses of a full queue at the switch would hold up the proof itself.
+    is_beside_queue = weighing.is_queueing and fault["events"] > LEAST_EVENTS
     is_due = weighing.margin >= RIVAL_ODDS or (is_beside_queue and fault["slot"] == BY_ALL)
     if not is_due or fault["slot"] >= BY_CHIP or (is_all_own and fault["pattern"] == RANDOM):
         return []

@@ -237,21 +237,23 @@ def _take_over(mixture, counts):
 
 
 @kernel
-def compare(mixture, is_hurried):
+def compare(mixture, crowding):
     """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
     rate in the first. Each is a start for the other, so that they differ only where cause 0 matters. If the work
-    runs out, a better explanation without it may have been missed, so it beats none."""
+    runs out, a better explanation without it may have been missed, so it beats none. The more `crowding`, the
+    fewer starts are tried."""
     with_it, own = np.zeros(len(mixture.costs)), gain_of(mixture, 0, mixture.floors)[1] + 1e-9
     best_without, without = grow(mixture, with_it, MOST_CAUSES), with_it.copy()
     with_it[0] = own
     best_with, rates = prune(mixture, with_it)
     is_left_few = with_it[0] < FIRST_TRIES  # too few losses for any proof
-    if mixture.work[0] <= 0 or (is_left_few and (is_hurried or len(mixture.rows) > MANY_ENTRIES)):
+    if mixture.work[0] <= 0 or (is_left_few and len(mixture.rows) > (1 - crowding) * MANY_ENTRIES):
         return min(best_with - best_without, 0.0), with_it, without, rates
     best_with = replaced_at = grow(mixture, with_it, MOST_CAUSES)
-    for _ in range(1 if is_hurried else FIRST_TRIES):
+    tries = FIRST_TRIES - int(crowding * (FIRST_TRIES - 1))
+    for _ in range(tries):
         before = best_with + best_without
-        score, counts = _split(mixture, with_it, 1 if is_hurried else FIRST_TRIES)
+        score, counts = _split(mixture, with_it, tries)
         if score > best_with:
             best_with, with_it = score, counts
         score, counts = _replace(mixture, with_it)

@@ -11,7 +11,7 @@ from hopsight.localizer.inference.look_alikes import may_be_hosts
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import GROSS_LOSS, LARGE_FLEET, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
+from hopsight.localizer.tuning import GROSS_LOSS, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
 from hopsight.topology.fabric import EGRESS_NONE
 
 MOMENT_S = 0.125  # chosen: a proof's losses span at least two of these
@@ -44,8 +44,7 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     doubts += (1 - SURE) * (is_early / 2 + by_known + _way_left(evidence.site.fabric.egress, rows))
     doubts += (1 - SURE) / 2 * _lacks_witness(weighing) * (weighing.fault["pattern"] == RANDOM)  # whole runs have none
     best = every[is_fit][np.argsort(doubts[is_fit], kind="stable")]
-    if evidence.site.scope.fleet_nodes > LARGE_FLEET:
-        best = _spread_in_time(best, rows["sent_by"][best] // MOMENT_S, doubts[best])
+    best = _spread_in_time(best, rows["sent_by"][best] // MOMENT_S, doubts[best])
     return np.sort(best[:listed])
 
 
@@ -66,8 +65,8 @@ def _lacks_witness(weighing: Weighing) -> np.ndarray:
 
 
 def _spread_in_time(best: np.ndarray, moments: np.ndarray, doubts: np.ndarray) -> np.ndarray:
-    """The same rows, with all but the first of each moment put after others that are about as sure. A large fleet's
-    probes come in bursts, and what misplaces one, such as an analyzer's failure, may misplace them all."""
+    """The same rows, with all but the first of each moment put after others that are about as sure. Probes
+    may come in bursts, and what misplaces one, such as an analyzer's failure, may misplace them all."""
     is_repeat = np.ones(len(best), bool)
     is_repeat[np.unique(moments, return_index=True)[1]] = False
     return best[np.argsort(doubts + STRAY_SHAPE * is_repeat, kind="stable")]

@@ -9,6 +9,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, SCATTERED
+from hopsight.localizer.budget import between, crowding_of
 from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.evidence.link_counts import State, may_be_shut_out, worst_link
 from hopsight.localizer.evidence.losses import NEAR_HOPS, heaviest, layer_ahead, near_hops, place_at, take, weight_of
@@ -17,7 +18,6 @@ from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS
 from hopsight.localizer.tuning import (
     BACKGROUND,
     ENOUGH,
-    LARGE_FLEET,
     LARGE_SHARE,
     LOUD,
     RECENT_S,
@@ -41,10 +41,10 @@ def samples_near(known: Known, node: int, logged: np.ndarray, overrun_at: np.nda
     """Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
     enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last.
     `overrun_at` is when each node's policer of IP-in-IP last was."""
-    is_large = len(known.faults) > LARGE_FLEET
-    picked, kinds, is_beside = _pick(known, node, logged, overrun_at, is_large)
+    crowding = crowding_of(len(known.faults))
+    picked, kinds, is_beside = _pick(known, node, logged, overrun_at, crowding)
     # In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those.
-    most = np.where(kinds & 2, ENOUGH, 2 if is_large else ENOUGH)
+    most = np.where(kinds & 2, ENOUGH, round(between(ENOUGH, 2, crowding)))
     sample = _sample(picked, kinds, most)
     for limit in (FIRST_ROWS, MOST_ROWS) if len(sample[0]) > FIRST_ROWS else (MOST_ROWS,):
         numbers, stands_for = sample
@@ -96,14 +96,14 @@ def _may_have_gone_to_dead(known, row):
 
 
 @kernel
-def _rival_places(places, node, rows, is_large):
+def _rival_places(places, node, rows, crowding):
     """The places that could have had the node's losses. A loss at the end of a run could be any switch's on its way
-    home, and in a large fleet those have hundreds of others. So there a place that is two or more hops from the last
-    copy counts only if a good share of the node's losses could have got as far."""
+    home, and in a large fleet those have hundreds of others. So a place that is two or more hops from the last copy
+    counts only if some of the node's losses could have got as far: the more `crowding`, the more of them."""
     own = [number for number in range(len(rows)) if may_be_at(rows[number], node)]
     reach, total, near = np.zeros((NEAR_HOPS, 2)), 0.0, {signed(NONE)}  # `reach`: to a hop; to a layer there
     for turn in range(2):
-        least = total * LEAST_RIVAL_SHARE * is_large
+        least = total * LEAST_RIVAL_SHARE * crowding
         for number in own:
             row = rows[number]
             total += row["loss"]["events"] * (not turn)
@@ -136,11 +136,11 @@ def _may_be_policed(row, overrun_at):
 
 
 @kernel
-def _pick(known, node, rows, overrun_at, is_large):
+def _pick(known, node, rows, overrun_at, crowding):
     places, numbers, kinds, is_beside = known.places, [0][:0], [0][:0], [0][:0]
-    near = _rival_places(places, node, rows, is_large)
+    near = _rival_places(places, node, rows, crowding)
     # A large fleet has many known faults at once. Their losses support no rival, and would be most of the work.
-    most_known = WIDE_MARGIN * BACKGROUND if is_large else LOUD
+    most_known = LOUD ** (1 - crowding) * (WIDE_MARGIN * BACKGROUND) ** crowding
     for number, row in enumerate(rows):
         is_wanted, last, loss = False, row["path"][row["seen_at"]], row["loss"]
         for at in near_hops(row):

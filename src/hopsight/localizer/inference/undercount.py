@@ -19,7 +19,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import GROSS_LOSS, KNOWN_MARGIN, LARGE_FLEET, LEAST_EVENTS, RECENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import GROSS_LOSS, KNOWN_MARGIN, LEAST_EVENTS, RECENT_S, WIDE_MARGIN
 
 MOST_AT_ENDS = 2  # derived: in runs of two, as many losses are of a run's last probe as of any other
 # Chosen: losses that no copy placed raise the estimate by this factor, if they are that many. They may be a
@@ -65,7 +65,7 @@ def undercount_of(evidence: Evidence, weighing: Weighing, worst: np.void) -> Und
     with_ends = min(1 + at_ends / lost.sum(), MOST_AT_ENDS)
     since_onset, odds = _since_onset(evidence, weighing, lost)
     since_onset = max(since_onset * min(fault["rate"] / worst["rate"], 1), 1)  # `worst` may allow for it already
-    likely = with_ends if evidence.site.scope.fleet_nodes > LARGE_FLEET else 1.0
+    likely = with_ends
     if lost.sum() + logged_unplaced + unplaced > FOR_UNPLACED * max(fault["rate"], worst["rate"]) * probed:
         likely = max(likely, FOR_UNPLACED)
     most = max((logged + unweighed) / probed / fault["rate"], with_ends * (since_onset if odds > ONSET_ODDS else 1))

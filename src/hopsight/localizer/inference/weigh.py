@@ -8,6 +8,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import PINNED, SCATTERED
+from hopsight.localizer.budget import crowding_of
 from hopsight.localizer.evidence.known import UNPINNED, Known, acts_at, is_hit, known_rate, unnamed_rate
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
 from hopsight.localizer.evidence.places import (
@@ -36,7 +37,6 @@ from hopsight.localizer.tuning import (
     FAULT_COST,
     GROSS_LOSS,
     KNOWN_MARGIN,
-    LARGE_FLEET,
     LEAST_EVENTS,
     LOUD,
     NARROW_COST,
@@ -112,7 +112,7 @@ def weigh(
     if costs:
         mixture = mixture._replace(costs=(mixture.costs + costs(causes)).clip(0))
     work -= PER_ENTRY * len(mixture.rows)
-    margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
+    margin, with_it, without, rates = compare(mixture, crowding_of(len(known.faults)))
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
     # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
     is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < WIDE_MARGIN**2 * with_it[0]
@@ -120,7 +120,7 @@ def weigh(
     more = min(own_events, ENOUGH * (WIDE_MARGIN if is_quiet else 1)) / max(with_it[0], LEAST_EVENTS)
     if -RIVAL_ODDS < margin < RIVAL_ODDS and with_it[0] > LEAST_EVENTS and more > KNOWN_MARGIN and work[0] > 0:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
-        margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
+        margin, with_it, without, rates = compare(mixture, crowding_of(len(known.faults)))
     own_rates = with_it[0] * mixture.chances[: len(own)]
     shares = own_rates / rates[own]
     fault["probed"] *= in_view / thinned

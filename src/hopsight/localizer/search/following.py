@@ -202,12 +202,7 @@ class Following:
         rival = self._trials.get(weighing.rival) if weighing.rival != weighing.fault["node"] else None
         is_policed = weighing.is_policer and math.isfinite(self._evidence.policers.limits[LOOPBACKS, weighing.rival])
         is_faulty = bool(rival and rival.fault is not None)
-        if (
-            self._trials.is_crowded
-            and is_faulty
-            and trial.fault is not None
-            and weighing.fault["mode"] != trial.fault["mode"]
-        ):
+        if is_faulty and trial.fault is not None and weighing.fault["mode"] != trial.fault["mode"]:
             return weighing.margin < RIVAL_ODDS  # its own fault left other copies, so these would need a proof
         return weighing.margin < -MASKED_ODDS and (is_policed or is_faulty)
 
@@ -346,10 +341,7 @@ class Following:
             is_going_on = (
                 trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
             )  # beyond background
-            # In a large fleet nearly every spell has gaps, and so no time to spare for a second start.
-            is_going_on = (
-                is_going_on and not trial.is_explained and not (self._trials.is_crowded and trial.has_one_stray)
-            )
+            is_going_on = is_going_on and not (trial.is_explained or trial.has_one_stray)
             trial.lost_at, trial.was_seen = now, trial.was_seen or (is_going_on and not trial.is_elsewhere)
             if is_going_on:
                 trial.break_spell(now)

@@ -14,6 +14,7 @@ import numpy as np
 from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE, SORTS, WHOLE_RUN
 from hopsight.cluster.shadows import SHADOW_KEYS
+from hopsight.localizer.budget import between
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
@@ -59,8 +60,7 @@ TURNS = 4  # chosen: the neediest streams are served first, in so many groups
 MOST_REPEATS = 4  # chosen: of a trial's latest lost flows, those that are sent again
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
 NEAR_PAGE_SHARE = 0.8  # chosen: of what is then left there, for the suspects that have lost marked probes
-# In a large fleet the trials that are likely to page are served first, and apart from all other needs.
-NEW_PAGE_RATE = 1.5 * FULL_RATE  # measured: for each; more would mostly arrive after its proof
+NEW_PAGE_RATE = 1.5 * FULL_RATE  # measured: for a trial that is likely to page; more would come after its proof
 MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
 
 
@@ -95,13 +95,7 @@ class Dispatcher:
             self._rows.append(self._segment(stream, rate := min(rate, self._left / SEARCH_STEP)))
             self._left -= rate
         overdue, link_tests = streams.of_overdue(now), streams.of_links()
-        if self._trials.is_crowded:
-            new_pages = {node: urgent.pop(node) for node in [*urgent] if self._trials[node].may_page}
-            self._give_to_new_pages(new_pages, link_tests, fade)
-            self._give(by_stage[Stage.followed], STEADY_SHARE, site.rates.marked / 2)  # or alerts would resolve late
-            by_stage[Stage.followed].clear()
-            half = site.rates.marked / 2  # the rest of a cell's share is for whichever cells are likely to page
-            self._left = half / 2 if site.scope.folding else max(self._left, half)
+        self._give_reserve(urgent, by_stage[Stage.followed], link_tests, fade)
         self._give(overdue, 1 - STEADY_SHARE, self._left / SEARCH_STEP)
         self._give(link_tests, STEADY_SHARE, self._left / SEARCH_STEP)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / SEARCH_STEP)
@@ -175,6 +169,22 @@ class Dispatcher:
         is_policed = np.isfinite(self._evidence.policers.limits[COPIES, peers[peers < self._site.nodes]]).any()
         return bool(is_policed and trial.lead["mode"] == EATEN)
 
+    def _give_reserve(
+        self, urgent: dict[int, list[Stream]], followed: list[Stream], link_tests: list[Stream], fade: float
+    ) -> None:
+        """The more crowded the fleet, the more of what new pages and open alerts need is set aside for them. Those
+        lists are left with the rest, which they share with all other needs."""
+        site, share, new_pages = self._site, self._trials.budget.crowding, {}
+        for node in [node for node in urgent if self._trials[node].may_page]:
+            new_pages[node], urgent[node] = _scaled(urgent[node], share), _scaled(urgent[node], 1 - share)
+            if not urgent[node]:
+                del urgent[node]
+        self._give_to_new_pages({node: streams for node, streams in new_pages.items() if streams}, link_tests, fade)
+        self._give(_scaled(followed, share), STEADY_SHARE, site.rates.marked / 2)  # or alerts would resolve late
+        followed[:], half = _scaled(followed, 1 - share), site.rates.marked / 2
+        # The rest of a cell's share is for whichever cells are likely to page.
+        self._left = between(self._left, half / 2 if site.scope.folding else max(self._left, half), share)
+
     def _give_to_new_pages(self, wanted: dict[int, list[Stream]], link_tests: list[Stream], fade: float) -> None:
         """One cause can make suspects of a whole pod. Those that have lost marked probes share what two would get, and
         the others what one would. At a policer they leave room for the tests of their own links, without which their
@@ -196,10 +206,10 @@ class Dispatcher:
         """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately
         are served first, a few at a time, and each few may take most of what is left."""
         trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
-        # In a large fleet, the many suspects that one cause makes of its area share one suspect's claim.
-        beside = Counter(trials.area_of[node] for node in wanted if trials.is_crowded)
-        claims = {node: _claim(trials[node]) / max(beside[trials.area_of[node]], 1) for node in wanted}
-        order = sorted(wanted, key=lambda node: (trials[node].spent + trials.is_crowded * WATCH_RATE) / claims[node])
+        # The many suspects that one cause makes of its area share one suspect's claim, as far as room is short.
+        beside, crowding = Counter(trials.area_of[node] for node in wanted), trials.budget.crowding
+        claims = {node: _claim(trials[node]) / between(1, beside[trials.area_of[node]], crowding) for node in wanted}
+        order = sorted(wanted, key=lambda node: (trials[node].spent + crowding * WATCH_RATE) / claims[node])
         later = [stream for node in order for stream in wanted[node]]
         for turn in np.array_split(order, max(1, min(TURNS, len(order)))):
             streams = [stream for node in turn for stream in wanted[node]]
@@ -292,6 +302,11 @@ class Dispatcher:
                 (nodes if rate > LOUD else spared).add(node)
         self.avoided = Avoided(*(tuple(sorted(numbers)) for numbers in (ports, nodes, spared - nodes)))
         return self.avoided
+
+
+def _scaled(streams: list[Stream], share: float) -> list[Stream]:
+    """None of them, if the share is 0."""
+    return streams if share == 1 else [stream._replace(rate=share * stream.rate) for stream in streams if share]
 
 
 def _is_near_page(trial: Trial) -> bool:

@@ -22,6 +22,7 @@ from hopsight.cluster.messages import (
     TAIL,
     UNMARKED,
 )
+from hopsight.localizer.budget import STRONG_ODDS, Budget, between
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.link_counts import worst_link
@@ -33,11 +34,9 @@ from hopsight.localizer.tuning import (
     BACKGROUND,
     ENOUGH,
     KNOWN_MARGIN,
-    LARGE_FLEET,
     LEAST_EVENTS,
     LOUD,
     NOISE_PROBES,
-    SEARCH_STEP,
     SOUGHT,
     SUSPECT_ODDS,
     WIDE_MARGIN,
@@ -46,9 +45,8 @@ from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP
 
 LEAST_SUSPECT_ODDS = 4  # chosen: the bar for a suspect in the smallest fabrics
 LOUDER, QUIETER = range(2)
-MOST_LEADS = 16  # chosen: routes that wait for a boost. SEARCH_STEP times as many in a large fleet
+MOST_LEADS = 16, 64  # chosen: routes that wait for a boost, in a roomy fabric and in a crowded one
 MOST_ODDS = 4  # chosen: times those that make a suspect
-STRONG_ODDS = 2.0  # chosen: about one more loss
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
 BUSY_MARKED_AFTER = 3  # derived: the same from busy probers, whose boosts are smaller; each loss before earns another
 AGAINST_CREDIT = 5  # derived: with so many of their losses counted, those do a faulty ToR no good on average
@@ -80,8 +78,9 @@ class Tables(NamedTuple):
     suspicions: np.ndarray  # by node and sought loss
     suspected: np.ndarray  # for each node, the loss that it may turn out to have
     needed: float
-    is_crowded: bool  # the fleet is large
-    is_large_cell: bool
+    handicap: float  # taken off `spread` where it is held against that bar
+    noise_memory: float  # the losses over which noise is measured
+    least_share: float  # of a loss, that counts at a switch above its rack: see `_share`
     at_nics: np.ndarray  # for each NIC, its unmarked losses, fading with those of its rack
     is_tor: np.ndarray  # for each node
     are_probes_scarce: bool = False  # as in `Screen`
@@ -90,21 +89,26 @@ class Tables(NamedTuple):
 class Screen:
     def __init__(self, evidence: Evidence, now: float) -> None:
         nodes, rates, self._evidence, self._reviewed_at = evidence.site.nodes, evidence.baselines.rates, evidence, now
+        self.budget = budget = Budget.of(evidence.site)
+        crowding = budget.crowding
         self.tables = Tables(
             np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
             np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(LEAST_SUSPECT_ODDS)),
-            evidence.site.scope.fleet_nodes > LARGE_FLEET, nodes > LARGE_FLEET,
+            budget.strong_odds - STRONG_ODDS, ENOUGH * between(1, LONGER_MEMORY, crowding), 1 - crowding,
             np.zeros(len(evidence.site.graph.nic_port), np.float32),
             np.isin(range(nodes), range(evidence.site.fabric.first_tor, len(evidence.site.fabric))),
         )  # fmt: skip
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
         self._read_at, self._batch_s = now, BATCH_S
+        self._most_leads = round(between(*MOST_LEADS, crowding))
+        self._longest_batch_s = between(BATCH_S, LONGEST_BATCH_S, crowding)
+        self.can_be_strong = (MOST_ODDS - 1) * self.tables.needed > budget.strong_odds
 
     @property
     def are_probes_scarce(self) -> bool:
-        """Whether a needless suspect keeps another waiting: in a large fleet, and behind policers."""
-        return self.tables.is_crowded or self._evidence.policers.are_any_known
+        """Whether a needless suspect keeps another waiting: behind policers, or where the budget has few places."""
+        return self.budget.crowding > 0 or self._evidence.policers.are_any_known
 
     def add(self, rows: np.ndarray, now: float) -> np.ndarray:
         """Returns which rows count against `healthy`. What a route's boost loses would make a suspect of every switch
@@ -120,15 +124,15 @@ class Screen:
                 if is_marked or (is_busy and lost < BUSY_MARKED_AFTER):
                     self.leads.append((losses[number], is_marked))
                 takes_credit[number] = is_busy and lost <= AGAINST_CREDIT
-            elif self.tables.is_crowded:  # or one run that a shut link took would make suspects of its whole route
+            else:  # or one run that a shut link took would make suspects of its whole route
                 is_same_run[number] = key in runs
                 runs.add(key)
-        priors, most_leads = self._odds_of_routes(losses), MOST_LEADS * (SEARCH_STEP if self.tables.is_crowded else 1)
-        if now > self._read_at and self.tables.is_crowded:  # a localizer that is behind reads many rounds at one moment
-            self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
+        priors, most_leads = self._odds_of_routes(losses), self._most_leads
+        if now > self._read_at:  # a localizer that is behind reads many rounds at one moment
+            self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), self._longest_batch_s)
         seconds = now - self._reviewed_at
         counted = is_steady & ~is_same_run
-        if self.tables.is_crowded and self._evidence.unreachable:
+        if self._evidence.unreachable and self.are_probes_scarce:
             counted &= ~_were_bound_for(np.array(self._evidence.unreachable, np.int64), rows)
         if self._evidence.policers.are_any_known:
             counted &= ~_may_be_policed(self._evidence.policers.dropping_at, rows, now)
@@ -149,12 +153,9 @@ class Screen:
     def _odds_of_routes(self, losses: np.ndarray) -> np.ndarray:
         """For each loss. A marked boost's shows where a route loses what its unmarked boost did, so that evidence is
         now the switch's. A large fleet's bar is higher than the few losses of one marked boost can reach."""
-        odds = np.zeros(len(losses))
-        if self.tables.is_crowded:
-            marked = np.flatnonzero((losses["nic"] < 0) & (losses["flags"] & UNMARKED == 0))
-            keys = losses["key"][marked].tolist()
-            odds[marked] = [ROUTE_ODDS * (self._boosted.get(key, 0) >= MARKED_AFTER) for key in keys]
-        return odds
+        odds, marked = np.zeros(len(losses)), np.flatnonzero((losses["nic"] < 0) & (losses["flags"] & UNMARKED == 0))
+        odds[marked] = [self._boosted.get(key, 0) >= MARKED_AFTER for key in losses["key"][marked].tolist()]
+        return self.budget.crowding * ROUTE_ODDS * odds
 
     def review(self, marked: np.ndarray, now: float) -> None:
         """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and
@@ -175,12 +176,16 @@ class Screen:
         """The way and cell of its worst test, if that still points to the promised loss, with the probes since its last
         loss taken off."""
         odds, way, cell, spread = _worst_test(self.tables.tests, self.tables.probes, int(node))
-        return (way, cell) if max(odds, spread * self.tables.is_crowded) > self.tables.needed else None
+        return (way, cell) if max(odds, spread - self.tables.handicap) > self.tables.needed else None
 
     def is_strong(self, node: int) -> bool:
-        """Whether it is well past the bar, by losses all over the switch. Boosts take a fault there within a second.
-        Background and full queues seldom do: a queue takes its probes from one port or a few."""
-        return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + STRONG_ODDS)
+        """Whether it is so far past the bar that it is tried ahead of other suspects."""
+        return self.is_well_past_bar(node, self.budget.strong_odds)
+
+    def is_well_past_bar(self, node: int, odds: float = STRONG_ODDS) -> bool:
+        """Whether it is past the bar by those odds, by losses all over the switch. Boosts take a fault there
+        within a second. Background and full queues seldom do: a queue takes its probes from one port or a few."""
+        return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + odds)
 
     def forget_loopbacks(self, nodes: np.ndarray) -> None:
         """Of switches at a link that has turned out to be blocked. Their odds would take half a minute to fade."""
@@ -284,8 +289,9 @@ def _advance(known, tables, hop, size, seconds, batch_s):
     test = tables.tests[node, way, traffic, size]
     more, test["at_probes"] = max(probes - test["at_probes"], 0.0), max(probes, test["at_probes"])
     test["gap"] = more
-    memory = ENOUGH * (LONGER_MEMORY if tables.is_crowded else 1)
-    fade = math.exp(-more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * WIDE_MARGIN / memory))
+    fade = math.exp(
+        -more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * WIDE_MARGIN / tables.noise_memory)
+    )
     test["lost"], test["probed"] = test["lost"] * fade, (test["probed"] + more / 2) * fade + more / 2
     for tier in range(len(SOUGHT)):
         test["odds"][tier] = max(test["odds"][tier] - SOUGHT[tier] * more, -SOUGHT[tier] * batch)
@@ -339,10 +345,10 @@ def _noise_at_nic(graph, at_nics, row):
 
 @inner
 def _gap_at_lowest(graph, tables, row):
-    """For a large fleet's loss that may lie anywhere on its path: the lowest level there, and the fewest probes that a
+    """For a loss that may lie anywhere on its path: the lowest level there, and the fewest probes that a
     switch of that level had since its last loss."""
     lowest, gap = signed(NONE), np.inf
-    for hop in row["path"][: row["hops"] * (tables.is_large_cell and not is_placed(row))]:
+    for hop in row["path"][: row["hops"] * (not is_placed(row))]:
         if hop["node"] != NONE and graph.level[hop["node"]] >= lowest:
             own = tables.tests[hop["node"], hop["way"], hop["cell"] // SORTS, 0]["gap"]
             lowest, gap = signed(graph.level[hop["node"]]), own if graph.level[hop["node"]] > lowest else min(gap, own)
@@ -350,10 +356,10 @@ def _gap_at_lowest(graph, tables, row):
 
 
 @inner
-def _share(test, gap):
+def _share(tables, test, gap):
     """Of a loss, for a switch above its rack. A large fleet always has racks that lose many probes in a row. Were those
     also noise at the borders and probers, they would hide every other rack's losses."""
-    return min(WIDE_MARGIN * gap * max(test["noise"], SOUGHT[LOUDER]), 1.0)
+    return min(max(WIDE_MARGIN * gap * max(test["noise"], SOUGHT[LOUDER]), tables.least_share), 1.0)
 
 
 @inner
@@ -408,7 +414,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                             its_loss = _suspected(known, tables, node)
                             own = _weight_at(row, node) if tables.are_probes_scarce and its_loss else weight
                             others += max(suspected - own * its_loss, 0)
-                            share = _share(test, gap) if known.places.graph.level[node] < lowest else 1.0
+                            share = _share(tables, test, gap) if known.places.graph.level[node] < lowest else 1.0
                             test["odds"][tier] += share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
                             prior = priors[number] * (tier == LOUDER and causes < SOUGHT[LOUDER] and is_near)
                             test["odds"][tier] = min(test["odds"][tier] + prior, MOST_ODDS * tables.needed)
@@ -420,7 +426,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                                 )
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
-                        odds = max(test["odds"][tier], test["spread"] * (tables.is_crowded and tier == LOUDER))
+                        odds = max(test["odds"][tier], max(test["spread"] - tables.handicap, 0.0) * (tier == LOUDER))
                         if odds - tables.needed < best - 1:
                             continue
                         # A busy test has more chances to pass any threshold.

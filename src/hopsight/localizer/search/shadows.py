@@ -28,7 +28,7 @@ class ShadowStreams:
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
         self._streams, self._random = Streams(evidence, trials), Random(0)
         is_plain = not (self._site.fabric.has_bonds or evidence.places.is_bundle.any())
-        self._may_send = is_plain and not (trials.is_crowded or self._site.scope.folding)
+        self._may_send = is_plain and not (trials.budget.crowding or self._site.scope.folding)
 
     def wanted(self, now: float) -> list[list[Stream]]:
         """For the switches that seem to lose; and for the other suspects and the hunches."""

@@ -9,6 +9,7 @@ import numpy as np
 
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
+from hopsight.localizer.budget import between
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import UNPINNED
 from hopsight.localizer.evidence.link_counts import State
@@ -120,7 +121,8 @@ class Streams:
         has_second = trial.aside is not None or trial.may_have_two_faults(now)
         if has_second and (streams := self._off_chip(trial, FULL_RATE)):
             return streams + self._following(trial, now)
-        lead, aim, rate = trial.lead, trial.aim, self._rate(trial, now)
+        lead, aim, crowding = trial.lead, trial.aim, self._trials.budget.crowding
+        rate = min(self._rate(trial, now), self._most_rate(trial, now))
         # A proved link may be being compared with hidden ones. A whole switch's controls would spoil that.
         link = trial.fault if trial.fault is not None and hidden_links(self._evidence, trial.fault, now) else None
         aim = controlled = (link is not None and trial.fault_aim) or aim
@@ -128,7 +130,7 @@ class Streams:
         is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
         short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
         if is_whole and self._may_be_deep_queue(trial):
-            short = (1 - FOCUS) / 2
+            short = between(1, (1 - FOCUS) / 2, crowding)
         if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival and link is None:
             aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
         is_large = aim.cell & LARGE
@@ -136,11 +138,11 @@ class Streams:
             aim = Aim(aim.way, aim.cell | LARGE, aim.port, aim.side)
         if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
             aim, is_large = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side), 0
-        aims = [aim, replace(aim, cell=aim.cell | LARGE)] if self._may_be_by_size(trial, aim) else [aim]
-        aims = aims[-1:] if aim.cell & PINNED else aims  # what takes only its loopbacks has spared its small replies
-        parts = product(aims, ((1 - short, RUN), (short, SHORT_RUN)))
-        each = rate / len(aims)
-        streams = [stream for at, (share, run) in parts for stream in self.through(trial.node, at, share * each, run)]
+        # What takes only its loopbacks has spared its small replies.
+        enlarged = crowding * self._may_be_by_size(trial, aim) * (1 if aim.cell & PINNED else 1 / 2)
+        aims, streams = ((aim, 1 - enlarged), (replace(aim, cell=aim.cell | LARGE), enlarged)), []
+        for (at, of_size), (share, run) in product(aims, ((1 - short, RUN), (short, SHORT_RUN))):
+            streams += self.through(trial.node, at, share * (of_size * rate), run)
         run = SHORT_RUN if is_whole else RUN
         if self._may_be_at_top(trial):
             streams += self.through(trial.node, Aim(BOUNCE, aim.cell | PINNED), rate, run)
@@ -151,9 +153,10 @@ class Streams:
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self.through(trial.node, other, (1 - FOCUS) * rate, run)
-        if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
+        for_controls = rate / 2 * (1 - crowding * trial.is_everyday)  # a crowded fleet always has full queues
+        if trial.is_promising and for_controls and (trial.fault is None or trial.wait is Wait.rival):
             controlled = replace(controlled, cell=aim.cell) if self._is_policed(trial.node) else controlled
-            streams += self._controls(trial, controlled, rate / 2, run)
+            streams += self._controls(trial, controlled, for_controls, run)
         if link is not None:
             streams += self._for_hidden_links(link, aim, rate / 2, run, now)
         elif trial.is_promising and lead is not None:
@@ -163,17 +166,17 @@ class Streams:
         return streams + self._for_repeats(trial, now)
 
     def _may_be_by_size(self, trial: Trial, aim: Aim) -> bool:
-        """A large fleet's ToRs get few small probes, or none. So the screen's losses do not show that small ones are
-        lost too, and a trial with those alone would clear one that has bit errors, or find too low a rate."""
+        """A crowded fleet's ToRs get few small probes, so the screen's losses do not show that small ones are lost
+        too. A trial with those alone would clear one that has bit errors, or find too low a rate."""
         is_low = trial.lead is None or not trial.is_promising or trial.lead["rate"] < SOUGHT[LOUDER] / 2
-        return bool(self._trials.is_crowded and self._is_tor(trial.node) and is_low and not aim.cell & LARGE)
+        return bool(self._is_tor(trial.node) and is_low and not aim.cell & LARGE)
 
     def _may_be_deep_queue(self, trial: Trial) -> bool:
         """Such a queue takes short runs whole too. A large fleet cannot spare the many that would tell it from an
         outage, and a few long ones do."""
         lead = trial.lead
         is_like = lead is not None and lead["pattern"] == OUTAGE and lead["mode"] != EATEN
-        return bool(self._trials.is_crowded and is_like and trial.is_promising and trial.fault is None)
+        return bool(is_like and trial.is_promising and trial.fault is None)
 
     def _off_chip(self, trial: Trial, rate: float) -> list[Stream]:
         """Loopbacks that turn at the switch without meeting its faulty chip. Among others, a quiet second fault's
@@ -215,21 +218,21 @@ class Streams:
             return False
         return trial.lead["slot"] == BY_WAY and trial.aim.way in (DOWN, UP) and self._can_loop(trial.node)
 
-    def _is_everyday(self, trial: Trial) -> bool:
-        """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
-        return trial.is_everyday and self._trials.is_crowded
+    def _most_rate(self, trial: Trial, now: float) -> float:
+        budget = self._trials.budget
+        if trial.is_everyday:
+            return budget.everyday_rate
+        if trial.is_promising:
+            return np.inf
+        if self._site.graph.level[trial.node] <= 0:
+            return budget.top_rate
+        return budget.dosed_rate if trial.stage is not Stage.quiet and now - trial.began_at > FIRST_DOSE_S else np.inf
 
     def _rate(self, trial: Trial, now: float) -> float:
-        if self._is_everyday(trial):
-            return FULL_RATE / SEARCH_STEP
-        if self._trials.is_crowded and self._site.graph.level[trial.node] <= 0 and not trial.is_promising:
-            return WATCH_RATE  # the census and all other trials cross it too
         if self._is_tor(trial.node) and self._evidence.is_missed[trial.node]:
             return 2 * WATCH_RATE  # it takes them all, so more would show no more
         if trial.stage is Stage.quiet:
             return FULL_RATE / (1 if trial.is_promising else 2)
-        if self._trials.is_crowded and not trial.is_promising and now - trial.began_at > FIRST_DOSE_S:
-            return FULL_RATE / (SEARCH_STEP - 1)  # what it needs has been sent, and more would only hold up the answer
         if not trial.is_promising or trial.lead is None:
             return FULL_RATE / (SEARCH_STEP if trial.stage is Stage.lingering else 1)
         enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > LEAST_EVENTS else np.inf

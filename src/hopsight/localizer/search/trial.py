@@ -86,7 +86,7 @@ class Trial:
     outage_at: float = -math.inf  # when it last seemed to have one, if they come often enough to be due a page
     is_screened: bool = True  # whether the screen still suspects it
     was_screened: bool = False  # and whether it ever did: a trial may be opened for a dead link instead
-    is_strong: bool = False  # in a large fleet: whether it does so far past its bar
+    is_strong: bool = False  # whether it does so far past its bar
     sighted: Aim | None = None  # where the shadows show a loss at its switch that may be due a page
     was_recounted: bool = False  # it has seemed clear once, against the signs
     aimed_until: float = -math.inf  # its aim is not the screen's to change
@@ -215,7 +215,7 @@ class Trial:
 
     @property
     def may_page(self) -> bool:
-        """Whether it is likely to end in a new page. In a large fleet such trials come first."""
+        """Whether it is likely to end in a new page. Where probes are short, such trials come first."""
         is_open = self.stage in (Stage.suspect, Stage.proved) and (self.needs_proof or not self.was_critical)
         return is_open and not self.is_everyday and (self.is_strong or self.is_promising)
 

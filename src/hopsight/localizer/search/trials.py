@@ -49,17 +49,15 @@ from hopsight.localizer.search.stopping import (
     probes_through,
 )
 from hopsight.localizer.search.trial import Aim, Stage, Trial, is_promising
-from hopsight.localizer.search.turns import claim_of, has_paged, is_lapsing
+from hopsight.localizer.search.turns import claim_of, is_due_weighing, is_lapsing, rest_s
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     CLEAR_ODDS,
     ENOUGH,
     FULL_RATE,
-    LARGE_FLEET,
     LEAST_EVENTS,
     LOUD,
     PRECISE_ODDS,
-    QUIET_RATE,
     QUIET_S,
     QUIET_SHARE,
     RECENT_S,
@@ -72,17 +70,10 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, WAYS, ports_of, side_of
 
-MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, if in charge
-URGENT_REST_S = 0.2  # derived: in a large fleet, between two weighings of a suspect; orders change no faster
-PAGE_REST_S = 0.08  # chosen: the same for one that is likely to page, which are few; two follow-up rounds
-SWITCHES_PER_WEAK = 300  # chosen: there, for each trial at a time of a weaker suspicion, as of one server's cable
-MOST_IN_AREA = 6  # chosen: there, strong suspects of one pod and level that are tried at once
+MOST_IN_AREA = 6  # chosen: strong suspects of one pod and level that are tried at once
 BURST_EXCESS = 12  # measured: the screen's odds beyond its bar; a boost that meets an outage gives 16 to 26
 WORSE_FOR_LARGE = 3  # chosen: times the loss of small probes; bit errors take 5 to 25 times as many
-NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
-IDLE_REST_S = 0.8  # chosen: there, between two weighings of a lead that lacks losses and has had few more
-EVERYDAY_PROBES = 20_000  # derived: the promised loss takes 20 of them
 
 
 def _areas(evidence: Evidence) -> list[int]:
@@ -102,7 +93,7 @@ class Trials(dict[int, Trial]):
         self._was_late = self._is_short = False  # of work: in this pass so far, and in the one before
         self._work_left, self._passed_at = PASS_WORK, -math.inf
         self._behind_at = -math.inf
-        self.area_of, self.is_crowded = _areas(evidence), self._site.scope.fleet_nodes > LARGE_FLEET
+        self.area_of, self.budget = _areas(evidence), screen.budget
         self._layer_of = list(zip(self.area_of, self._site.graph.level.tolist(), strict=True))
         self.in_turn = InTurn()
         self.sighted = Sighted(evidence)
@@ -119,13 +110,13 @@ class Trials(dict[int, Trial]):
         self._work_left, self._passed_at = min(self._work_left + WORK_SHARE * (now - self._passed_at), PASS_WORK), now
         if self.sighted.review(now):
             self._follow_sightings(now)
-        is_crowded, by_news = self.is_crowded, self._evidence.news
+        crowding, by_news = self.budget.crowding, self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
             blamed = {trial.rival for trial in order if trial.is_promising and trial.wait is Wait.rival}
             order.sort(key=lambda trial: -claim_of(trial, by_news[trial.node], trial.node in blamed, now))
-            order.sort(key=lambda trial: is_crowded or not is_lapsing(trial, by_news[trial.node], now))
-            order.sort(key=lambda trial: is_crowded and not trial.may_page and now - trial.weighed_at < ACTIVE_S)
+            order.sort(key=lambda trial: not is_lapsing(trial, by_news[trial.node], now))
+            order.sort(key=lambda trial: not trial.may_page and now - trial.weighed_at < crowding * ACTIVE_S)
         self._is_short, self._was_late = self._was_late, False
         is_short_of_cpu = self.is_overloaded(now) or self.is_starved(now)
         for _, trial in self.in_turn(order, now):
@@ -137,23 +128,9 @@ class Trials(dict[int, Trial]):
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
-            is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_everyday)
-            # Its losses were all given to others.
-            is_bystander = trial.weighed > LEAST_EVENTS and not trial.is_promising
-            rest_s = (RECENT_S if is_bystander else URGENT_REST_S) if is_urgent else 1 + trial.is_congested / 2
-            rest_s = PAGE_REST_S if trial.may_page and trial.is_promising else rest_s
-            if news < min(NEAR_PROOF, 2 * trial.weighed) and trial.is_promising:
-                rest_s = max(rest_s, IDLE_REST_S)
-            if is_short_of_cpu and news < ENOUGH and has_paged(trial):
-                rest_s = ACTIVE_S / 2
-            if is_crowded and news > trial.weighed and now - trial.weighed_at < rest_s:
+            if news > trial.weighed and now - trial.weighed_at < crowding * rest_s(trial, news, is_short_of_cpu):
                 continue  # nor is it cleared, by probes whose losses have not been weighed
-            again_s = IDLE_REST_S if is_crowded and trial.wait in (Wait.losses, Wait.severity) else RECENT_S / 2
-            again_s = 1 if is_crowded and not trial.is_promising else again_s
-            is_waiting = news and is_urgent and now - trial.weighed_at > again_s
-            if is_due and (
-                news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)
-            ):
+            if is_due and is_due_weighing(trial, news, crowding, now):
                 if self._work_left <= 0:
                     self._was_late = True
                     continue
@@ -188,16 +165,16 @@ class Trials(dict[int, Trial]):
         self._screen.forget_loopbacks(ends[ends < len(self._site.fabric)])
 
     def is_overloaded(self, now: float) -> bool:
-        """Whether a large fleet's localizer has lately fallen behind. It then seeks only loss that is due a page."""
-        return self.is_crowded and now - self._behind_at < ACTIVE_S
+        """Whether this localizer has lately fallen behind. It then seeks only loss that is due a page."""
+        return now - self._behind_at < ACTIVE_S
 
     def is_starved(self, now: float) -> bool:
         """Then each marked probe takes the place of many of the baseline's, by which new faults are noticed."""
-        return self.is_crowded and self._evidence.baselines.is_shed(now)
+        return self._evidence.baselines.is_shed(now)
 
     def leisure_rate(self, now: float) -> float:
-        """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
-        for_fleet = QUIET_RATE / SEARCH_STEP ** (self.is_crowded + self.is_starved(now))
+        """The marked probes for each need that is in no hurry."""
+        for_fleet = self.budget.quiet_rate / SEARCH_STEP ** self.is_starved(now)
         if self._site.scope.share == 1:
             return for_fleet
         # A cell whose quiet suspects do lose probes may have more than its share.
@@ -265,28 +242,7 @@ class Trials(dict[int, Trial]):
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
-        unsure = [trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising]
-        unsure = [trial for trial in unsure if trial.is_strong or not self.is_crowded]  # the weak have their own places
-        fresh, most = Counter(self._layer_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
-        is_starved = self.is_starved(now)
-        most_weak = max(np.count_nonzero(self._site.scope.owned) / SWITCHES_PER_WEAK, 2) * self.opens_weak
-        weak = sum(t.stage is Stage.suspect and not (t.may_page or t.is_congested) for t in self.values())
-        for node, way, cell in self._own_suspects(LOUDER, now - 1):
-            is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
-            if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
-                continue  # quiet loss alone often gets that far, and would never be proved if its count began again
-            if self.is_crowded and not self._screen.is_strong(node):  # if it waits, boosts may yet make it strong
-                places = most_weak / (SEARCH_STEP - 1 if node in self._had_queue else 1)
-                weak += weak < places and self._suspect(node, Aim(way, cell), now)
-                continue
-            # One cause can make suspects of a whole pod, and its ToRs must keep no other switch waiting.
-            beside = fresh[self._layer_of[node]] if self.is_crowded else math.inf
-            is_loud = self._screen.tables.suspicions[node, LOUDER]["loss"] > LOUD  # so it needs few probes
-            is_loud |= rates.marked < WATCH_RATE and self._screen.is_strong(node)  # so few probes show no other loss
-            if not beside or fresh.total() < max(
-                most * (SEARCH_STEP if beside < MOST_IN_AREA else 1), 2 * SEARCH_STEP * is_loud
-            ):
-                fresh[self._layer_of[node]] += self._suspect(node, Aim(way, cell), now)
+        self._open_louder(now)
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
@@ -295,6 +251,30 @@ class Trials(dict[int, Trial]):
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
                 room -= 1
+
+    def _open_louder(self, now: float) -> None:
+        """Strong suspects and weak ones each have places of their own. One that has lost marked probes takes none."""
+        marked, is_starved = self._site.rates.marked, self.is_starved(now)
+        unsure = [trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising]
+        strong = Counter(self._layer_of[trial.node] for trial in unsure if trial.is_strong)
+        weak = sum(not trial.is_strong for trial in unsure)
+        for node, way, cell in self._own_suspects(LOUDER, now - 1):
+            found = self._screen.tables.suspicions[node, LOUDER]
+            is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
+            if is_quiet and found["excess"] < 2 * CLEAR_ODDS:
+                continue  # quiet loss alone often gets that far, and would never be proved if its count began again
+            is_loud = found["loss"] > LOUD  # so it needs few probes
+            is_loud |= marked < WATCH_RATE and self._screen.is_well_past_bar(node)  # so few probes show no other loss
+            least_places = 2 * SEARCH_STEP * is_loud
+            if not self._screen.is_strong(node):  # if it waits, boosts may yet make it strong
+                places = self.budget.weak_places / (SEARCH_STEP - 1 if node in self._had_queue else 1)
+                weak += weak < max(places, least_places) * self.opens_weak and self._suspect(node, Aim(way, cell), now)
+                continue
+            # One cause can make suspects of a whole pod, and its ToRs must keep no other switch waiting.
+            beside = strong[self._layer_of[node]]
+            places = (1 + marked / FULL_RATE) * (SEARCH_STEP if beside < MOST_IN_AREA else 1)
+            if not beside or strong.total() < max(places, least_places):
+                strong[self._layer_of[node]] += self._suspect(node, Aim(way, cell), now)
 
     def _suspect(self, node: int, aim: Aim, now: float) -> bool:
         """Whether that is news. A long count would hide a loss that has just begun, so it is counted afresh."""
@@ -311,15 +291,15 @@ class Trials(dict[int, Trial]):
         if is_long:
             trial.promising_since = math.inf
             self.count_afresh(trial, now)
-        trial.is_strong = self.is_crowded and (aim.port != NONE or self._screen.is_strong(node))
+        trial.is_strong = self._screen.is_strong(node) or (aim.port != NONE and self._screen.can_be_strong)
         self._note_suspected(trial, 2 * SOUGHT[LOUDER])
         return True
 
     def _note_suspected(self, trial: Trial, rate: float) -> None:
-        """The screen puts so much loss on it, and less on the others of its paths. In a large fleet a few leaves that
-        are merely beside a fault would so hide every other fault in their pod."""
-        is_bystander = self.is_crowded and trial.node < self._site.fabric.first_tor and not trial.is_doubted
-        self._screen.tables.suspected[trial.node] = min(rate, SOUGHT[LOUDER] / WIDE_MARGIN) if is_bystander else rate
+        """The screen puts so much loss on it, and less on the others of its paths. A few leaves that are merely
+        beside a fault could so hide every other fault in their pod."""
+        is_bystander = trial.node < self._site.fabric.first_tor and not trial.is_doubted
+        self._screen.tables.suspected[trial.node] = min(rate, self.budget.bystander_loss) if is_bystander else rate
 
     # Weighing
 
@@ -386,19 +366,21 @@ class Trials(dict[int, Trial]):
         return bool(is_likeliest and not (is_one_link and self._evidence.policers.are_any_known))
 
     def aim_for(self, weighing: Weighing) -> Aim:
-        """In a large fleet a trial keeps to large probes while it loses far more of those. Bit errors take a few small
-        ones too, and a trial that turned to those would be cleared, and seldom be opened again."""
-        if not self.is_crowded:
-            return aim_at(weighing)
-        hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
+        """A trial keeps to large probes while it loses far more of those. Bit errors take a few small ones too, and
+        a trial that turned to those would be cleared. The roomier the fabric, the sooner it is opened again."""
+        hops, crowding = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops], self.budget.crowding
         counts = self._evidence.places.own(int(weighing.fault["node"]))[WAY : WAY + WAYS, :, PROBES]
         on_ways = counts[np.unique(hops["way"][weighing.shares > 0.5])]
         small, large = on_ways[:, ::2].sum(), on_ways[:, LARGE::2].sum()
         of_large = weighing.shares * (hops["cell"] & LARGE)
         lost_large, lost_small = of_large.sum(), (weighing.shares - of_large).sum()
         is_mostly_looped = of_large @ (hops["cell"] & PINNED > 0) > weighing.shares.sum() / 2
-        may_be_thinned = is_mostly_looped and weighing.fault["rate"] < SOUGHT[LOUDER]  # by the small probes so far
-        if lost_large > 0.5 and (may_be_thinned or lost_large * small > WORSE_FOR_LARGE * lost_small * large):
+        may_be_thinned = (
+            is_mostly_looped and weighing.fault["rate"] < SOUGHT[LOUDER] * crowding
+        )  # by small probes so far
+        if lost_large > 0.5 and (
+            may_be_thinned or crowding * lost_large * small > WORSE_FOR_LARGE * lost_small * large
+        ):
             weighing = weighing._replace(shares=of_large)
         return aim_at(weighing)
 
@@ -462,12 +444,12 @@ class Trials(dict[int, Trial]):
         node, tier, seconds = trial.node, QUIETER if trial.stage is Stage.quiet else LOUDER, now - trial.began_at
         if trial.stage is Stage.suspect and not trial.is_promising:
             self._follow_screen(trial, now)
-        elif self.is_crowded and trial.is_congested:  # a fault may begin beside its full queue
+        elif trial.is_congested:  # a fault may begin beside its full queue
             trial.is_strong |= self._screen.is_strong(node)
         if self._is_withdrawn(trial):
             self.end(node)
             return
-        is_misled = self.is_crowded and is_misled_by_a_gap(self._evidence, trial, now)
+        is_misled = is_misled_by_a_gap(self._evidence, trial, now)
         if is_misled or has_overrun_mirror(self._evidence, trial, now) or has_counted_a_gap(self._evidence, trial):
             lead = trial.lead
             self.count_afresh(trial, now)
@@ -492,7 +474,7 @@ class Trials(dict[int, Trial]):
             self.count_afresh(trial, now)
             return
         is_again = now - self._cleared_at[node, tier] < 2 * ACTIVE_S and tier == LOUDER
-        may_lack_probes = trial.is_strong if self.is_crowded else self._screen.are_probes_scarce
+        may_lack_probes = trial.is_strong or self._evidence.policers.are_any_known
         if trial.stage is Stage.lingering and now - trial.staged_at > ACTIVE_S:
             self._cleared_at[node, tier] = -math.inf
             self.end(node)
@@ -549,7 +531,7 @@ class Trials(dict[int, Trial]):
         likeliest = self._screen.likeliest(trial.node)
         trial.is_screened = likeliest is not None
         trial.was_screened |= trial.is_screened
-        if self.is_crowded and trial.aim.port == NONE:  # or else a link's other end has asked for it
+        if trial.aim.port == NONE:  # or else a link's other end has asked for it
             trial.is_strong = trial.is_screened and self._screen.is_strong(trial.node)
         if likeliest and trial.aim.port == NONE and now > max(trial.aimed_until, trial.began_at + 1):
             trial.aim = Aim(*likeliest)
@@ -559,17 +541,17 @@ class Trials(dict[int, Trial]):
         would keep others waiting for seconds. None is cleared by this, so the screen may suspect it again at once."""
         is_idle = trial.stage is Stage.suspect and not trial.is_promising and not trial.is_screened
         is_idle &= trial.aim.port == NONE and not trial.is_sighted and not self._evidence.is_missed[trial.node]
-        if not self.is_crowded:  # behind a policer, the losses that it has counted would take seconds to find again
-            has_lost = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] == RANDOM
-            is_idle &= self._screen.are_probes_scarce and not has_lost
+        has_lost = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] == RANDOM
+        # Behind a policer, the losses that it has counted would take seconds to find again.
+        is_idle &= self._screen.are_probes_scarce and not (has_lost and self._evidence.policers.are_any_known)
         return is_idle and trial.was_screened and self._screen.has_withdrawn(trial.node)
 
     def _is_everyday_congestion(self, trial: Trial) -> bool:
-        """A large fleet has a hundred racks whose full queues are due no alert, and they would take all its marked
-        probes. After so many, a fault beside the queue would have become the trial's lead."""
-        if not (self.is_crowded and trial.is_congested and trial.lead is not None):
+        """A large fleet has a hundred racks whose full queues are due no alert, and they could take all its marked
+        probes."""
+        if not (trial.is_congested and trial.lead is not None):
             return False
-        enough = EVERYDAY_PROBES * (SEARCH_STEP if trial.is_strong else 1)
+        enough = self.budget.everyday_probes * (SEARCH_STEP if trial.is_strong else 1)
         return bool(
             probes_through(self._evidence, trial.node) > enough and trial.lead["rate"] < self._site.alerting.congestion
         )

@@ -1,19 +1,52 @@
-"""Which trials are weighed first when a pass cannot weigh them all."""
+"""When each trial is weighed, and which come first when a pass cannot weigh them all."""
 
+from hopsight.base.records import Wait
 from hopsight.localizer.inference.work import PASS_WORK
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Stage, Trial
-from hopsight.localizer.tuning import ENOUGH, LOUD, RECENT_S, SEARCH_STEP, SILENT_S, SOUGHT
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LEAST_EVENTS, LOUD, RECENT_S, SEARCH_STEP, SILENT_S, SOUGHT
+
+MORE_NEWS = 1.15  # chosen: a trial is weighed again once its losses have grown by this factor
+URGENT_REST_S = 0.2  # derived: between two weighings of a suspect; orders change no faster
+PAGE_REST_S = 0.08  # chosen: the same for one that is likely to page, which are few; two follow-up rounds
+IDLE_REST_S = 0.8  # chosen: and for a lead that lacks losses and has had few more
+NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
 
 
-def has_paged(trial: Trial) -> bool:
+def rest_s(trial: Trial, news: float, is_short_of_cpu: bool) -> float:
+    """The least time between two of its weighings in a crowded fleet. A smaller fleet needs only a part of that."""
+    if is_short_of_cpu and news < ENOUGH and _has_paged(trial):
+        return ACTIVE_S / 2
+    if trial.may_page and trial.is_promising:
+        seconds = PAGE_REST_S
+    elif trial.stage in (Stage.suspect, Stage.proved) and not trial.is_everyday:
+        is_bystander = trial.weighed > LEAST_EVENTS and not trial.is_promising  # its losses were all given to others
+        seconds = RECENT_S if is_bystander else URGENT_REST_S
+    else:
+        seconds = 1 + trial.is_congested / 2
+    return max(seconds, IDLE_REST_S * (news < min(NEAR_PROOF, 2 * trial.weighed) and trial.is_promising))
+
+
+def is_due_weighing(trial: Trial, news: float, crowding: float, now: float) -> bool:
+    """It has new losses; or it is in a hurry, and the probes that have got through since may settle it."""
+    waited_s = now - trial.weighed_at
+    if news > MORE_NEWS * trial.weighed or (news > trial.weighed and waited_s > 1):
+        return True
+    idle_s = IDLE_REST_S * (trial.wait in (Wait.losses, Wait.severity)) if trial.is_promising else 1
+    idle_s = ACTIVE_S if trial.is_everyday else idle_s
+    return bool(
+        news and trial.stage in (Stage.suspect, Stage.proved) and waited_s > max(crowding * idle_s, RECENT_S / 2)
+    )
+
+
+def _has_paged(trial: Trial) -> bool:
     """Its fault is only followed, and is loud enough that more weighing could not raise its alert's severity."""
     return trial.stage is Stage.followed and trial.fault is not None and trial.fault["rate"] > SOUGHT[LOUDER]
 
 
 def is_lapsing(trial: Trial, news: float, now: float) -> bool:
     """Its loud fault seems to go on, and will explain nothing more unless it is weighed. Its neighbours would then all
-    be suspects, and take all the work. In a large fleet there may be too many such to put them first."""
+    be suspects, and take all the work."""
     is_loud = trial.fault is not None and trial.fault["rate"] > LOUD and news > trial.weighed + ENOUGH
     return bool(is_loud and now - trial.weighed_at > SILENT_S / 2 and trial.weighed_at - trial.lost_at < SILENT_S)
 
