@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import MAX_HOPS
 
 # A shadow's segment has a key from here up. No other ordered segment has.
@@ -33,7 +34,14 @@ SHADOW = np.dtype(
 
 
 class Shadowed(NamedTuple):
-    """Prober to localizers: one round's shadows."""
+    """Prober to localizers: one round's shadows, of those that one cell ordered, in the fleet's numbers."""
 
     rows: np.ndarray  # SHADOW
     age_s: float = 0.0  # since they were sent
+
+    def fits(self, fabric: Fabric, classes: int) -> bool:
+        """Whether all its numbers are that fabric's. Compiled loops rely on it."""
+        rows, is_looped = self.rows, self.rows["nic"] < 0
+        is_known = (rows["nic"] < len(fabric.nic_switch)) & (rows["traffic"] < classes) & (rows["large"] < 2)
+        is_known &= (rows["fate"] <= PASSED) & (rows["hops"] <= MAX_HOPS) & (is_looped == (rows["hops"] > 0))
+        return bool(is_known.all() and ((rows["path"] >= 0) & (rows["path"] < len(fabric))).all())

@@ -10,6 +10,7 @@ import numpy as np
 
 from hopsight.base.records import Coverage
 from hopsight.cluster.messages import Evidence, MirrorHealth, Orders
+from hopsight.cluster.shadows import Shadowed
 from hopsight.cluster.shared import Shared
 from hopsight.localizer.budget import between, crowding_of
 from hopsight.localizer.sharing import Sharing
@@ -122,6 +123,9 @@ class CellEdge(Edge):
                     message = Evidence(self._paths.fold(losses), *message[1:])
                 case MirrorHealth() if message.moved:
                     message = self._strays.folded(message)
+                case Shadowed(rows):
+                    rows = rows if message.fits(self._folding.fleet, self._site.classes) else rows[:0]
+                    message = message._replace(rows=self._paths.fold_shadows(rows))
                 case Shared():
                     self._sharing.hear(message, now)
             found.append((sender, message))
@@ -153,6 +157,7 @@ class CellEdge(Edge):
             avoided=self._avoided(orders.avoided),
             limited_racks=tuple((int(self._racks[self._first_rack[rack]]), rate) for rack, rate in limits),
             boosts=self._in_fleet(self._own_boosts(orders.boosts)),
+            shadows=self._in_fleet(orders.shadows),
             total=float(orders.streams["runs"] @ each),
         )
         baselines = self._watch.evidence.baselines.fresh(now)
@@ -162,7 +167,7 @@ class CellEdge(Edge):
         found = {name: orders for name in orders.probers if racks.get(name) != 0}
         if orders.avoided != self._reminded[0] or now >= self._reminded[1] + REMINDER_S:
             self._reminded = orders.avoided, now
-            reminder = orders._replace(streams=orders.streams[:0], boosts=orders.boosts[:0])
+            reminder = orders._replace(streams=orders.streams[:0], boosts=orders.boosts[:0], shadows=orders.shadows[:0])
             found = dict.fromkeys(orders.probers, reminder) | found
         return found
 

@@ -37,6 +37,12 @@ class TruePaths:
         _discount(self._folding.fleet_graph, self.faults, self._promised_loss, losses, folded)
         return np.asarray(folded)
 
+    def fold_shadows(self, rows: np.ndarray) -> np.ndarray:
+        folded = rows.copy()
+        folded["path"] = self._folding.node_of[rows["path"]]
+        folded["nic"] = np.where(rows["nic"] < 0, rows["nic"], self._nic_of[rows["nic"].clip(0)])
+        return folded
+
     def names(self, loss: np.void) -> list[str | None]:
         """Of a folded loss's hops. None where no copy showed the switch, or where it has been forgotten."""
         folding, path = self._folding, loss["path"][: loss["hops"]]

@@ -41,7 +41,7 @@ class Watch:
                 self.surveyor.lossy_links.add(rows)
             case messages.Boosted(crossings):
                 evidence.baselines.note_boosts(crossings, self.screen.tables.probes)
-            case Shadowed() if sender in fabric.prober_names and evidence.shadows.fit(message.rows):
+            case Shadowed() if sender in fabric.prober_names and message.fits(fabric, self._site.classes):
                 evidence.policers.add_shadows(message.rows)
                 evidence.shadows.hear(len(fabric) + fabric.prober_names.index(sender), message, now)
             case messages.MirrorHealth() if len(message.copies) == len(fabric):

@@ -30,20 +30,28 @@ class ShadowRounds(deque[Round]):
         if are_shadows(sent.plan.segments).any():
             self.append(sent)
 
-    def settled(self, site: Site, slow_at: np.ndarray, now: float) -> Iterator[Shadowed]:
-        """A round is left out if the prober may have lost its replies itself, or if the topology has changed since.
+    def settled(self, site: Site, slow_at: np.ndarray, now: float) -> Iterator[dict[int, Shadowed]]:
+        """For each round, by the cell that ordered them.
+
+        A round is left out if the prober may have lost its replies itself, or if the topology has changed since.
         So are the probes for a NIC that was `slow_at` a recent time: their loss would not be known yet."""
         while self and now - self[0].ended_at > SETTLED_S:
             sent = self.popleft()
             if sent.plan.topology == site.fabric.fingerprint and not (sent.void or sent.has_overflowed):
                 states = sent.states(len(sent.rows))
                 states[slow_at[sent.rows["nic"].clip(NONE)] > now - 1] = UNSENT
-                yield Shadowed(shadows_of(site, sent.plan, states), now - sent.ended_at)
+                cells, age_s = {*_cells_of(sent.plan.segments).tolist()} - {NONE}, now - sent.ended_at
+                yield {cell: Shadowed(shadows_of(site, sent.plan, states, cell), age_s) for cell in sorted(cells)}
 
 
-def shadows_of(site: Site, plan: Plan, states: np.ndarray) -> np.ndarray:
+def shadows_of(site: Site, plan: Plan, states: np.ndarray, cell: int = 0) -> np.ndarray:
     routing = site.graph, *site.routing.left(plan.avoided)
-    return np.asarray(_sum_up(*routing, plan.segments, are_shadows(plan.segments), states))
+    return np.asarray(_sum_up(*routing, plan.segments, _cells_of(plan.segments) == cell, states))
+
+
+def _cells_of(segments: np.ndarray) -> np.ndarray:
+    """For each, the cell that ordered it if it is of shadows, or else NONE."""
+    return np.where(are_shadows(segments), segments["ordered_by"].clip(0), NONE)
 
 
 @inner

@@ -1,7 +1,7 @@
 """The last few seconds of shadows (`cluster/shadows.py`): how many crossed each place, and the places of each loss.
 
 No copy shows where a shadow was lost, nor which way a routed one took. So that crosses each switch above its ToR with
-the share that hashing gives the switch.
+the share that hashing gives the switch, and each ToR of a bonded server half of the time.
 """
 
 import math
@@ -23,7 +23,7 @@ from hopsight.localizer.evidence.places import (
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, NONE, UP, UPPER
-from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
+from hopsight.topology.routes import ports_of_hop, way_of_hop
 
 SPANS = 8  # chosen: of RECENT_S each, that are kept
 PASSING_S = 0.15  # derived: a policer's limit is read in the review after it was met
@@ -59,13 +59,6 @@ class Shadows:
             span.visits.append(visits)
             span.count += len(losses)
 
-    def fit(self, rows: np.ndarray) -> bool:
-        """Whether all their numbers are this fabric's. Compiled loops rely on it."""
-        fabric, is_looped = self._site.fabric, rows["nic"] < 0
-        is_known = (rows["nic"] < len(fabric.nic_switch)) & (rows["traffic"] < self._site.classes) & (rows["large"] < 2)
-        is_known &= (rows["fate"] <= PASSED) & (rows["hops"] <= MAX_HOPS) & (is_looped == (rows["hops"] > 0))
-        return bool(is_known.all() and ((rows["path"] >= 0) & (rows["path"] < len(fabric))).all())
-
     def forget_old(self, now: float) -> None:
         self.spans = {number: span for number, span in self.spans.items() if number > int(now / RECENT_S) - SPANS}
 
@@ -90,14 +83,16 @@ def _visit(places, node, way, entered, left, weight, large, first_slot, visits, 
 @kernel
 def _visits_of_routed(places, prober, row, visits):
     graph, large, none = places.graph, signed(row["large"]), signed(NONE)
-    host = signed(graph.nic_port[row["nic"]])
-    tor, filled = signed(graph.owner[host]), 0
-    layer = {tor: 1.0}
+    host, mate = signed(graph.nic_port[row["nic"]]), signed(graph.nic_port[graph.bond_mate[row["nic"]]])
+    tor, partner, filled = signed(graph.owner[host]), signed(graph.owner[mate]), 0
+    layer = {tor: 0.5}
+    layer[partner] = layer.get(partner, 0.0) + 0.5
     while len(layer):
         above = {tor: 0.0}
         above.clear()
         for node, share in layer.items():
-            port, ports = host if node == tor else none, range(graph.sides[2 * node + UPPER], graph.sides[2 * node + 1])
+            port = host if node == tor else mate if node == partner else none
+            ports = range(graph.sides[2 * node + UPPER], graph.sides[2 * node + 1])
             weight, first_slot = (share, 0) if share > LEAST_SHARE else (1.0, BY_LAYER)
             filled = _visit(places, node, DOWN, none, port, weight, large, first_slot, visits, filled)
             filled = _visit(places, node, UP, port, none, weight, 0, first_slot, visits, filled)
@@ -105,9 +100,9 @@ def _visits_of_routed(places, prober, row, visits):
                 peer = signed(graph.peer[up])
                 above[peer] = above.get(peer, 0.0) + share / len(ports)
                 for end, size in ((signed(up), 0), (signed(graph.far_port[up]), large)):
-                    if node == tor and filled < len(visits):
+                    if port != NONE and filled < len(visits):
                         visit, filled = visits[filled], filled + 1
-                        visit["place"], visit["weight"] = places.of_port[end, 0] + 1, 1 / len(ports)
+                        visit["place"], visit["weight"] = places.of_port[end, 0] + 1, share / len(ports)
                         visit["large"] = size
             if share <= LEAST_SHARE:
                 break

@@ -7,6 +7,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import FAULT, is_hit
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
+from hopsight.localizer.evidence.members import has_bundle
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.controls import is_far_end_clear, is_link_clear, is_side_clear, lost_at_hosts
 from hopsight.localizer.inference.counted_links import is_count_misled
@@ -77,7 +78,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
             return is_located & ~is_shared
         if is_count_misled(known, fault):
             return np.zeros(len(rows), bool)
-        if weighing.sighting and not weighing.sighting.is_routed:  # shadows have crossed the far end's other links
+        is_shadowed = weighing.sighting and not weighing.sighting.is_routed  # over the far end's other links too
+        if is_shadowed and not has_bundle(evidence.site, int(evidence.site.graph.peer[fault["port"]])):
             return is_located
         # Links to other switches with a proved fault accuse the far end, so it may also be cleared by the rest alone.
         for hidden_from in (max(LOUD, WIDE_MARGIN * fault["rate"]), fault["rate"] / WIDE_MARGIN):

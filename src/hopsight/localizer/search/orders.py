@@ -137,7 +137,8 @@ class Dispatcher:
     def _give_shadows(self, now: float) -> np.ndarray:
         """They cost the analyzers nothing, so they have an allowance of their own. Most of it, and of what is left at
         the other policers, is for the switches that seem to lose."""
-        rows, left, shares = [], self._site.rates.marked, ((1 - STEADY_SHARE, FOCUS), (1, STEADY_SHARE / 2))
+        allowance = self._trials.budget.shadow_rate
+        rows, left, shares = [], allowance, ((1 - STEADY_SHARE, FOCUS), (1, STEADY_SHARE / 2))
         for wanted, (share, of_room) in zip(self._shadows.wanted(now), shares, strict=False):
             scale = min(1.0, share * left / (sum(stream.rate for stream in wanted) + 1e-9))
             streams = [stream._replace(rate=scale * stream.rate) for stream in wanted]
@@ -145,7 +146,7 @@ class Dispatcher:
             rows += [self._segment(stream, rate) for stream, rate in zip(streams, given, strict=True)]
             left -= sum(given)
         if rows:  # suspicions of quiet loss, which would only overrun the mirrors, give way
-            self._left = max(self._left - (self._site.rates.marked - left), (1 - FOCUS) * self._left)
+            self._left = max(self._left - (allowance - left), (1 - FOCUS) * self._left)
         shadows = np.array(rows, SEGMENT)
         shadows["key"] = SHADOW_KEYS
         return pick(shadows, shadows["runs"] > 0)

@@ -19,6 +19,7 @@ from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of
 
 SHADOW_RATE = FULL_RATE / 2  # derived: through one switch; it is cleared in half a second, or sighted in one
+MOST_SHADOWED = 8  # derived: switches at a time in a crowded cell; its allowance does for two that lose and six more
 MOST_HUNCHES = 8  # derived: together they take less than suspicions of quiet loss may
 HUNCH_S = 2.0  # chosen: for so long, shadows that got through count against a hunch
 
@@ -27,12 +28,10 @@ class ShadowStreams:
     def __init__(self, evidence: Evidence, screen: Screen, trials: Trials) -> None:
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
         self._streams, self._random = Streams(evidence, trials), Random(0)
-        is_plain = not (self._site.fabric.has_bonds or evidence.places.is_bundle.any())
-        self._may_send = is_plain and not (trials.budget.crowding or self._site.scope.folding)
 
     def wanted(self, now: float) -> list[list[Stream]]:
         """For the switches that seem to lose; and for the other suspects and the hunches."""
-        if not self._may_send or np.isinf(self._evidence.policers.limits[COPIES]).all():
+        if not (is_policed := np.isfinite(self._evidence.policers.limits[COPIES])).any():
             return []
         trials, losing, others = self._trials, list[Stream](), list[Stream]()
         odds, aims = trials.sighted.window.odds_by_way(now - HUNCH_S), dict[int, Aim]()
@@ -42,7 +41,9 @@ class ShadowStreams:
             elif trial.stage in (Stage.suspect, Stage.proved) and node < len(self._site.fabric):
                 aims[node] = trial.sighted or Aim(trial.aim.way, trial.aim.cell | LARGE, trial.aim.port)
         hunches = self._hunches(odds, [*aims]) if trials.sighted or self._evidence.known.faults["rate"].any() else {}
-        for node, aim in (hunches | aims).items():
+        wanted = hunches | aims
+        for node in self._likeliest([*wanted], is_policed):
+            aim = wanted[node]
             is_losing = node in aims and (trials[node].is_promising or odds[node].max() > CLEAR_ODDS)
             if not (is_losing or node in trials.sighted.likely):
                 others.append(self._streams.aimed(node, aim, SHADOW_RATE, SHORT_RUN))
@@ -55,6 +56,18 @@ class ShadowStreams:
             losing += [stream._replace(rate=share * stream.rate) for stream in streams]
         return [[it._replace(marked=False) for it in each if it.kind != HOMEWARD] for each in (losing, others)]
 
+    def _likeliest(self, nodes: list[int], is_policed: np.ndarray) -> list[int]:
+        """As many as the budget has places for, in the order given. Each policed mirror earns one place."""
+
+        def need(node: int) -> tuple[bool, ...]:
+            trial = self._trials.get(node)
+            may_page, is_promising = (trial.may_page, trial.is_promising) if trial else (False, False)
+            return may_page, may_page and is_promising, bool(is_policed[node]), bool(trial and not trial.is_everyday)
+
+        places = self._trials.budget.slack * min(int(is_policed.sum()), MOST_SHADOWED)
+        chosen = {*sorted(nodes, key=need, reverse=True)[: int(min(places, len(nodes)))]}
+        return [node for node in nodes if node in chosen]
+
     def _hunches(self, shadowed: np.ndarray, but: list[int]) -> dict[int, Aim]:
         """The switches that are likeliest to lose, by the baseline and the shadows together, though none is a suspect
         yet. Among many faults each of the baseline's losses says little, and it takes seconds to make one."""
@@ -63,6 +76,7 @@ class ShadowStreams:
         screened = (tests["odds"][..., LOUDER] - SOUGHT[LOUDER] * since).max(axis=-1).clip(0, CLEAR_ODDS)
         odds = screened + shadowed
         odds[(screened == 0) & (shadowed < 1)] = odds[but] = odds[len(self._site.fabric) :] = -math.inf
+        odds[~self._trials.may_try] = -math.inf
         best = odds.max(axis=(1, 2))
         nodes = [node for node in np.argsort(-best)[:MOST_HUNCHES].tolist() if best[node] > -CLEAR_ODDS / 2]
         return {node: aim_at_way(self._site, node, *divmod(int(odds[node].argmax()), odds.shape[2])) for node in nodes}

@@ -150,7 +150,8 @@ class Trials(dict[int, Trial]):
 
     def _follow_sightings(self, now: float) -> None:
         for node in {*self, *self.sighted}:
-            if (aim := self.sighted.aim_of(node)) and not (node in self and self[node].was_critical):
+            aim = self.sighted.aim_of(node) if self.may_try[node] else None
+            if aim and not (node in self and self[node].was_critical):
                 self._suspect(node, aim, now)
             if trial := self.get(node):
                 trial.note_sighting(aim, now)

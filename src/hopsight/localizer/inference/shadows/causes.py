@@ -58,7 +58,7 @@ def _best_stretch(lost, probed):
 
 
 @kernel
-def list_causes(first_place, visits, starts, row_of, span_of, classes, crossed, unit, sampled):
+def list_causes(first_place, visits, starts, row_of, span_of, classes, column, crossed, unit, sampled):
     """Those that could have lost several, after a cause 0 that is none; and their fields of a `Mixture`."""
     spans, causes = len(crossed), np.zeros(1 + 4 * (1 + crossed.shape[2]) * np.count_nonzero(np.diff(starts)), CAUSE)
     ends, costs, count, filled = np.zeros(len(causes) + 1, np.int64), np.full(len(causes), BARRED), 1, 0
@@ -71,9 +71,8 @@ def list_causes(first_place, visits, starts, row_of, span_of, classes, crossed, 
         for option in range(2 * (1 + crossed.shape[2] * (crossed.shape[2] > 1))):
             traffic, large, hits, lost[:], probed[:] = (option >> 1) + ANY, option & 1, 0, 0.0, 0.0
             for span, each, size in np.ndindex(spans, crossed.shape[2], 2):
-                probed[span] += (
-                    sampled * crossed[span, place, each, size, unit] * (traffic in (ANY, each) and size >= large)
-                )
+                is_like = traffic in (ANY, each) and size >= large
+                probed[span] += sampled * crossed[span, column[place], each, size, unit] * is_like
             for visit in own:
                 loss = signed(visit["loss"])
                 if row_of[loss] != NONE and traffic in (ANY, classes[loss]) and visit["large"] >= large:

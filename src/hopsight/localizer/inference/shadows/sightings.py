@@ -73,7 +73,9 @@ class Explanation:
         self._window, self._unit, self._numbers = window, unit, (numbers := numbers[::every])
         row_of[numbers] = np.arange(len(numbers))
         tables = window.visits, window.starts, row_of, window.span_of, window.losses["traffic"].astype(np.int64)
-        self._causes, *entries = list_causes(window.places.first, *tables, window.crossed, unit, 1 / every)
+        self._causes, *entries = list_causes(
+            window.places.first, *tables, window.column, window.crossed, unit, 1 / every
+        )
         self._mixture = Mixture._make([*entries, np.ones(len(numbers)), np.full(len(numbers), FLOOR), work])
         self._counts = np.zeros(len(self._causes))
         self._score = grow(self._mixture, self._counts, MOST_CAUSES)
@@ -135,7 +137,7 @@ class Explanation:
         for way, traffic in np.ndindex(rates.shape):
             place = window.places.first[node] + WAY + way
             lost = shares @ window.weights_at(place, traffic, 0, first)
-            probed = window.crossed[first:, place, traffic, :, self._unit].sum()
+            probed = window.crossed[first:, window.column[place], traffic, :, self._unit].sum()
             rates[way, traffic] = (lost - 1.5 * math.sqrt(lost)) / (probed + 1) * (TURN_GAIN if way == BOUNCE else 1)
         return divmod(int(rates.argmax()), rates.shape[1])
 

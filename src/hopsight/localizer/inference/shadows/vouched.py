@@ -1,9 +1,12 @@
 """Weighs a suspect's marked losses again, with what the shadows have shown of its switch (`sightings.py`).
 
 Those are other probes, so their odds add to the marked ones'. They count against each rival that they have ruled out,
-and against no other: never against a rack's hosts, and against the switch's own links, queues and policer only as far
-as the sighting says. The marked losses must be like the shadows' in their place, their pattern and about their rate.
+and against no other: never against a rack's hosts or a bundle, and against the switch's own links, queues and policer
+only as far as the sighting says. The marked losses must be like the shadows' in their place, their pattern and about
+their rate.
 """
+
+from functools import partial
 
 import numpy as np
 
@@ -12,6 +15,7 @@ from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import place_at, take
+from hopsight.localizer.evidence.members import has_bundle
 from hopsight.localizer.evidence.places import (
     BY_ALL,
     BY_CHIP,
@@ -45,6 +49,8 @@ def weigh_as_sighted(
         return None
     if sighting.rate > LOUD:  # it needs no help, and its first few marked losses may give far too low a rate
         return None
+    if has_bundle(evidence.site, node):  # its loopbacks may all take one member, which says nothing of the others
+        sighting = sighting._replace(is_wide=False, is_narrow=False)
     known, found = evidence.known, None
     if weighing and weighing.fault["pattern"] != QUEUE and weighing.supposed_rate < LOUD:
         found = _weigh(evidence, sighting, weighing.fault, weighing.supposed_rate, rows, work)
@@ -80,13 +86,12 @@ def _weigh(
     # shows a routed probe's next hop, only a layer stands for that.
     is_sure = sighting.is_wide and not sighting.is_routed and sighting.critical_odds > CRITICAL_ODDS
     layers = np.arange(places.first[-1], len(places.total)) if is_sure else NONE
-    found = weigh(
-        evidence.known, fault, rows, work, layers, costs=lambda rivals: _costs(places, sighting, fault, rivals)
-    )
+    bundles = _bundle_places(evidence, rows) if sighting.is_routed else []
+    found = weigh(evidence.known, fault, rows, work, layers, costs=partial(_costs, places, sighting, fault, bundles))
     if not found or not _are_alike(places, sighting, found):
         return None
     at_hosts = sighting.is_routed and lost_at_hosts(fault, evidence.log.since(0), float(found.rows["at"][0]))
-    if at_hosts > 2 * found.fault["events"]:  # then the shadows' rate may be mostly its hosts'
+    if bundles or at_hosts > 2 * found.fault["events"]:  # the shadows' rate may be mostly one member's, or the hosts'
         sighting = sighting._replace(critical_odds=0.0)
     return found._replace(sighting=sighting)
 
@@ -126,13 +131,22 @@ def _are_alike(places: Places, sighting: Sighting, weighing: Weighing) -> bool:
     )
 
 
-def _costs(places: Places, sighting: Sighting, fault: np.void, rivals: np.ndarray) -> np.ndarray:
+def _bundle_places(evidence: Evidence, rows: np.ndarray) -> list[int]:
+    """Every place of each switch with a bundle on those losses' paths, and the layers. A bad member takes routed
+    shadows, and may spare all the loopbacks that were to clear their way."""
+    places, nodes = evidence.places, np.unique(rows["loss"]["path"]).tolist()
+    nodes = [node for node in nodes if node != NONE and has_bundle(evidence.site, node)]
+    layers = range(places.first[-1], len(places.total)) if nodes else ()
+    return [*layers, *(place for node in nodes for place in range(places.first[node], places.first[node + 1]))]
+
+
+def _costs(places: Places, sighting: Sighting, fault: np.void, bundles: list[int], rivals: np.ndarray) -> np.ndarray:
     """What to add to the fault's cost, and then to each rival's. What is left at its switch gets as much cheaper."""
     place, kind = np.divmod(rivals["key"], KINDS)
     is_inside, is_link = are_at(places, int(fault["node"]), place)
     is_link |= is_inside & (kind == SOME_LINK)
     is_out = ((kind == FULL_QUEUE) & sighting.is_no_queue) | ((kind == DECAP_POLICER) & sighting.is_no_policer)
-    is_left = np.where(is_link, not sighting.is_wide, is_inside) & ~is_out
+    is_left = np.where(is_link, not sighting.is_wide, is_inside | np.isin(place, bundles)) & ~is_out
     return np.append(0, RIVAL_ODDS * ~is_left) - (FAULT_COST - RARE_COST)
 
 

@@ -17,8 +17,6 @@ class Window:
     def __init__(self, by_number: dict[int, Span], places: Places) -> None:
         self.places, self._numbers = places, sorted(by_number)
         spans, classes = [by_number[number] for number in self._numbers], places.total.shape[1] // SORTS
-        shape = len(spans), len(places.total), classes, 2, 2
-        self.crossed = np.array([span.crossed for span in spans], np.float32).reshape(shape)  # by span, and as in one
         self.losses = join([np.zeros(0, SHADOW), *(losses for span in spans for losses in span.losses)])
         self.span_of = np.repeat(np.arange(len(spans)), counts := [span.count for span in spans])  # for each loss
         self.others = np.full(len(self.losses), FLOOR)  # each one's rate by background and by what has been sighted
@@ -27,7 +25,13 @@ class Window:
             each["loss"] += before
         every = join([np.zeros(0, VISIT), *visits])
         self.visits = every.take(np.argsort(every["place"], kind="stable"))  # place p has `starts[p]:starts[p + 1]`
-        self.starts = np.searchsorted(self.visits["place"], np.arange(len(places.total) * bool(spans) + 1))
+        visited = np.bincount(every["place"], minlength=len(places.total) * bool(spans))
+        self.starts, self._ways = np.append(0, visited.cumsum()), places.first[:-1, None] + WAY + np.arange(WAYS)
+        # Few of a large fabric's places have had a loss. Only those, and the ways through switches, have a column.
+        kept, self.column = np.union1d(np.flatnonzero(visited), self._ways), np.zeros(len(places.total), np.int32)
+        self.column[kept] = np.arange(len(kept))
+        crossed = np.array([span.crossed.take(kept, axis=0) for span in spans], np.float32)
+        self.crossed = crossed.reshape(len(spans), len(kept), classes, 2, 2)  # by span, and then as in one
 
     def weights_at(self, place: int, traffic: int, large: int, first: int, last: int = SPANS) -> np.ndarray:
         """For each loss: how often it crossed the place, if of that class and those spans, and that large."""
@@ -43,16 +47,18 @@ class Window:
             return 0.0
         place, traffic, large = self.places.first[node] + WAY + way, cell // SORTS, cell & LARGE
         gains = np.log1p(SOUGHT[0] * self.weights_at(place, traffic, large, first) / self.others)
-        probed = self.crossed[first:, place, traffic, large:, unit].sum()
+        probed = self.crossed[first:, self.column[place], traffic, large:, unit].sum()
         return float(gains @ (self.losses["fate"] <= WHOLE) - SOUGHT[0] * probed)
 
     def odds_by_way(self, since: float) -> np.ndarray:
         """About the same odds, for every node, way and class."""
-        ways, first = self.places.first[:-1, None] + WAY + np.arange(WAYS), self._first_span(since)
+        ways, first = self.column[self._ways], self._first_span(since)
         visits, losses, (_, places, classes, *_) = self.visits, self.visits["loss"], self.crossed.shape
         gains = np.log1p(SOUGHT[0] * visits["weight"] / self.others[losses])
         gains *= ((self.losses["fate"] <= WHOLE) & (self.span_of >= first))[losses]
-        gains = np.bincount(visits["place"] * classes + self.losses["traffic"][losses], gains, places * classes)
+        gains = np.bincount(
+            self.column[visits["place"]] * classes + self.losses["traffic"][losses], gains, places * classes
+        )
         probed = self.crossed[first:, ways][..., PROBES].sum(axis=(0, -1))
         return np.asarray(gains.reshape(places, classes)[ways] - SOUGHT[0] * probed)
 
