@@ -64,3 +64,11 @@ def test_shadows_are_sent_unmarked_and_a_lost_one_is_not_sent_again(site):
     planner.note_lost(planner.segments(10.0, 1.0))
     sent = planner.segments(10.1, 1.0)
     assert sent["runs"].sum() and are_shadows(sent).all() and not sent["marked"].any()
+
+
+def test_each_cell_is_told_only_of_the_shadows_that_it_ordered(site):
+    plan = Plan.of(0, [segment(RACKS, rack, RUNS, marked=False, run=2, key=SHADOW_KEYS) for rack in (0, 1)])
+    plan.segments["ordered_by"] = 3, 5
+    states = np.full(plan.count, PROMPT, np.uint8)
+    racks = [{*site.rack_of[shadows_of(site, plan, states, cell)["nic"]].tolist()} for cell in (3, 4, 5)]
+    assert racks == [{0}, set(), {1}]
