@@ -11,4 +11,7 @@
 **Fix.** A rack is *slow* if its p50 or p99 is three times that of the median rack, or of its own quickest class, and 5 ms more. That is on the timeline, and makes the verdict `maybe`.
 Both numbers are chosen, to leave out what a busy machine does to a lab's racks. A `clear` now says that delay is not ruled out.
 
-**Left.** Less delay is only in `/delay`. So is a delay of the only class at over half of the racks.
+The first rule took any p99. With 1% of the hosts' time in stalls, a fifth of the racks then read slow at any moment, at 0.4 to 2 s, and on rails one stalled host hid the queue in three reports of nine.
+So a p99 of over 300 ms counts as not known, and a slow rack stays so meanwhile. In those two simulations of 45 s, 4 of 180 reports on a sound rack were then slow, at the edge of a stall.
+
+**Left.** A queue that holds under half of the probes for over 300 ms is taken for a host. Less delay is only in `/delay`. So is a delay of the only class at over half of the racks.

@@ -36,6 +36,7 @@ def test_it_reads_as_a_clean_one_does(tmp_path: Path, form: str) -> None:
         ("team,host\nads\n", "hosts.csv:2: expected a host"),
         (CLEAN + "gpu03,ads,1,2\n", "hosts.csv:4: expected a host and at most 2 more"),
         (CLEAN + "gpu03,ADS,1\n", "hosts.csv:4: team=ADS is spelt team=ads further up"),
+        (CLEAN + "gpu03,ads.,1\n", "hosts.csv:4: team=ads. is spelt team=ads further up"),
         (CLEAN + '"gpu\t03",ads,1\n', "hosts.csv:4: .* is not a host's name"),
         ('host,team,a note\ngpu01,ads,"19 inch\ngpu02,ads,\n', "hosts.csv:2: a quotation mark is never closed"),
     ],

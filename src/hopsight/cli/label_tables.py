@@ -44,12 +44,17 @@ def read_table(file: Path) -> tuple[list[str], dict[str, list[str]]]:
             if not (is_read and (key or value)):
                 continue
             name = unicodedata.normalize("NFC", f"{key}={value}")
-            if value and (other := spelt.setdefault(" ".join(name.casefold().split()), name)) != name:
+            if value and (other := spelt.setdefault(_outline(name), name)) != name:
                 raise BadInput(f"{file}:{line}: {name} is spelt {other} further up. Use one spelling")
             labels[checked(name, f"{file}:{line}: ") if value else name].append(host)
     for heading in (heading for heading, is_read in zip(headings, is_key, strict=True) if not is_read):
         print(f"{file}: passed over the column {heading!a}: a key has only letters, digits and _", file=sys.stderr)
     return [key for key, is_read in zip(keys, is_key, strict=True) if key and is_read], labels
+
+
+def _outline(name: str) -> str:
+    """What two spellings of one label have in common."""
+    return " ".join(unicodedata.normalize("NFKC", name).casefold().split()).rstrip(".")
 
 
 def _rows_of(file: Path) -> list[tuple[int, list[str]]]:

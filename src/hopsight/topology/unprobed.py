@@ -31,6 +31,8 @@ class Unprobed:
                 pairs.add(tuple(sorted((self.number[switch], self.number[peer]))))
             else:
                 self.switches_of[peer].append(self.number[switch])
+        for switch, host in zip(fabric.upper_switches, fabric.upper_hosts, strict=True):
+            self.ports[switch].append((host, host))  # those are probed only together, and their names are not kept
         self.first = len(cabling.lower)  # the first link that is not probed
         self._link = {pair: at for at, pair in enumerate(sorted(pairs), self.first)}
         self.ends = np.hstack([[cabling.lower, cabling.upper], np.array([*self._link], int).reshape(-1, 2).T])

@@ -10,13 +10,15 @@ from hopsight.api.repair.delays import Delays
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Seen
+from hopsight.api.repair.slow_racks import SlowRacks
 
 
-def verdicts(scene, p99_ms: np.ndarray) -> list[str]:
+def verdicts(scene, p99_ms: np.ndarray, slow: SlowRacks | None = None, at: float = 0) -> list[str]:
     """For each rack. `p99_ms` has a row for each, and a column for each class."""
     picture, delays = scene.picture, Delays(["default", "storage"][: p99_ms.shape[1]])
     delays.seconds = lambda *_: np.array([np.fmin(p99_ms, 0.2) + 0 * p99_ms, p99_ms]) / 1000
-    others = [*RepairKeeper.besides_alerts(SimpleNamespace(delays=delays, works=[]), picture, 0, 0)]
+    keeper = SimpleNamespace(delays=delays, slow_racks=slow or SlowRacks(delays.classes), works=[])
+    others = [*RepairKeeper.besides_alerts(keeper, picture, at, at)]
 
     def verdict(tor: str) -> str:
         paths = Paths(scene.wiring, (chosen := scene.labels.select([tor])).hosts)
@@ -45,3 +47,9 @@ def test_a_rack_is_slow_by_its_other_class_or_by_the_other_racks(scene, classes,
 
 def test_racks_that_were_not_timed_hide_none(scene):
     assert verdicts(scene, np.array([[np.nan]] * 4 + [[1], [26]]))[4:] == ["clear", "maybe"]
+
+
+def test_a_stalled_host_makes_no_rack_slow_and_ends_no_racks_slowness(scene):
+    slow, spells = SlowRacks(["default"]), [(0, 1800), (5, 26), (10, 1800), (15, np.nan), (20, 1), (25, 1800)]
+    said = [verdicts(scene, np.array([[p99_ms]] + [[1.0]] * 5), slow, at)[0] for at, p99_ms in spells]
+    assert said == ["clear", "maybe", "maybe", "maybe", "clear", "clear"]

@@ -60,7 +60,7 @@ def test_one_that_leaves_only_links_that_are_not_probed_is_unknown(scene_of, par
 def test_a_pattern_means_such_links_too_and_verify_says_that_it_cannot_test_them(scene_of):
     wiring = scene_of(BUILDINGS).wiring
     assert Place("a-spine1", "b-spine1") in wiring.named(["b-spine1:*"])
-    with pytest.raises(NotFound, match="is in the topology, but no probe crosses it"):
+    with pytest.raises(NotFound, match="is in the topology, but no probe is aimed at it"):
         wiring.named_and_probed("a-spine1:b-spine1")
 
 
@@ -113,6 +113,11 @@ def test_a_fault_on_the_way_to_it_is_on_its_servers_paths(changed):
 def test_one_that_hangs_from_two_racks_is_not_known_to_keep_the_other(changed):
     scene = changed(LEAVES, "annex:leaf1 annex:leaf3 srv9:annex")
     assert [check(scene, part).verdict for part in ("leaf1", "leaf2", "spine1")] == ["unknown", "safe", "safe"]
+
+
+def test_a_servers_port_on_a_probers_tor_is_not_dropped_from_a_drain(changed):
+    scene = changed(TOPOLOGIES / "prober-under-leaf.yaml", "srv9:leaf1 srv9:leaf2 srv9:leaf3")
+    assert [check(scene, part).verdict for part in ("leaf2:srv9", "leaf[1-2]:srv9")] == ["safe", "unknown"]
 
 
 def test_a_spine_with_one_link_down_and_one_to_the_other_building_is_not_mitigated(scene_of):

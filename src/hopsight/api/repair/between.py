@@ -33,7 +33,7 @@ UNTESTED = [
     "loss on one link between switches that is slight in the mean over its switch's links",
     "loss that lasted only a few seconds, or began in the last ten",
     f"delay that is no standing queue, and makes no rack {LEAST_RATIO} times and {1000 * LEAST_EXCESS_S:.0f} ms slower "
-    "than most racks, or than itself in another class: see `hopsight delay`",
+    "than most racks, or than itself in another class; or that is too long for a queue: see `hopsight delay`",
     *host_page.UNTESTED[1:],
 ]
 _WHY = {1 << reason: (reason.name, reason.sentence) for reason in Reason if reason != Reason.watched}

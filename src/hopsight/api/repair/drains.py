@@ -50,7 +50,7 @@ def check_drain(
     given = absent, asked, least, since, members, reserved
     reports = (_Drain(labels, parts, tiers, *given).report() for tiers in tiers_of(labels.wiring))
     report, wiring = min(reports, key=lambda each: (VERDICTS.index(each.verdict), not each.racks)), labels.wiring
-    if report.verdict == "unsafe" or not (wiring.fabric.unprobed_peers or wiring.unprobed.are_links_lost):
+    if report.verdict == "unsafe" or not (wiring.unprobed.ports or wiring.unprobed.are_links_lost):
         return report
     out = [*map(wiring.place_at, np.flatnonzero(parts.still_out(since)).tolist())]
     beyond = UnprobedDrain(wiring, asked, [reserved, out, [*out, *absent]])

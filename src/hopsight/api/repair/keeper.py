@@ -19,7 +19,7 @@ from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.relapses import Relapses
-from hopsight.api.repair.slow_racks import of_slow_racks
+from hopsight.api.repair.slow_racks import SlowRacks
 from hopsight.api.repair.verify_results import VerifyResults
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.tracker import Tracker
@@ -57,6 +57,7 @@ class RepairKeeper:
         self._relapses = Relapses(ledger, tracker)
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
+        self.slow_racks = SlowRacks(self.delays.classes)
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
         self.stored_labels = partial(stored_labels, ledger.etcd)
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
@@ -146,7 +147,7 @@ class RepairKeeper:
         yield from happenings.of_picture(picture, self.works, since, now)
         yield from of_queues(self.delays.queues(picture, time.monotonic()), since, now)
         seconds = self.delays.seconds(picture, time.monotonic())
-        yield from of_slow_racks(picture.fabric, self.delays.classes, seconds, since, now)
+        yield from self.slow_racks.happenings(picture.fabric, seconds, since, now)
 
     def seen_in(
         self, wiring: Wiring, names: Collection[str], span: tuple[float, float], matters: Callable[[Happening], object]

@@ -89,12 +89,13 @@ class Labels:
         unknown += [term for term in others if self._may_mean_more(term)]
         return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)], uppers, unprobed)
 
-    def _is_listed(self, name: str) -> bool:
+    def is_listed(self, name: str) -> bool:
+        """Whether the topology has that host, probed or not."""
         return name in self.wiring.host_number or name in self._of_uppers
 
     def _meant(self, terms: Collection[str]) -> dict[str, str]:
         """For those that are a host's name or address in another spelling."""
-        switches, named = self.wiring.unprobed.number, set(filter(self._is_listed, terms))
+        switches, named = self.wiring.unprobed.number, set(filter(self.is_listed, terms))
         others = [it for it in terms if not (it in named or it in switches or it in self.members or is_glob(it))]
         return self.wiring.host_names.meant(others, named) if others else {}
 
@@ -110,8 +111,8 @@ class Labels:
         return ImportReport(
             meant={name: host for name, host in hosts.items() if host != name},
             switches=[name for name in hosts if name in switches],
-            unmatched=[name for name, host in hosts.items() if not (self._is_listed(host) or name in switches)],
-            left_out=sorted(filter(self._is_listed, labelled.difference(hosts.values()))),
+            unmatched=[name for name, host in hosts.items() if not (self.is_listed(host) or name in switches)],
+            left_out=sorted(filter(self.is_listed, labelled.difference(hosts.values()))),
         )
 
     def _with_unprobed_ports(self, terms: set[str], is_chosen: np.ndarray) -> list[str]:

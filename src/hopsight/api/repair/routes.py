@@ -79,7 +79,7 @@ def set_label(node: Node, name: LabelName, asked: LabelRequest, caller: Caller, 
     known = node.repairs.fresh_labels(node.tracker.picture())
     chosen = known.select_devices(asked.hosts) if asked.literal else known.select(asked.hosts)
     is_replaced = asked.literal and name in known.labels  # by an inventory, whose hosts for it may be yet to come
-    if not (len(chosen.hosts) or any(map(known.is_host, chosen.unknown)) or is_replaced):
+    if not (len(chosen.hosts) or any(map(known.is_listed, chosen.unknown)) or is_replaced):
         raise NotFound(_none_of(chosen.unknown))
     hosts = sorted([*(known.wiring.hosts[host] for host in chosen.hosts.tolist()), *_printable(chosen.unknown)])
     label = Label(

@@ -74,7 +74,7 @@ class Wiring(Cabling):
         return Unprobed(self)
 
     def is_unprobed(self, place: Place) -> bool:
-        """Whether the topology lists it, and no probe crosses it."""
+        """Whether the topology lists it, and no probe is aimed at it."""
         if not place.peer:
             return place.switch in self.fabric.left_out
         return any(peer == place.peer for _, peer in self.unprobed.ports.get(place.switch, ()))
@@ -215,7 +215,7 @@ class Wiring(Cabling):
     def named_and_probed(self, term: str) -> list[Place]:
         """As `named`. Raises NotFound if none of those is probed."""
         if not (places := [place for place in self.named([term]) if not self.is_unprobed(place)]):
-            raise NotFound(f"{term} is in the topology, but no probe crosses it: see `hopsight check`")
+            raise NotFound(f"{term} is in the topology, but no probe is aimed at it: see `hopsight check`")
         return places
 
     def _links(
