@@ -157,7 +157,7 @@ def go_back_three_times(cluster: Cluster, folder: Path, unseen: bool) -> None:
     for store in stores[:2]:
         work()
         nodes.kill(*stores)
-        command("restore-ledger", store, folder / "backup")
+        command("restore-ledger", store, folder / "backup", "--after-probe", "0")
     work()
     nodes.kill(stores[0])
     nodes.pause(*stores[1:])

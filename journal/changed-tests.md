@@ -216,3 +216,18 @@ Not yet read by a second person.
 | --- | --- |
 | `test_in_the_lab::test_a_port_that_a_mirror_lacks_is_found_without_ip_in_ip`, [RUN6](bugs/RUN6.md)'s expected failure | its scenario stays. It demanded that the port is found to be lacking; as `..._is_not_passed_without_ip_in_ip` it demands that the port is named as not tested. That is weaker: the bug is closed by a weaker statement |
 | `test_in_the_lab.is_of_storage` | this stand-in for a mirror's rule matched the whole byte of the DSCP. Since probes have ECT it takes any ECN bits, as a switch does |
+
+## When the ledger's lost data was closed
+
+Not yet read by a second person.
+
+| what | change |
+| --- | --- |
+| `test_probe_ids::test_readers_are_told_of_such_a_restore_though_nobody_says_so` | it asked a `Lineage`, which reads no record, to judge a cursor. `test_unnoted_restore.py` now asks the API, for both feeds, with and without the folders, and with feeds that have grown back less, as far and further |
+| `test_after_a_loss::…founded_anew…[all]` | it expects `ledger.recovered`, which lists the same open alerts. No node can know of a loss there, so `ledger.went_back` would be false at a first installation |
+| the notifiers' `Receiver` | it accepts and sets aside the first message to a new webhook, so the tests begin after it. `test_webhooks.py` has one for that message, with receivers that fail on it |
+| `test_stored_samples::test_a_webhook_gets_just_the_events…` | the same events, and then `ledger.recovered`: the sample is served by an etcd that is new to the api node |
+| `test_own_etcd::test_its_old_revisions_do_not_stop_probing_for_good` | its key is now under `hopsight/`. With another's key it demanded [U11](bugs/U11.md) |
+| `test_api`, `test_holes`, `test_moved_alerts`, `test_old_alerts`, `test_old_topologies` | they made cursors and lineages for generation 0, which an etcd of the operator's own now leaves at once. They use its present one, at the same positions |
+| restores without an archive, in eight files | they pass `--after-probe 0` |
+| `test_mixed_releases.py`; four tests of `test_distinct_pages.py`; "after a rollback" in `test_confirmed_topology.py` | gone with the code for nodes of 0.2.0. In `test_a_restarted_peer_is_given_the_first_labels…` one of the three pages is no longer posted as 0.2.0 did |

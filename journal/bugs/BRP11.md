@@ -1,8 +1,8 @@
 # BRP11: With clustered Alertmanagers, a page comes again after its all-clear
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`; open: `tests/api/notify/test_clustered_peers.py::test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end`
+- **Test:** `tests/api/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`, `tests/api/notify/test_clustered_peers.py::test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end`
 - **Found by:** an independent attempt to break the fix of [PAGE1](PAGE1.md)
 
 **How it showed.** The pager got firing, resolved, firing and resolved. A later test of the clients saw that for 27 of 34 pages.
@@ -18,11 +18,15 @@ With the shipped `group_interval` of 1 s, it is always in such a wait.
 | keep a late page for 30 s, not 15 | no change; undone |
 | a `group_interval` above the wait | not built: it delays all-clears without a cluster too, and a late page could end before its group's turn |
 | a `--cluster.peer-timeout` under a second | not built: it is the operator's flag, and a slow pager would get each page from every peer |
-| post the end at once, dated ahead | not built: a peer keeps the later of two ends, so the page would first have to be resolved there for an instant |
+| post the end at once, dated ahead | not built at first: a peer keeps the later of two ends, so the page would first have to be resolved there for an instant |
 | **tell the peers in turn** | 0 of the same 26 |
 
 **Cost.** The all-clear reaches the pager 15 s later for each peer beyond the first. No page is later. A changed `--cluster.peer-timeout` must be given as `peer_timeout_s`, since a peer does not tell it.
 
-**What it does not cover.** Alertmanager promises each notification at least once. A repeat can still come if a peer or every api node restarts during that wait, or if a peer takes over half a second to answer. Three peers were not tried.
+**Without an api node.** The wait was in the api nodes' memory, so a page came again if they all stopped during it. To store it in the ledger would not have helped while none runs.
+The earlier peer is now given its end at once, dated ahead. Alertmanager keeps the later of two ends unless the first was a time-out of its own, so the page is first posted without an end. It is never resolved in between.
+A node also asks for the peer's turn as soon as that holds a page, since it does not ask a slow or busy one at the end.
+
+**What is Alertmanager's own.** It promises each notification at least once. A repeat can come if a peer is down, slow or restarted as the alert ends, and the manual says so. Three peers were not tried.
 
 **The test was replaced.** It posted to the peers itself, so no change to hopsight could pass it. The new one has real api nodes, and allows exactly one page and one all-clear.

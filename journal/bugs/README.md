@@ -11,9 +11,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue (partly fixed) | wrong answer | `lab/sim/test_production_seeds.py` |
 | [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | `lab/sim/test_open_details.py` |
 | [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
-| [BRP6](BRP6.md) | A new api node that returns pages again what a node of 0.2.0 had paged and cleared | wrong answer | `api/notify/test_distinct_pages.py` |
-| [BRP10](BRP10.md) | Beside an api node of 0.2.0, each new alert pages twice | other | `api/notify/test_distinct_pages.py` |
-| [BRP11](BRP11.md) | With clustered Alertmanagers, a page comes again after its all-clear (partly fixed) | wrong answer | `api/notify/test_clustered_peers.py` |
 | [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain (partly fixed) | wrong answer | `api/repair/test_wirings.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
@@ -43,7 +40,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [K11](K11.md) | In the large audits, three due notices and one alert never came | late or missed | none yet |
 | [K12](K12.md) | In the large audits, one fault in ten was alerted late, and too few switches read healthy | late or missed | none yet |
 | [K15](K15.md) | While a border eats all that comes from the probers, most lost probes are undecided | other | `lab/sim/test_old_leads.py` |
-| [KEEP3](KEEP3.md) | Two clusters with one archive delete each other's outcomes (partly fixed) | lost data | `ledger/archive/test_shared_archive.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py`, `lab/sim/test_lossy_prober.py` |
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
@@ -103,10 +99,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
 | [RIP9](RIP9.md) | Where large copies never arrive, a mended fault of large packets keeps its alert (partly fixed) | late or missed | `lab/sim/test_retests.py` |
-| [ROLL1](ROLL1.md) | After an upgrade and a restart of Alertmanager, an earlier page of 0.2.0 gets no all-clear | wrong answer | none yet |
-| [ROLL2](ROLL2.md) | A restart of an api node pages a link that was mended in maintenance | wrong answer | none yet |
-| [ROLL4](ROLL4.md) | An open alert of 0.2.0 pages again on upgrading, if Alertmanager's clock is behind | other | none yet |
-| [RUN8](RUN8.md) | After a ledger is founded anew, a webhook keeps its lost alerts, and lasting pages are cleared (partly fixed) | wrong answer | `api/notify/test_after_a_loss.py` |
 | [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
@@ -114,8 +106,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `api/notify/test_present_state.py` |
 | [TRU20](TRU20.md) | Outages on the way up are not paged at a ToR that polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page | wrong answer | `lab/sim/test_on_some_seeds.py` |
-| [U10](U10.md) | After a restore, probe IDs can repeat, and with an etcd of your own readers may not be told (partly fixed) | wrong answer | `ledger/test_probe_ids.py` |
-| [U11](U11.md) | The api nodes compact a shared etcd for all who use it (partly fixed) | other | `ledger/store/test_own_etcd.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
@@ -224,6 +214,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [BRP7](BRP7.md) | An api node whose clock is ahead deletes a maintenance that it never counted | wrong answer | `ledger/test_countdown.py` |
 | [BRP8](BRP8.md) | A `link_shut` warning never resolves if a switch has no mirror | other | `api/repair/test_warnings.py` |
 | [BRP9](BRP9.md) | One slow answer lets another api node send a webhook that switch's next event first | other | `api/notify/test_refused_switch.py` |
+| [BRP11](BRP11.md) | With clustered Alertmanagers, a page comes again after its all-clear | wrong answer | `api/notify/test_clustered_peers.py` |
 | [BRS1](BRS1.md) | `verify` passes a prober's ToR that drops 30% to each of its servers | wrong answer | `api/repair/test_verdicts.py` |
 | [BRS3](BRS3.md) | A ToR without IP-in-IP is paged for what its last leaf drops in maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
 | [BRS4](BRS4.md) | A leaf that boots with no mirror and no IP-in-IP still counts as off | wrong answer | `api/repair/test_simulated.py`, `api/repair/test_parts.py` |
@@ -260,6 +251,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CELL2](CELL2.md) | With several cells, a sound ToR was paged | wrong answer | `localizer/test_shown_details.py` |
 | [CELL4](CELL4.md) | At full size, an alert named the wrong classes | wrong answer | `localizer/test_shown_details.py` |
 | [CELL6](CELL6.md) | In a large fleet, a fault that was proved just as an analyzer failed was never paged | late or missed | `localizer/test_rise_to_critical.py` |
+| [CERT1](CERT1.md) | For expired certificates the page advises giving up a sound store | wrong answer | `security/test_expired_certificates.py` |
 | [CHG1](CHG1.md) | A change of topology restarts the probers, analyzers and localizers | late or missed | `topology/test_applying.py` |
 | [CHG2](CHG2.md) | Analyzers do not follow a minority of the probers, even if no other runs | late or missed | `ledger/test_confirmed_topology.py` |
 | [CHG3](CHG3.md) | The first api node on an earlier release's ledger reads every alert event | late or missed | `api/test_old_alerts.py` |
@@ -289,13 +281,13 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DAT4](DAT4.md) | One api node whose clock is ahead deletes the timeline, results of `verify` and loss curves | lost data | `ledger/test_ages.py` |
 | [DAT5](DAT5.md) | The defaults lose old alerts, known outcomes and a pause | lost data | `ledger/test_whole_backups.py`, `ledger/test_quota.py`, `ledger/test_controls.py`, `base/test_archive_settings.py`, `ledger/test_long_histories.py` |
 | [DAT6](DAT6.md) | A restore brings back a pause or rule that was ended over 50 changes ago | wrong answer | `ledger/test_controls.py` |
-| [DAT7](DAT7.md) | An api node of 0.2.0 drops the part of a webhook's backlog beyond 2,000 events | late or missed | `api/notify/test_mixed_releases.py` |
 | [DET2](DET2.md) | A right rate is cut to a quarter | wrong answer | `localizer/test_rise_to_critical.py` |
 | [DET4](DET4.md) | A black hole changes its kind 33 times in ten seconds | other | `localizer/test_rise_to_critical.py` |
 | [DOC1](DOC1.md) | A step of the deployment guide exits 2, and the changelog lacks the client's move | other | `cli/test_guide.py` |
 | [DRN1](DRN1.md) | The warning of a forced maintenance can miss a link that was just shut | wrong answer | `api/notify/test_repair_desk.py` |
 | [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up | wrong answer | `api/repair/test_parts.py`, `api/repair/test_members.py` |
 | [ECN1](ECN1.md) | Probes are not ECN-capable, so a sound, busy lossless queue can drop them and no RoCE | wrong answer | `lab/sim/test_ecn.py` |
+| [ETCD1](ETCD1.md) | With a role for `hopsight/` alone, nothing is archived | late or missed | `ledger/store/test_own_etcd.py` |
 | [EXT1](EXT1.md) | With `probing.experiments`, a bad cable's page and its direction can come seconds late | late or missed | `lab/sim/test_details.py` |
 | [FAB1](FAB1.md) | A link to a prober gets an all-clear when that prober's NIC stops receiving | wrong answer | `lab/sim/test_untested_parts.py` |
 | [FAB2](FAB2.md) | A ToR that drops full-size packets gets its all-clear once their copies stop arriving | wrong answer | `lab/sim/test_retests.py` |
@@ -353,6 +345,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [K16](K16.md) | Among many faults, a sound leaf is paged as a black hole, and an alert lists others' probes | wrong answer | `lab/sim/test_old_leads.py` |
 | [KEEP1](KEEP1.md) | Ending one port's maintenance ends its whole server's | lost data | `api/repair/test_ending_at_a_node.py` |
 | [KEEP2](KEEP2.md) | The maintenance of over 1,350 parts cannot be ended at once | other | `api/repair/test_ending_at_a_node.py` |
+| [KEEP3](KEEP3.md) | Two clusters with one archive delete each other's outcomes | lost data | `ledger/archive/test_shared_archive.py` |
 | [KEEP4](KEEP4.md) | `mirror-config --out` replaces a link, and loses a file's mode | other | `cli/test_switches.py` |
 | [KEEP5](KEEP5.md) | Two steps are compiled on duty | late or missed | `cli/test_warm_up.py` |
 | [L1](L1.md) | Every border is paged for a prober's own loss | wrong answer | `lab/sim/test_lone_prober.py` |
@@ -879,6 +872,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [RIP4](RIP4.md) | Under policed mirrors, two bad links down from a leaf page the whole leaf | wrong answer | `lab/sim/test_policed_fabrics.py` |
 | [RIP6](RIP6.md) | A dead spine is not paged if no reply is routed through it | wrong answer | `lab/sim/test_dead_or_shut.py` |
 | [RIP7](RIP7.md) | A sound ToR is paged if its hosts go down as it begins to police IP-in-IP tightly | wrong answer | `lab/sim/test_stopped_tors.py` |
+| [ROLL2](ROLL2.md) | A restart of an api node pages a link that was mended in maintenance | wrong answer | `api/notify/test_distinct_pages.py` |
 | [ROLL3](ROLL3.md) | `mirror-config --running` takes a file that is cut short, or another switch's | wrong answer | `cli/test_switches.py` |
 | [RUN1](RUN1.md) | A restore puts a maintenance that has expired back in force | late or missed | `ledger/test_countdown.py` |
 | [RUN2](RUN2.md) | After a restore, a switch that was added since the backup gets an all-clear while it drops | wrong answer | `api/notify/test_kept_pages.py` |
@@ -887,6 +881,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [RUN5](RUN5.md) | After a restore, a node that was down at a `resume` pauses the fleet when it returns | lost data | `ledger/test_any_order_of_restores.py` |
 | [RUN6](RUN6.md) | `preflight` passes a mirror that lacks one rule of one class, or one port | wrong answer | `preflight/test_in_the_lab.py` |
 | [RUN7](RUN7.md) | Across an upgrade, a webhook's repeat has another `webhook-id` | other | `upgrade/test_webhook_ids.py` |
+| [RUN8](RUN8.md) | After a ledger is founded anew, a webhook keeps its lost alerts, and lasting pages are cleared | lost data | `api/notify/test_after_a_loss.py` |
 | [RUN9](RUN9.md) | `hopsight compile` leaves out three loops, which a node then compiles on duty | late or missed | `cli/test_warm_up.py` |
 | [S1](S1.md) | A store with one flipped bit is never replaced | lost data | `ledger/store/test_spreading_damage.py` |
 | [S2](S2.md) | A restart spreads one flipped bit to all three disks | lost data | `ledger/store/test_spreading_damage.py` |
@@ -956,6 +951,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [U5](U5.md) | The warning of a maintenance that begins at once can miss a link that was just shut | wrong answer | `api/test_late_requests.py` |
 | [U7](U7.md) | With the wrong ERSPAN type in the topology, a lasting fault is resolved | wrong answer | `lab/sim/test_clear_under_a_stall.py` |
 | [U9](U9.md) | A request without `as_of` that a proxy holds back can undo later maintenance | lost data | `api/test_undated_requests.py` |
+| [U10](U10.md) | After a restore, probe IDs can repeat, and with an etcd of your own readers may not be told | lost data | `api/test_unnoted_restore.py`, `ledger/test_probe_ids.py` |
+| [U11](U11.md) | The api nodes compact a shared etcd for all who use it | other | `ledger/store/test_own_etcd.py` |
 | [U13](U13.md) | Certificates expire without warning, and a renewal can rest on an authority that is about to | other | `security/test_expiry.py` |
 | [UI1](UI1.md) | A new alert shows the last repair's `Passed` | wrong answer | `api/web/test_agreement.py` |
 | [UI2](UI2.md) | A link's alert is missing at its far end | wrong answer | `api/web/test_agreement.py` |
@@ -1032,10 +1029,15 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [BRD5](BRD5.md) | A configuration that shares the default archive folder starts no upgraded node | other | see its file |
+| [BRP6](BRP6.md) | A new api node that returns pages again what a node of 0.2.0 had paged and cleared | wrong answer | none |
+| [BRP10](BRP10.md) | Beside an api node of 0.2.0, each new alert pages twice | other | none |
 | [CELL3](CELL3.md) | With several cells, a leaf beside a lossy spine reads partial for a while | other | `lab/sim/test_above_the_pods.py` |
+| [DAT7](DAT7.md) | An api node of 0.2.0 drops the part of a webhook's backlog beyond 2,000 events | late or missed | none |
 | [EXP1](EXP1.md) | By experiments, a black hole or outage on the way up is never paged without IP-in-IP | late or missed | see its file |
 | [EXP2](EXP2.md) | By experiments, sound parts are paged | wrong answer | see its file |
 | [EXP3](EXP3.md) | By experiments, a switch with a faulty link reads healthy | wrong answer | see its file |
 | [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | none yet |
+| [ROLL1](ROLL1.md) | After an upgrade and a restart of Alertmanager, an earlier page of 0.2.0 gets no all-clear | wrong answer | none |
+| [ROLL4](ROLL4.md) | An open alert of 0.2.0 pages again on upgrading, if Alertmanager's clock is behind | other | none |
 | [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | none yet |
 | [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |

@@ -19,6 +19,7 @@ from hopsight.base.config import load_config
 from hopsight.base.records import AlertEvent, Coverage, Evidence, Loss
 from hopsight.cluster.supervisor import ProcessGroup, Supervisor
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.lineage import Feed
 from hopsight.topology.load import load_fabric
 from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.cluster.ports import Ports
@@ -90,6 +91,9 @@ class Desk:
     def as_of(self, **query: object) -> dict[str, object]:
         """The query of a change whose client has seen every earlier one."""
         return {"as_of": self.ledger.revision(), **query}
+
+    def cursor(self, feed: Feed, position: int) -> str:
+        return self.ledger.rollbacks.check().cursor(feed, position)
 
     def await_ready(self) -> None:
         self.supervisor.start("api-0", "api-1")

@@ -11,6 +11,7 @@ import pytest
 
 from hopsight.api.client import ApiUnavailable, Client, Refused
 from hopsight.base.records import Evidence, Intent, Notice, Outcome, Reason, Seal, batch_id
+from hopsight.ledger.lineage import position_in
 
 pytestmark = pytest.mark.cluster
 
@@ -137,13 +138,13 @@ def test_a_node_without_a_ledger_marks_every_view_stale_and_judges_no_cursor(des
         return {view.get("stale") for view in (*get(desk, "/switches").json(), *(get(desk, v).json() for v in views))}
 
     desk.until(lambda: marks() == {False})
-    end = int(client.alerts().cursor)
+    end = client.alerts().cursor
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(get, desk, f"/feeds/alerts?cursor={end}&wait_s=0.5")
         time.sleep(0.2)
         desk.etcd.send(signal.SIGSTOP)
         try:
-            ahead = pool.submit(get, desk, f"/feeds/alerts?cursor={end + 1}")
+            ahead = pool.submit(get, desk, f"/feeds/alerts?cursor={position_in(end) + 1}")
             desk.until(lambda: marks() == {True}, 4)
             assert (waiting.result().status_code, ahead.result().status_code) == (503, 503)
         finally:

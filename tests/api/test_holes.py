@@ -50,16 +50,16 @@ def query(desk, sql: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run(command, capture_output=True, text=True, timeout=60)
 
 
-def test_a_reader_stops_at_a_hole_unless_it_asks_to_be_told_and_go_on(archived, client):
+def test_a_reader_stops_at_a_hole_unless_it_asks_to_be_told_and_go_on(archived, desk, client):
     (batches, _), holes = archived, []
     with pytest.raises(Refused, match="positions 3 to 4 are lost"):
-        client.outcome_page("2")
+        client.outcome_page(desk.cursor("seals", 2))
     with pytest.raises(Refused, match="lost from the archive"):
         client.probe(batches[2])
     pages = list(client.read_outcomes(on_hole=holes.append))
     kept = [batch + index for batch in (*batches[:2], *batches[4:6]) for index in range(PROBES)]
     assert [probe for page in pages for probe in page.table["probe_id"].to_pylist()] == kept
-    assert [(hole.batches, hole.cursor) for hole in holes] == [(2, "4"), (2, "8")]
+    assert [(hole.batches, hole.cursor) for hole in holes] == [(2, desk.cursor("seals", end)) for end in (4, 8)]
 
 
 def test_a_query_answers_from_what_is_left_and_says_what_is_not(archived, desk):

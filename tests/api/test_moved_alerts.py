@@ -112,8 +112,8 @@ def test_the_stores_keep_only_the_newest_pages_and_what_was_open(desk, feed):
 
 
 @pytest.mark.parametrize("position", [0, 1, 3, 499, 500, 1499, 1500])
-def test_the_feed_reads_the_same_from_any_cursor(client, feed, position):
-    assert list(client.read_alerts(str(position))) == feed[position:]
+def test_the_feed_reads_the_same_from_any_cursor(desk, client, feed, position):
+    assert list(client.read_alerts(desk.cursor("alerts", position))) == feed[position:]
 
 
 def test_so_do_a_switchs_past_a_probe_and_what_a_webhook_reads(desk, client, feed):
@@ -132,7 +132,7 @@ def test_without_the_archive_a_node_starts_and_has_every_open_alert(desk, client
         assert "not the ledger's archive" in report.lacking and not report.stale and not client.status().stale
         assert httpx.get(f"http://{desk.addresses[0]}/console/alert?switch=tor-1-1&seq=1").status_code == 503
         with pytest.raises(ApiUnavailable):
-            client.alert_page("600")
+            client.alert_page(desk.cursor("alerts", 600))
 
 
 def test_pages_that_the_last_release_moved_are_copied_back_and_then_outlast_the_archive(desk, client, feed):
@@ -155,15 +155,15 @@ def test_a_lost_file_is_a_hole_that_readers_are_told_of_and_can_pass(desk, clien
         assert result.returncode == 3 and str(EVENTS - PAGE) in result.stdout and "501 to 1000" in result.stderr
 
 
-def sent_to_a_webhook(desk, tmp_path: Path, position: int | None) -> tuple[list[float], str | None]:
+def sent_to_a_webhook(desk, tmp_path: Path, position: int | None) -> tuple[list[float | str], str | None]:
     """The times of the first events that it is sent, and its trouble. It is new, unless it has a `position`."""
     (secret := tmp_path / "secret").write_text("whsec_" + "a" * 32)
     hook, deliveries = Webhook(url="http://127.0.0.1/", secret_file=secret), Deliveries(desk.ledger.etcd)
     if position is not None:
         deliveries.begin(tmp_path.name, position)
     with closing(History(load_config(desk.config_file), desk.ledger)) as history, suppress(LedgerUnavailable):
-        notifier, sent = WebhookNotifier(tmp_path.name, hook, history, deliveries), list[float]()
-        notifier._post = lambda _url, _headers, body: sent.append(json.loads(body)["data"]["at"])
+        notifier, sent = WebhookNotifier(tmp_path.name, hook, history, deliveries), list[float | str]()
+        notifier._post = lambda _url, _headers, body: sent.append(json.loads(body)["data"].get("at", "open alerts"))
         for _ in range(12):
             notifier._step()
     return sent, notifier.trouble
@@ -171,7 +171,7 @@ def sent_to_a_webhook(desk, tmp_path: Path, position: int | None) -> tuple[list[
 
 def test_a_new_webhook_gets_the_open_alerts_without_the_archive(desk, feed, tmp_path):
     with without(desk, desk.config_file.with_name("archive")):
-        assert sent_to_a_webhook(desk, tmp_path, None)[0][:4] == [1, 3, 10, 12]
+        assert sent_to_a_webhook(desk, tmp_path, None)[0][:5] == ["open alerts", 1, 3, 10, 12]
 
 
 def test_a_webhook_that_is_owed_archived_events_says_what_it_waits_for(desk, feed, tmp_path):
@@ -203,7 +203,7 @@ def test_and_the_webhook_is_told_which_events_it_has_missed(desk, feed, tmp_path
 def test_a_node_that_runs_for_long_forgets_what_ended_and_can_still_show_it(desk, feed):
     whole = AlertState().followed_by(feed)
     with closing(History(load_config(desk.config_file), desk.ledger)) as history:
-        alerts = history.alert_reader.thinned(AlertState().followed_by(feed[:2490]), 0)
+        alerts = history.alert_reader.thinned(AlertState(lineage=history.lineage()).followed_by(feed[:2490]), 0)
         later = alerts.followed_by(feed[2490:])
         assert history.alert_reader.thinned(later, 60) is later
         alerts = history.alert_reader.thinned(later, reader.RECENT_S + 1)

@@ -128,7 +128,12 @@ def test_and_so_are_each_switchs_past_ones(running_desk, history, feed, has_inde
 
 def test_alerts_that_ended_lately_are_there_though_a_page_has_just_been_filled(running_desk, feed):
     ends = {event.switch for event in feed[500:1000] if event.state == "resolved"}
-    assert ends <= AlertSummaries(running_desk.ledger.etcd, Lineage()).open_at(1001, recent=990).last.keys()
+    assert (
+        ends
+        <= AlertSummaries(running_desk.ledger.etcd, running_desk.ledger.rollbacks.check())
+        .open_at(1001, recent=990)
+        .last.keys()
+    )
 
 
 def test_an_alert_that_ended_unseen_before_a_recovery_is_not_called_lost(history, feed):

@@ -151,7 +151,7 @@ def test_a_node_that_starts_later_has_the_whole_curve_of_an_alert(desk):
     def watch(curves: Curves, seconds: range) -> Curves:
         for second in seconds:
             curves.add(replace(desk.healthy_view(), rechecks={"tor": Tally(second, 1000 * second)}), {"tor": 4}, second)
-            curves.save(desk.ledger.etcd, 0)
+            curves.save(desk.ledger.etcd, desk.ledger.rollbacks.check().current.id)
         return curves
 
     behind = watch(Curves(), range(100, 111))

@@ -135,6 +135,10 @@ class Stores:
         command = [sys.executable, "-m", "hopsight", *map(str, arguments), "--config", str(self.config_file)]
         return subprocess.run(command, capture_output=True, text=True)
 
+    def restore(self, *arguments: object) -> subprocess.CompletedProcess:
+        """For a site without archived files, whose operator knows of no probe unless the arguments name one."""
+        return self.command("restore-ledger", "--after-probe", 0, *arguments)
+
     def await_complaint(self, words: str, name: str = "store-0") -> None:
         log = self.config_file.parent / "logs" / f"{name}.log"
         self.eventually(lambda: words in log.read_text())

@@ -220,10 +220,7 @@ def test_a_restore_takes_back_an_apply_but_the_files_ask_again(fleet: Fleet):
 
 
 @pytest.mark.parametrize(("last", "watched", "stands"), [(None, 1, 1), (2, 1, 2), (2, 3, 3)])
-@pytest.mark.parametrize("is_binding", [False, True], ids=["at first", "after a rollback"])
-def test_an_upgraded_node_with_a_stale_file_keeps_what_was_watched(
-    fleet, monkeypatch, last, watched, stands, is_binding
-):
+def test_an_upgraded_node_with_a_stale_file_keeps_what_was_watched(fleet, monkeypatch, last, watched, stands):
     """0.2.0 kept no record until the first apply, and could leave its record for a changed file."""
     for fabric in FABRICS:
         topologies.store(fleet.ledger.etcd, fabric.fingerprint, topologies.encode(fabric))
@@ -236,7 +233,6 @@ def test_an_upgraded_node_with_a_stale_file_keeps_what_was_watched(
                 number=1,
                 fingerprint=FABRICS[last].fingerprint,
                 supersedes=replaced,
-                is_binding=is_binding,
             )
         )
     view = Coverage(FABRICS[0].level, FABRICS[0].level, topology=FABRICS[watched].fingerprint)

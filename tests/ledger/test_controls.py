@@ -30,7 +30,7 @@ def back_up(stores) -> None:
 
 def restore(stores) -> str:
     stores.supervisor.kill()
-    result = stores.command("restore-ledger", "store-0", stores.config_file.with_name("backup"))
+    result = stores.restore("store-0", stores.config_file.with_name("backup"))
     assert result.returncode == 0, result.stderr
     stores.supervisor.start(*stores.names)
     stores.await_serving()

@@ -41,7 +41,7 @@ def back_up(stores) -> None:
 
 def restore(stores) -> None:
     stores.supervisor.kill()
-    assert stores.command("restore-ledger", "store-0", stores.config_file.with_name("backup")).returncode == 0
+    assert stores.restore("store-0", stores.config_file.with_name("backup")).returncode == 0
     stores.supervisor.start(*stores.names)
     stores.await_serving()
 
@@ -155,7 +155,7 @@ def test_the_restoring_store_may_restart_before_the_others_have_joined(stores):
     confirmed = stores.seal_batches(5)
     back_up(stores)
     stores.supervisor.kill()
-    assert stores.command("restore-ledger", "store-0", stores.config_file.with_name("backup")).returncode == 0
+    assert stores.restore("store-0", stores.config_file.with_name("backup")).returncode == 0
     log = stores.config_file.parent / "logs" / "store-0.log"
     starts = log.read_text().count("starting etcd")
     stores.supervisor.start(*stores.names)

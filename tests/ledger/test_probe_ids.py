@@ -2,15 +2,14 @@
 
 import shutil
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
 from hopsight.base.records import LONG_EPOCHS, MAX_BATCH, Intent, LostWrites, batch_id, epoch_of
 from hopsight.ledger import epochs, keys
 from hopsight.ledger.client import Ledger
-from hopsight.ledger.etcd.calls import delete, delete_under, get_under, put
-from hopsight.ledger.lineage import WentBack
+from hopsight.ledger.etcd.calls import delete, delete_under, put
 from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.store.founding import allow_first_start
 
@@ -56,8 +55,19 @@ def test_a_prober_goes_past_its_own_epoch_in_an_etcd_that_was_restored_behind_it
 
 
 def test_an_operator_can_say_that_an_etcd_was_restored(stores):
-    assert stores.command("note-restore").returncode == 0
+    assert stores.command("note-restore", "--after-probe", 0).returncode == 0
     assert stores.ledger.rollbacks.check().current.lost
+
+
+def test_without_the_archive_the_operator_must_say_how_far_the_ids_had_got(start_stores, tmp_path):
+    stores, used = start_stores(how_many=1), epochs.by_calendar() + 100_000  # by a clock that was ahead
+    assert stores.command("backup-ledger", tmp_path / "backup").returncode == 0
+    assert "--after-probe" in stores.command("note-restore").stderr and not stores.ledger.rollbacks.check().last_loss
+    assert stores.command("note-restore", "--after-probe", batch_id(used, 0)).returncode == 0
+    assert start_prober(stores, "prober-0") > used
+    stores.supervisor.kill()
+    refused = stores.command("restore-ledger", "store-0", tmp_path / "backup")
+    assert refused.returncode == 2 and "--after-probe" in refused.stderr
 
 
 @pytest.mark.parametrize("last", [7000, 100_000])
@@ -94,15 +104,3 @@ def test_probers_that_restart_after_a_restore_go_past_the_epochs_of_a_clock_that
     stores.ledger.etcd.write(delete_under(keys.ROOT))
     note_loss(stores.ledger.etcd, LostWrites(text="restored"))
     assert take("prober-0") > max(lost)
-
-
-def test_readers_are_told_of_such_a_restore_though_nobody_says_so(start_stores):
-    stores = start_stores(how_many=1)
-    (saved,) = (etcd := stores.ledger.etcd).read(get_under(keys.ROOT))
-    assert stores.ledger.append_alert(stores.alert("lost", 1))
-    cursor = stores.ledger.rollbacks.check().cursor("alerts", 1)
-    etcd.write(delete_under(keys.ROOT))
-    etcd.write(*(put(entry.key, entry.value) for entry in saved))
-    assert (restarted := stores.connect()).append_alert(stores.alert("new", 1))
-    with suppress(WentBack):
-        assert restarted.rollbacks.check().position("alerts", cursor) == 0, "the new alert is skipped"

@@ -192,8 +192,8 @@ def test_what_operators_set_and_verified_reads_as_it_did(release: str, tmp_path:
 def test_a_webhook_gets_just_the_events_that_it_had_not_accepted(site: Upgraded) -> None:
     events = [(event["switch"], event["seq"]) for event in site.said["feed"]["events"]]
     unsent = events[len(site.said["webhook"]) :]
-    until(lambda: len(site.posted) >= len(unsent) > 0)
-    assert [(post["data"]["switch"], post["data"]["seq"]) for post in site.posted] == unsent
+    until(lambda: site.posted and site.posted[-1]["type"] == "ledger.recovered")  # an etcd that is new to the node
+    assert [(post["data"]["switch"], post["data"]["seq"]) for post in site.posted[:-1]] == unsent != []
 
 
 def test_an_upgrade_is_not_taken_for_a_loss_of_writes(site: Upgraded) -> None:

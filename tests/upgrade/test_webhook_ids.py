@@ -1,12 +1,14 @@
-"""An event that 0.2.0 sent may be repeated by an upgraded api node."""
+"""An upgraded api node goes on with the deliveries of an earlier release, and may repeat an event that it sent."""
 
 import json
 import tarfile
 from pathlib import Path
+from types import SimpleNamespace
 
 from hopsight.api.notify.recoveries import Message
 from hopsight.api.notify.signing import signed_headers
 from hopsight.base.records import AlertEvent, Part
+from hopsight.ledger.alerts.deliveries import Deliveries, Progress, Rejected, Spilled
 
 
 def test_the_repeat_has_the_id_that_the_release_gave_it() -> None:
@@ -18,3 +20,10 @@ def test_the_repeat_has_the_id_that_the_release_gave_it() -> None:
 
     with_parts = AlertEvent.model_validate(events[0] | {"parts": [Part.model_validate(events[0])]})
     assert Message.of(with_parts, 0).data["parts"][0].keys() <= events[0].keys()
+
+
+def test_a_record_that_ebbdb235_kept_whole_inside_another_reads_as_that() -> None:
+    whole = Progress(position=90, rejected=(Rejected(70, "c"),), held=((5, "a"),), spilled={"a": Spilled(6, 40)})
+    stored = json.dumps({"version": 1, "position": 4, "whole": whole.model_dump(exclude={"is_new"})}).encode()
+    etcd = SimpleNamespace(read=lambda *_: ([SimpleNamespace(value=stored, version=0)], []))
+    assert Deliveries(etcd).read("hook") == whole

@@ -146,7 +146,7 @@ class Picture:
         maintenance: Iterable[str] = (),
         restricted: Restricted | None = None,
     ) -> None:
-        """`advice` is what a person should do if there is no fresh view."""
+        """`advice` is what a person should do if hopsight is blind."""
         view = (reading := reading.at(now)).coverage
         fits = view is not None and len(view.reasons) == len(fabric) and view.topology in (0, fabric.fingerprint)
         if view is None or not fits or now - reading.made_after > STALE_AFTER_S:
@@ -164,7 +164,8 @@ class Picture:
         self.pause = restricted.pause(was_blind) if restricted else None  # why nothing is probed, if by request
         if is_idle or (cells and len(unwatched) < len(cells)):  # such a notice speaks of all of hopsight
             view = replace(view, notices=[notice for notice in view.notices if notice.kind != "blind"])
-        self.blindness = [NO_FRESH_VIEW, *filter(None, [advice])] if self.stale else _blindness(view, probers)
+        self.blindness = [NO_FRESH_VIEW] if self.stale else _blindness(view, probers)
+        self.blindness += [advice] if advice and self.blindness else []
         self.blindness *= self.stale or not is_idle
         self.blind = bool(self.blindness or self.pause or (cells and len(unwatched) == len(cells)))  # to every switch
         if cells and not self.blindness:

@@ -73,13 +73,13 @@ def run(config: Config, name: str) -> None:
     with ExitStack() as stack:
         ledger = stack.enter_context(closing(Ledger(config, node=name)))
         history = stack.enter_context(closing(History(config, ledger)))
-        tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology))
+        tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology), expiries)
         repairs, notify = RepairKeeper(config, ledger, tracker, name), config.notify
         notifiers = notifiers_for(notify, ledger, history, tracker, repairs)
         warners = [NoticeNotifier(name, peer, notify, tracker, repairs) for name, peer in notify.alertmanagers.items()]
         in_loop = AlertFeed(history), OutcomeFeed(history)
         archiving = archiver.start(config, ledger, name)
-        node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop, expiries)
+        node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop)
         stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)

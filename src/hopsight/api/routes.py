@@ -110,7 +110,6 @@ class ApiNode:
     repairs: RepairKeeper
     alert_feed: AlertFeed
     outcome_feed: OutcomeFeed
-    expiry_times: dict[str, float]  # of the certificates that it started with
 
     @property
     def fabric(self) -> Fabric:
@@ -119,6 +118,7 @@ class ApiNode:
 
     def status(self) -> Status:
         reported = [
+            self.tracker.certificate_trouble,
             self.tracker.trouble,
             self.tracker.loss and self.tracker.loss.text,
             self.archiver.trouble,
@@ -227,7 +227,7 @@ def prometheus_metrics(node: Node) -> Response:
         node.config, node.ledger, node.status(), tracker.picture(), tracker.alerts, node.notifiers, node.archiver
     )
     fabric = FabricSeries(scrape.picture, scrape.alerts, node.repairs)
-    expiries = metrics.Expiries(node.expiry_times)
+    expiries = metrics.Expiries(tracker.expiry_times)
     return Response(metrics.render(scrape, fabric, expiries), media_type=metrics.MEDIA_TYPE)
 
 
@@ -280,7 +280,7 @@ def open_alerts(node: Node) -> OpenAlerts:
     alerts = node.tracker.confirmed_alerts()
     events = [event for alert in alerts.worst_first() for event in alert.events]
     cursor, mitigated = (
-        alerts.lineage.cursor("alerts", alerts.cursor),
+        node.history.cursors.cursor(alerts.lineage, "alerts", alerts.cursor),
         node.repairs.mitigated(node.tracker.picture(), alerts),
     )
     return OpenAlerts(events=events, cursor=cursor, caught_up=True, mitigated=mitigated)
@@ -395,7 +395,7 @@ async def outcome_feed(
 
 
 def _outcome_page(history: History, cursor: str, selection: Selection, lineage: Lineage) -> Response:
-    page = history.outcomes(lineage.position("seals", cursor), selection)
-    reached = lineage.cursor("seals", page.cursor)
+    page = history.outcomes(history.cursors.position(lineage, "seals", cursor), selection)
+    reached = history.cursors.cursor(lineage, "seals", page.cursor)
     headers = {arrow.CURSOR_HEADER: reached, arrow.CAUGHT_UP_HEADER: "false" if page.more else "true"}
     return Response(arrow.encode(page.table), headers=headers, media_type=arrow.MEDIA_TYPE)

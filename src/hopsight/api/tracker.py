@@ -6,6 +6,7 @@ It shows the topology that the localizers report on, whichever file this node ha
 import math
 import threading
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
@@ -24,12 +25,14 @@ from hopsight.base.records import LostWrites, Publication
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.history import History
-from hopsight.ledger.store.advice import ask_for_advice
+from hopsight.ledger.store.advice import ask_about_tls, ask_for_advice
+from hopsight.security import expiry
 from hopsight.topology.fabric import Fabric
 
 COVERAGE_POLL_S = 0.5
 ROOM_POLL_S = 5.0
 ADVICE_POLL_S = 2.0
+TLS_POLL_S = 30.0  # chosen: between two tries of new connections to the stores
 SAVE_S = 1.0
 LOSS_TOLD_S = 3600.0
 UNREAD_S = 3 * COVERAGE_POLL_S  # a longer gap between two reads is a pause of this node, or of the ledger
@@ -49,8 +52,15 @@ class Tracker:
     """One thread writes `alerts` and the reading, each as a whole new value, so readers need no lock."""
 
     def __init__(
-        self, config: Config, fabric: Fabric, ledger: Ledger, history: History, fabrics: Fabrics | None = None
+        self,
+        config: Config,
+        fabric: Fabric,
+        ledger: Ledger,
+        history: History,
+        fabrics: Fabrics | None = None,
+        expiry_times: Mapping[str, float] | None = None,
     ) -> None:
+        """`expiry_times` are those of the certificates that this node started with."""
         self._fabrics, self._viewed_at = fabrics, -math.inf  # when the last fresh view was made, of any topology
         self._mixed = MixedViews(fabrics.in_use, ledger.read_applied) if fabrics else None
         self.alerts = AlertState()
@@ -62,9 +72,12 @@ class Tracker:
         self._changes_seen = 0  # of the controls
         self._loss_seen: tuple[LostWrites | None, float] = None, -math.inf  # and when, if not at the first reading
         self._lost: dict[str, LostAlert] = {}
-        self._advice: str | None = None  # what a person should do about the stores
+        self._stores_advice: str | None = None  # what a person should do about the stores
+        self._refusal: str | None = None  # of a certificate, between this node and a store
+        self.expiry_times = dict(expiry_times or {})
         self._reading, self._pictures, self._confirmed_pictures = Reading(), Pictures(), Pictures()
         self._read_at = self._room_checked_at = self._sees_until = -math.inf
+        self._first_read_at = math.inf
         self._refused_at = -math.inf  # when a request began that found the ledger gone
         self._interrupted_at = -math.inf  # when the last long gap between reads ended
         self._stopped = threading.Event()
@@ -118,6 +131,16 @@ class Tracker:
             return self.fabric.fingerprint
         self._fabrics.await_check()
         return self._fabrics.filed
+
+    @property
+    def is_starting(self) -> bool:
+        """Whether this node has read the ledger for too short a time to have dated a view."""
+        return time.monotonic() < self._first_read_at + STALE_AFTER_S
+
+    @property
+    def certificate_trouble(self) -> str | None:
+        """As a sentence for the operator. Connections outlive their certificates, so nothing else may show it yet."""
+        return expiry.in_words(self.expiry_times, time.time(), expiry.WARNED_S) or self._refusal
 
     @property
     def saw_at(self) -> float:
@@ -177,9 +200,18 @@ class Tracker:
 
     def _ask_guards(self) -> None:
         """In a thread of its own, since a guard that does not answer must not delay the first reading afterwards."""
+        checked_at = time.monotonic()
         while not self._stopped.wait(ADVICE_POLL_S):
             with suppress(BadInput):  # our key and certificate may be half renewed
-                self._advice = None if self._has_quorum else ask_for_advice(self._config)
+                self._stores_advice = None if self._has_quorum else ask_for_advice(self._config)
+                if self._config.security.tls and (self._refusal or time.monotonic() > checked_at + TLS_POLL_S):
+                    checked_at, self._refusal = time.monotonic(), ask_about_tls(self._config)
+
+    @property
+    def _advice(self) -> str | None:
+        """What a person should do if hopsight is blind."""
+        expired = expiry.in_words(self.expiry_times, time.time())
+        return "; ".join(filter(None, (expired, self._refusal if self._has_quorum else self._stores_advice))) or None
 
     def _save(self) -> None:
         """Leaves in the ledger, and on the disk, what the next api node to start will need."""
@@ -231,7 +263,7 @@ class Tracker:
             controls = self._ledger.read_controls()
             if not self._has_quorum or UNREAD_S < now - self._read_at < math.inf:
                 self._interrupted_at = now
-            self._has_quorum = True
+            self._has_quorum, self._first_read_at = True, min(self._first_read_at, now)
             if lineage.current.id != self._generation or last_alert < self.alerts.cursor:  # the second, without guards
                 self._catch_up()
                 self._reading, self._generation = Reading(), lineage.current.id

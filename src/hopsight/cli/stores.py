@@ -23,6 +23,10 @@ WAITING = (
 )
 ConfigFile = Annotated[Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="The configuration.")]
 OwnStore = Annotated[str, typer.Argument(help="The store on this machine.")]
+AfterProbe = Annotated[
+    int | None,
+    typer.Option(min=0, help="The highest probe ID that you know to have been used. Needed without the archive."),
+]
 
 
 @app.command(rich_help_panel=PANEL)
@@ -58,34 +62,31 @@ def restore_ledger(
     name: OwnStore,
     file: Annotated[Path, typer.Argument(help="From `backup-ledger`.", exists=True, dir_okay=False)],
     config_file: ConfigFile,
-    after_probe: Annotated[int, typer.Option(min=0, help="The highest probe ID that you know to have been used.")] = 0,
+    after_probe: AfterProbe = None,
 ) -> None:
     """Start the ledger again from a backup. Run it on one store's machine; the other stores copy from that one.
 
     What the stores' disks still hold is kept, in folders named `former-*`.
     """
     from hopsight.ledger.etcd.calls import LedgerUnavailable
-    from hopsight.ledger.store.backup import refuse_unless_probe_id, restore
+    from hopsight.ledger.store.backup import restore
     from hopsight.ledger.store.backup_contents import contents_of
     from hopsight.ledger.store.database import Unreadable
 
-    refuse_unless_probe_id(after_probe)
     config = load_config(config_file)
-    archived = _last_archived_probe(config)
+    known = _last_known_probe(config, after_probe)
     try:
         contents = contents_of(file)
     except (Unreadable, LedgerUnavailable) as error:
         raise BadInput(f"{file}: is not a sound backup: {error}") from error
-    epoch = restore(config, name, file, max(after_probe, archived or 0))
-    if archived is None:
-        typer.echo("this machine can read no file of the archive, which would have shown the last probe IDs", err=True)
+    epoch = restore(config, name, file, _required(known))
     typer.echo(f"{name} will serve the backup once all the stores are running; probe IDs go on from epoch {epoch}")
     _tell_what_comes_back(contents.controls, contents.applied)
     _tell_what_it_lacks(contents)
 
 
 @app.command(rich_help_panel=PANEL)
-def note_restore(config_file: ConfigFile) -> None:
+def note_restore(config_file: ConfigFile, after_probe: AfterProbe = None) -> None:
     """Tell hopsight that you have restored an etcd cluster of your own. Run it before you start the other nodes.
 
     Readers and receivers are then told that the ledger went back.
@@ -98,11 +99,11 @@ def note_restore(config_file: ConfigFile) -> None:
     from hopsight.ledger.store.backup import RESTORED
 
     config = load_config(config_file)
-    archived = epoch_of(_last_archived_probe(config) or 0)
+    known = epoch_of(_required(_last_known_probe(config, after_probe)))
     with closing(Ledger(config)) as ledger:
         try:
             controls, applied = ledger.read_controls(), ledger.read_applied()
-            last = note_loss(ledger.etcd, LostWrites(text=RESTORED, by_operator=True), archived)
+            last = note_loss(ledger.etcd, LostWrites(text=RESTORED, by_operator=True), known)
         except LedgerUnavailable as error:
             typer.echo(str(error), err=True)
             raise typer.Exit(1) from error
@@ -148,6 +149,33 @@ def give_up_archive(
     typer.echo("the api nodes will adopt the place that they share")
 
 
+@app.command(rich_help_panel=PANEL)
+def adopt_archive(config_file: ConfigFile) -> None:
+    """Take every file in the archive for this ledger's own, after the stores and the api nodes all lost their disks.
+
+    `hopsight query` then reads the former ledger's files, and they are deleted when their retention is over.
+    Never run it on an archive that another cluster uses.
+    """
+    from contextlib import closing
+
+    from hopsight.ledger.archive import alert_files, owners
+    from hopsight.ledger.archive.files import Archive
+    from hopsight.ledger.client import Ledger, LedgerUnavailable
+
+    config = load_config(config_file)
+    archive = Archive(config.archive)
+    with closing(Ledger(config)) as ledger:
+        try:
+            present = {segment.owner for segment in archive.segments()} | {
+                *alert_files.owners_by_name(archive).values()
+            }
+            owners.adopt(ledger.etcd, others := present - owners.owned_ids(ledger.etcd))
+        except LedgerUnavailable as error:
+            typer.echo(str(error), err=True)
+            raise typer.Exit(1) from error
+    typer.echo(f"former ledgers whose files are now this one's: {len(others)}")
+
+
 def _tell_what_comes_back(controls: Controls, applied: Applied | None) -> None:
     from hopsight.api.wording import describe_rule
     from hopsight.cli.display import day_and_time, say
@@ -172,6 +200,23 @@ def _tell_what_it_lacks(contents: "BackupContents") -> None:
             "and no api node has read back from there yet: keep the archive's alerts/ with it",
             err=True,
         )
+
+
+def _last_known_probe(config: Config, after_probe: int | None) -> int | None:
+    from hopsight.ledger.store.backup import refuse_unless_probe_id
+
+    refuse_unless_probe_id(after_probe or 0)
+    return max((probe for probe in (after_probe, _last_archived_probe(config)) if probe is not None), default=None)
+
+
+def _required(last_probe: int | None) -> int:
+    if last_probe is None:
+        raise BadInput(
+            "--after-probe: this machine can read no file of the archive, which would show the last probe IDs. "
+            "Give the highest that you know of; or 0, if the probers still have their folders, "
+            "or no machine's clock has been a minute ahead"
+        )
+    return last_probe
 
 
 def _last_archived_probe(config: Config) -> int | None:

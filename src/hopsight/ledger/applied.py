@@ -62,13 +62,11 @@ def settle(ledger: Ledger, by: str, own: Fabric | None, outdated: int = 0) -> Ap
     neither. Raises LedgerUnavailable."""
     while True:
         since, last = ledger.revision_at(ledger.revision()), ledger.read_applied()
+        if last and last.is_binding:
+            return last
         view = ledger.read_first_view()[0].view
         watched = view.topology if view and view.topology != outdated and ledger.has_topology(view.topology) else 0
-        is_known = last and watched in (0, last.fingerprint, *last.supersedes)
-        is_of_0_2_0 = view and not len(view.own_reasons)  # after a rollback, it may have left even a binding record
-        if last and last.is_binding and (is_known or not is_of_0_2_0):
-            return last
-        if last and is_known:
+        if last and watched in (0, last.fingerprint, *last.supersedes):
             if not ledger.has_topology(last.fingerprint):
                 return last
             record = last.model_copy(update={"is_binding": True})

@@ -90,7 +90,7 @@ class Ledger:
         reached = founding.with_name("reached") if founding and config.etcd else None
         self.rollbacks = Rollbacks(self.etcd, founding, reached)
         self.controls = controls.ControlStore(self.etcd, controls.Witness.of(config, node))
-        self._archive = config.archive
+        self._archive, self._is_outside = config.archive, bool(config.etcd)
         self._least_epoch = least_epoch
         self._own_epoch = epochs.OwnEpoch(config.state_dir / node / "last-epoch" if node in config.probers else None)
         self._room = Room(0, 0, 0, None)
@@ -367,7 +367,7 @@ class Ledger:
 
     def room(self) -> Room:
         """How full the ledger is, and if intents are being refused, why."""
-        return measure_room(self.etcd, self._archive)
+        return measure_room(self.etcd, self._archive, self._is_outside)
 
     def is_short_of_room(self) -> bool:
         """Whether probers are to send less, so that the ledger has room for their outcomes for longer."""

@@ -7,6 +7,7 @@ uses them again, so the API's cursors also name a generation: see `lineage`, and
 
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import takewhile
 from typing import TypeVar
@@ -15,7 +16,7 @@ import pyarrow as pa
 
 from hopsight.base.config import Config
 from hopsight.base.records import AlertEvent, Seal, batch_of
-from hopsight.ledger import codec, keys
+from hopsight.ledger import codec, keys, witnesses
 from hopsight.ledger.alerts.reader import AlertReader
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.alerts.summaries import between
@@ -28,7 +29,7 @@ from hopsight.ledger.backlog import Backlog, Order, Trimmed
 from hopsight.ledger.client import ALERTS_PER_READ, Ledger
 from hopsight.ledger.etcd.calls import get, times_written
 from hopsight.ledger.etcd.watch import KeyWatch
-from hopsight.ledger.lineage import BadCursor, Lineage
+from hopsight.ledger.lineage import BadCursor, Feed, Lineage
 from hopsight.ledger.outcomes import Selection
 
 ALERT_RECHECK_S = 1.0  # in case no watch is working
@@ -70,6 +71,7 @@ class History:
         self.alert_reader = AlertReader(ledger, AlertFiles(self._index))
         self._backlog = Backlog(ledger.etcd)
         self._watch = KeyWatch(ledger.etcd, keys.ALERT)
+        self.cursors = witnesses.Cursors(self._witness_at if config.etcd else None)
 
     def close(self) -> None:
         self._watch.close()
@@ -189,6 +191,21 @@ class History:
             return None
         seal = codec.decode_seal(sealed[0].value) if sealed else self._find_archived(batch)
         return seal if seal and probe_id - batch < seal.intent.count else None
+
+    def _witness_at(self, feed: Feed, position: int) -> int | None:
+        """See `witnesses`. None if that record is past its retention, or lost from the archive."""
+        with suppress(Hole, Expired):
+            if feed == "alerts":
+                events = self.stored_alerts(position - 1, limit=1)[0]
+                return witnesses.of_event(events[0]) if events else witnesses.NO_RECORD
+            if position > (order := self._backlog.order()).last:
+                return witnesses.NO_RECORD
+            if position > order.trimmed:
+                return witnesses.of_batch(order.batches_after(position - 1, 1)[0])
+            if (segment := next(self._index.segments(position, per_read=1), None)) and segment.first <= position:
+                seals = parquet.seals_from(self._file(segment), position - segment.first)
+                return witnesses.of_batch(next(seals).intent.batch)
+        return None
 
     def _page(self, cursor: int, order: Order, selection: Selection) -> OutcomePage:
         read = self._archived if cursor < order.trimmed else self._recent

@@ -23,6 +23,8 @@ TRIMMED = b"hopsight/trimmed"  # the position up to which seals are only in the 
 SEGMENT = b"hopsight/segment/"  # last position -> Segment, the archive's table of contents
 LAST_SEGMENT = b"hopsight/last-segment"  # a copy of the newest Segment
 ARCHIVE = b"hopsight/archive"  # the ID that the one true archive holds
+LEDGER_ID = CHECKED + b"ledger-id"  # in the names of the files that it writes: see archive/owners.py
+OWNED_ID = b"hopsight/owned-id/"  # that ID, or one of a ledger that this one replaced -> nothing
 ARCHIVE_CLOCK = CHECKED + b"archive-clock"  # milliseconds: see archive/clock.py
 UNLISTED_SINCE = CHECKED + b"unlisted-since"  # seconds by that clock, at the first sweep after a founding or a loss
 AGE_MARK = b"hopsight/age-mark/"  # a time by that clock -> nothing; it was put before then: see ages.py
@@ -35,7 +37,7 @@ LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once fo
 DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
 ROUTED = b"hopsight/routed/"  # switch, NUL, a hash of a page's own labels -> Routed: see alerts/routed.py
 PAGED = b"hopsight/paged"  # Paged: see alerts/paged.py
-ALERTS_OPEN = b"hopsight/alerts-open/"  # a page's last position -> the alerts open then: see alert_summaries.py
+ALERTS_OPEN = b"hopsight/alerts-open/"  # a page's last position -> the alerts open then: see alerts/summaries.py
 ALERTS_INDEX = b"hopsight/alerts-index/"  # the same -> its events, by switch and by probe
 ALERTS_FILE = b"hopsight/alerts-file/"  # the same -> the name of its file in the archive
 ALERTS_PACK = b"hopsight/alerts-pack/"  # last position -> some events of such a file: see alerts/packed.py
@@ -49,6 +51,7 @@ TOPOLOGY_PART = b"hopsight/topology-part/"  # fingerprint/checksum/offset -> byt
 
 MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON, until it ends
 LINK_MAINTENANCE = b"hopsight/link-maintenance/"  # switch, NUL, peer -> Work, likewise
+LINK_MAINTENANCE_ENDED = b"hopsight/link-maintenance-ended/"  # link -> Ended, for a minute: see repairs/ended.py
 MAINTENANCE_LEFT = b"hopsight/maintenance-left/"  # api node -> Note: see repairs/countdown.py
 MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # either name -> nothing; put at each start and end
 
@@ -80,6 +83,7 @@ RECOVERED = b"hopsight/recovered"  # a new value whenever the stores start again
 GENERATION = GENERATION_KEY  # the ID of the present one: see lineage.py
 GENERATION_OCCASION = b"hopsight/generation-occasion"  # the recovery for which the stores last began one
 LINEAGE = CHECKED + b"lineage/"  # ID -> Generation, as JSON
+REACHED = CHECKED + b"reached/"  # api node -> Reached, as a number: see reached.py
 LOST = b"hopsight/lost"  # the last LostWrites, as JSON
 NOTHING = ABSENT_KEY
 

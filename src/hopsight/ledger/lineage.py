@@ -15,9 +15,10 @@ Feed = Literal["alerts", "seals"]
 
 # A cursor is POSITION.GENERATION, and then the same for a few generations before. A ledger that has lost the first
 # can tell from those how much the reader may keep. Generation 0 is left unsaid.
+# It may end with _WITNESS: see `witnesses`.
 EARLIER_IN_CURSOR = 3
 _MARK = r"[0-9]{1,15}(?:\.[0-9]{1,16})?"
-CURSOR_PATTERN = rf"{_MARK}(?:-{_MARK}){{0,{EARLIER_IN_CURSOR}}}"
+CURSOR_PATTERN = rf"{_MARK}(?:-{_MARK}){{0,{EARLIER_IN_CURSOR}}}(?:_[0-9]{{1,10}})?"
 
 
 class BadCursor(Exception):
@@ -43,7 +44,7 @@ class Generation(BaseModel, frozen=True):
 
 @dataclass(frozen=True)
 class Lineage:
-    """The generations that have led to the present one, oldest first. An etcd without guards stays in the first."""
+    """The generations that have led to the present one, oldest first."""
 
     generations: tuple[Generation, ...] = (Generation(),)
 
@@ -86,12 +87,25 @@ class Lineage:
             return position
         raise WentBack(self.cursor(feed, kept), position - kept)
 
+    def start_of_last_shared(self, feed: Feed, cursor: str) -> int:
+        """What stands of the cursor's positions, if the ledger has gone back and nobody knows how far."""
+        reached, own = next(((reached, own) for reached, own in _marks(cursor) if self.has(own)), (0, 0))
+        return min([reached, *(getattr(each, feed) for each in self.generations if each.id >= own)])
+
 
 def position_in(cursor: str) -> int:
     """In whatever generation."""
     return _marks(cursor)[0][0]
 
 
+def generation_in(cursor: str) -> int:
+    return _marks(cursor)[0][1]
+
+
+def witness_in(cursor: str) -> int | None:
+    return int(witness) if (witness := cursor.partition("_")[2]) else None
+
+
 def _marks(cursor: str) -> list[tuple[int, int]]:
-    parts = (mark.partition(".") for mark in cursor.split("-"))
+    parts = (mark.partition(".") for mark in cursor.partition("_")[0].split("-"))
     return [(int(position or 0), int(generation or 0)) for position, _, generation in parts]

@@ -1,9 +1,10 @@
-"""How far an api node has seen the feeds go. An etcd of the operator's own leaves no other trace of a restore."""
+"""How far an api node has seen the ledger go. An etcd of the operator's own leaves no other trace of a restore.
 
-from pathlib import Path
+Each second the node writes this to the ledger, and then to its disk. Only that node raises its count of `marks`, so a
+ledger that has lost one cannot grow back to hide it.
+"""
+
 from typing import NamedTuple
-
-from hopsight.ledger.kept_number import keep_number, read_number
 
 POSITIONS = 10**15  # as in a cursor
 
@@ -12,17 +13,20 @@ class Reached(NamedTuple):
     generation: int
     alerts: int
     seals: int
+    marks: int = 0
 
     @classmethod
-    def read(cls, file: Path | None) -> "Reached":
-        rest, seals = divmod(read_number(file), POSITIONS)
-        return cls(*divmod(rest, POSITIONS), seals)
+    def of(cls, number: int) -> "Reached":
+        rest, seals = divmod(number, POSITIONS)
+        rest, alerts = divmod(rest, POSITIONS)
+        marks, generation = divmod(rest, POSITIONS)
+        return cls(generation, alerts, seals, marks)
 
-    def keep(self, file: Path | None) -> None:
-        keep_number(file, (self.generation * POSITIONS + self.alerts) * POSITIONS + self.seals)
+    @property
+    def number(self) -> int:
+        return ((self.marks * POSITIONS + self.generation) * POSITIONS + self.alerts) * POSITIONS + self.seals
 
     def is_short_of(self, earlier: "Reached") -> bool:
-        """Whether the ledger has gone back since, and has begun no generation for that."""
-        if self.generation != earlier.generation:
-            return self.generation < earlier.generation
-        return self.alerts < earlier.alerts or self.seals < earlier.seals
+        """Whether the ledger has gone back since."""
+        is_shorter = self.alerts < earlier.alerts or self.seals < earlier.seals
+        return is_shorter or self.generation < earlier.generation or self.marks < earlier.marks

@@ -3,10 +3,12 @@
 That can happen only while the stores have no quorum, and they begin a generation before they serve again: see
 `lineage`. If it begins at a revision which a client had already seen, the writes from there on are gone.
 A ledger that was founded anew cannot know that it replaces another. So each api node keeps its ledger's first
-generation on its own disk. With an etcd of the operator's own, which begins none, it keeps the feeds' ends: `reached`.
+generation on its own disk. With an etcd of the operator's own, which begins none, it also keeps how far that has got:
+see `reached`. A node that lacks that record begins a generation, so that readers and receivers check what they hold.
 """
 
 import random
+import secrets
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -61,7 +63,12 @@ def note_loss(etcd: Etcd, loss: LostWrites, last_epoch_at_least: int = 0) -> int
 
 
 def _try_to_note(
-    etcd: Etcd, current: Sequence[Message], loss: LostWrites, last_epoch: int = 0, after: int = 0
+    etcd: Etcd,
+    current: Sequence[Message],
+    loss: LostWrites,
+    last_epoch: int = 0,
+    after: int = 0,
+    sure: Reached | None = None,
 ) -> int | None:
     """The ledger may have forgotten epochs, and so probe IDs. It cannot know how far each prober had got in its epoch,
     so all must take a new one. Its view of coverage is old, and must not pass for the present.
@@ -76,7 +83,7 @@ def _try_to_note(
         *controls.doubting(),
         put(keys.LOST, codec.to_json(loss.model_copy(update={"at": time.time()}))),
     ]
-    return last if _begin(etcd, current, known, changes, lost=True, after=after) else None
+    return last if _begin(etcd, current, known, changes, lost=True, after=after, sure=sure) else None
 
 
 def _begin(
@@ -86,12 +93,17 @@ def _begin(
     changes: list[Message],
     lost: bool = False,
     after: int = 0,
+    sure: Reached | None = None,
 ) -> bool:
-    """False if the generation is no longer `current`, or an epoch was taken or a feed grew meanwhile."""
+    """False if the generation is no longer `current`, or an epoch was taken or a feed grew meanwhile.
+
+    If the feeds may have grown since they went back, it begins at the ends that are `sure` to be from before that.
+    """
     alerts, seals = map(times_written, etcd.read(get(keys.ALERT_COUNTER), get(keys.SEAL_COUNTER)))
     last, now_ms = max(keys.number_held(current), after), time.time_ns() // 1_000_000
     new_id = now_ms if now_ms > last else last + random.SystemRandom().randint(1, ID_SPREAD)
-    record = with_checksum(codec.to_json(Generation(id=new_id, alerts=alerts, seals=seals, lost=lost)))
+    kept = (min(alerts, sure.alerts), min(seals, sure.seals)) if sure else (alerts, seals)
+    record = with_checksum(codec.to_json(Generation(id=new_id, alerts=kept[0], seals=kept[1], lost=lost)))
     unchanged = [
         holds(keys.GENERATION, current[0].value) if current else written(keys.GENERATION, 0),
         written(keys.ALERT_COUNTER, alerts),
@@ -114,26 +126,34 @@ class Rollbacks:
         self.lineage = Lineage()  # as last read, by any thread
         self.loss: LostWrites | None = None  # the last that anyone has noted in the ledger
         self._etcd, self._founding_file, self._founding = etcd, founding_file, read_number(founding_file)
-        self._reached_file, self._reached, self._is_compared = reached_file, Reached.read(reached_file), False
+        self._reached_file, self._reached = reached_file, Reached.of(read_number(reached_file))
+        self._reached_key = keys.named(keys.REACHED, reached_file.parent.name if reached_file else "")
+        self._is_compared, self._start = False, secrets.token_hex(8)
 
     def keep_ends(self) -> None:
         """For one thread, which may wait for the disk."""
-        if self._reached_file and (reached := self._compare_ends()) != self._reached:
-            reached.keep(self._reached_file)
-            self._reached = reached
+        if self._reached_file:
+            reached, unchanged = self._compare_ends()
+            mark = reached._replace(marks=max(reached.marks, self._reached.marks) + 1)
+            if self._etcd.txn([unchanged], [put(self._reached_key, keys.checked_digits(mark.number))]).succeeded:
+                keep_number(self._reached_file, mark.number)
+                self._reached = mark
 
-    def _compare_ends(self) -> Reached:
-        """Notes a loss if a feed is shorter than this node has seen it."""
+    def _compare_ends(self) -> tuple[Reached, Message]:
+        """Notes a loss if the ledger is short of what this node has seen. Also gives the condition for a new mark."""
+        if not (self._is_compared or self._reached.number):
+            note_recovery(self._etcd, self._start)
         while True:
-            earlier = self._reached
-            current, alerts, seals = self._etcd.read(
-                *map(get, (keys.GENERATION, keys.ALERT_COUNTER, keys.SEAL_COUNTER))
-            )
-            reached = Reached(keys.number_held(current), times_written(alerts), times_written(seals))
-            if not reached.is_short_of(earlier):
+            earlier, wanted = self._reached, (keys.GENERATION, keys.ALERT_COUNTER, keys.SEAL_COUNTER, self._reached_key)
+            current, alerts, seals, own, records = self._etcd.read(*map(get, wanted), get_under(keys.LINEAGE))
+            marked = Reached.of(keys.number_held(own))
+            reached = Reached(keys.number_held(current), times_written(alerts), times_written(seals), marked.marks)
+            is_noted = any(later.lost for later in _decode(records, ())[0].after(earlier.generation))
+            if is_noted or not reached.is_short_of(earlier):
                 self._is_compared = True
-                return reached
-            if _try_to_note(self._etcd, current, LostWrites(text=UNNOTED_RESTORE), after=earlier.generation):
+                return reached, holds(self._reached_key, own[0].value) if own else written(self._reached_key, 0)
+            loss, sure = LostWrites(text=UNNOTED_RESTORE), marked if earlier.marks else None
+            if _try_to_note(self._etcd, current, loss, after=earlier.generation, sure=sure):
                 log.error(UNNOTED_RESTORE)
 
     def check(self) -> Lineage:

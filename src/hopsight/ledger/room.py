@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from hopsight.base.config import Archive
 from hopsight.ledger import keys
 from hopsight.ledger.alerts.packed import EVENTS_PER_PACK
-from hopsight.ledger.etcd.calls import Etcd, end_of, found, get, rpc, times_written
+from hopsight.ledger.etcd.calls import Etcd, NotPermitted, end_of, found, get, rpc, times_written
 from hopsight.ledger.etcd.channels import CallFailed
 
 MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
@@ -22,7 +22,6 @@ PAGE_BYTES = 4096
 ENTRY_BYTES = 100  # that etcd adds to a value: its key, revisions and place in a page
 HISTORY_S, COMPACT_S = 10.0, 1.0  # our own stores keep old revisions for as long
 COMPACT_FROM_BYTES = 256 * 2**20  # chosen: an eighth of etcd's default quota
-SHARED_FULL = 0.75  # chosen: leaves a large fleet over a minute in which to compact far enough
 MOST_MARKS = 360  # chosen: an hour, which takes under ten halvings
 
 
@@ -40,32 +39,34 @@ class Room:
         return max(backlog, self.used_bytes / MOST_BYTES)
 
 
-def measure_room(etcd: Etcd, limits: Archive) -> Room:
+def measure_room(etcd: Etcd, limits: Archive, is_outside: bool = False) -> Room:
+    """`is_outside` is for an etcd that someone else runs."""
     counter, trimmed, disk_full, alerts, moved = etcd.read(
         *map(get, (keys.SEAL_COUNTER, keys.TRIMMED, keys.DISK_FULL, keys.ALERT_COUNTER, keys.ALERTS_MOVED))
     )
     unarchived = times_written(counter) - keys.number_held(trimmed)
-    backlog_bytes = used_bytes = etcd.call("Maintenance/Status", rpc.StatusRequest()).dbSizeInUse
+    backlog_bytes = used_bytes = 0
+    with contextlib.suppress(NotPermitted):  # the count of batches still bounds the backlog
+        backlog_bytes = used_bytes = etcd.call("Maintenance/Status", rpc.StatusRequest()).dbSizeInUse
     if used_bytes > (limits.backlog_mb << 20) / 10:  # below that it is not worth a read
         singly = range(keys.number_held(moved) + 1, times_written(alerts) + 1)
         packs = range(EVENTS_PER_PACK, singly.start, EVENTS_PER_PACK)
         of_alerts = _bytes_of(etcd, keys.ALERT, singly, 2) + _bytes_of(etcd, keys.ALERTS_PACK, packs, 1, PAGE_BYTES)
         backlog_bytes = max(0, used_bytes - of_alerts)
-    refusal = None
+    refusal, cure = None, f"check that an api node is running and can write to {limits.url or limits.path}"
+    cure += ", and that etcd compacts itself: hopsight does not do so for one that others use" * is_outside
     if disk_full:
         refusal = f"probing is stopped: {disk_full[0].value.decode()}"
     elif unarchived >= limits.backlog_seals or backlog_bytes >= limits.backlog_mb << 20:
-        refusal = (
-            f"probing is stopped: the ledger holds {used_bytes >> 20} MB, with {unarchived} batches not yet archived; "
-            f"check that an api node is running and can write to {limits.url or limits.path}"
-        )
+        held = f"the ledger holds {used_bytes >> 20} MB, with {unarchived} batches not yet archived"
+        refusal = f"probing is stopped: {held}; {cure}"
     elif used_bytes >= MOST_BYTES:
         refusal = f"probing is stopped: with its alerts the ledger holds {used_bytes >> 20} MB, which is near its quota"
     shortage = None
     if backlog_bytes >= max(FULL_RATE_BYTES, (limits.backlog_mb << 20) - SPARING_BYTES):
         shortage = (
             f"fewer probes are being sent, so slight loss is alerted late or not at all: the ledger holds "
-            f"{used_bytes >> 20} MB; check that an api node is running and can write to {limits.url or limits.path}"
+            f"{used_bytes >> 20} MB; {cure}"
         )
     return Room(used_bytes, backlog_bytes, unarchived, refusal, shortage)
 
@@ -73,24 +74,29 @@ def measure_room(etcd: Etcd, limits: Archive) -> Room:
 class Compactor:
     """For an etcd that someone else runs, which by default keeps every old revision. If it compacts, this need not.
 
-    A compaction takes the old revisions of all keys. So if some are not hopsight's, it is done only once probing is
-    about to be cut back. Each one takes the older half of the history.
+    A compaction takes the old revisions of all keys. So an etcd that may have others' keys is never compacted, and
+    probing gives way if it fills up. Each compaction takes the older half of the history.
     """
 
     def __init__(self, etcd: Etcd, limits: Archive) -> None:
-        self._etcd, self._limits = etcd, limits
+        self._etcd, self._limits, self._is_shared = etcd, limits, False
         self._revisions, self._due_at = deque[int](maxlen=MOST_MARKS), 0.0  # one for each HISTORY_S
 
     def step(self) -> None:
         """Raises LedgerUnavailable."""
-        if time.monotonic() < self._due_at:
+        if self._is_shared or time.monotonic() < self._due_at:
             return
         outside = (b"\0", keys.ROOT), (end_of(keys.ROOT), b"\0")
-        reply = self._etcd.txn((), [get(first, range_end=end, limit=1, keys_only=True) for first, end in outside])
+        try:
+            reply = self._etcd.txn((), [get(first, range_end=end, limit=1, keys_only=True) for first, end in outside])
+        except NotPermitted:
+            self._is_shared = True
+            return
         self._revisions.append(reply.header.revision)
-        self._due_at, limit = time.monotonic() + HISTORY_S, self._limits.backlog_mb << 20
-        most = min(FULL_RATE_BYTES, limit) * SHARED_FULL if any(found(reply)) else min(COMPACT_FROM_BYTES, limit / 4)
-        if len(self._revisions) > 1 and measure_room(self._etcd, self._limits).backlog_bytes > most:
+        self._is_shared = any(found(reply))  # for good, since the others' keys may come and go
+        self._due_at, most = time.monotonic() + HISTORY_S, min(COMPACT_FROM_BYTES, (self._limits.backlog_mb << 20) / 4)
+        is_due = not self._is_shared and len(self._revisions) > 1
+        if is_due and measure_room(self._etcd, self._limits).backlog_bytes > most:
             *_, old = (self._revisions.popleft() for _ in range(len(self._revisions) // 2))
             for member in self._etcd.members:
                 with contextlib.suppress(CallFailed):  # also if another has compacted further

@@ -1,10 +1,15 @@
 """When a node's certificates stop being accepted."""
 
+from collections.abc import Mapping
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
 
 from hopsight.base.config import Security
+
+WARNED_S = 21 * 86_400.0  # as the rule HopsightCertificateExpiring
+RENEW = "renew it with `hopsight keys make`, copy the new files to every machine, and restart"
 
 
 def expiry_times(security: Security) -> dict[str, float]:
@@ -14,6 +19,16 @@ def expiry_times(security: Security) -> dict[str, float]:
     if security.tls:
         ends[security.tls.authority] = _ends(security.tls.authority)  # it may list an old one too
     return {str(path): max(times) for path, times in ends.items() if times}
+
+
+def in_words(times: Mapping[str, float], now: float, within_s: float = 0) -> str | None:
+    """Of the first of those that has expired, or will within that time."""
+    if not times or (ends_at := times[path := min(times, key=times.__getitem__)]) > now + within_s:
+        return None
+    when = f"{datetime.fromtimestamp(ends_at, UTC):%Y-%m-%d %H:%M} UTC"
+    if ends_at > now:
+        return f"the certificate {path} expires at {when}: {RENEW} one node at a time"
+    return f"the certificate {path} expired at {when}, so no new connection works: {RENEW} all nodes together"
 
 
 def _ends(path: Path) -> list[float]:

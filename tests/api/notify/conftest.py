@@ -15,6 +15,7 @@ import httpx
 import pytest
 import yaml
 
+from hopsight.api.notify.recoveries import NEW
 from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import delete
@@ -33,13 +34,17 @@ class Request:
 
 
 class Receiver:
-    """Keeps every request. While `answering` is set it answers with `status`, unless the body has `rejects`."""
+    """Keeps every request. While `answering` is set it answers with `status`, unless the body has `rejects`.
+
+    If it `skips_greeting`, it accepts the first message to a new webhook, and only counts that.
+    """
 
     def __init__(self, port: int, stack: ExitStack) -> None:
         self.url, self.status = f"http://127.0.0.1:{port}", 204
         self.rejects: bytes | None = None
         self.rejects_with = 422  # or 0, to hang up
         self.rejects_after_s = 0.0
+        self.skips_greeting, self.greetings = True, 0
         self.requests: list[Request] = []
         self.answering = threading.Event()
         self.answering.set()
@@ -48,6 +53,10 @@ class Receiver:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 body, status = self.rfile.read(int(self.headers["content-length"])), receiver.status
+                if receiver.skips_greeting and NEW.encode() in body:
+                    receiver.greetings += 1
+                    self.send_response(204)
+                    return self.end_headers()
                 status = receiver.rejects_with if receiver.rejects and receiver.rejects in body else status
                 receiver.requests.append(Request(self.path, dict(self.headers), body, status, time.monotonic()))
                 receiver.answering.wait()
@@ -129,7 +138,7 @@ class Tools:
         return Receiver(self._port(), self._stack)
 
     def alertmanager(self, pager: Receiver, released: bool = False) -> Server:
-        """With the shipped routes, or those that were `released` with 0.2.0."""
+        """With the shipped routes, or those that were `released` with 0.2.0, which do not group by `alert_seq`."""
         settings = (SHIPPED / "alertmanager.yml").read_text().replace("http://pager.example", pager.url)
         settings = settings.replace(" alert_seq,", "") if released else settings
         return self._serve("prometheus-alertmanager", settings, "--storage.path", "--cluster.listen-address=")

@@ -105,6 +105,7 @@ def site(tools, until, tmp_path) -> Iterator[Site]:
     site = Site(cluster, receiver, until)
     with cluster.nodes, closing(cluster.client):
         site.start()
+        site.until(lambda: receiver.greetings and not Deliveries(site.ledger.etcd).read("hook").is_new)
         yield site
         site.ledger.close()
     shutil.rmtree(cluster.folder)
@@ -242,6 +243,7 @@ def test_lost_writes_page_at_once(tools, until):
 
 @pytest.mark.parametrize("lost", ["stores", "all"])
 def test_a_ledger_that_is_founded_anew_is_told_of_though_every_node_was_restarted(site, lost):
+    site.receiver.skips_greeting = False
     site.fire("tor-0-0")
     site.until(site.heard)
     site.cluster.nodes.kill()
@@ -253,4 +255,4 @@ def test_a_ledger_that_is_founded_anew_is_told_of_though_every_node_was_restarte
     site.start()
     site.fire("tor-1-0")
     site.until(lambda: site.heard()[-1] == ("alert.firing", "tor-1-0"))
-    assert site.heard()[1:-1] == [("ledger.went_back", [])]
+    assert site.heard()[1:-1] == [("ledger.went_back" if lost == "stores" else "ledger.recovered", [])]

@@ -9,15 +9,20 @@ import pytest
 
 from hopsight.api.notify.alertmanager import REPEAT_S
 from hopsight.api.notify.pages import SENT_LATE
-from hopsight.api.notify.posted import as_resolved, timestamp
+from hopsight.api.notify.posted import FAULT, labels_for
 from hopsight.api.schema import ProbingRequest
-from hopsight.base.records import AlertEvent, Notice
+from hopsight.base.config import Notify
+from hopsight.base.records import Notice
+from hopsight.ledger.alerts.routed import first_labels
+from hopsight.ledger.repairs.works import read_works
 
 pytestmark = pytest.mark.cluster
 
 PATIENCE_S = 40
 APIS = "api-0", "api-1"
-ROUTES = pytest.mark.parametrize("released", [False, True], ids=["shipped routes", "routes of 0.2.0"])
+ROUTES = pytest.mark.parametrize(
+    "released", [False, True], ids=["shipped routes", "routes that do not group by alert_seq"]
+)
 
 
 def bodies(pager, switch: str) -> list[dict]:
@@ -33,14 +38,6 @@ def paged(pager, switch: str, annotation: str = "kind") -> set[str]:
 def incidents(pager, switch: str) -> list[str]:
     """The last status of each."""
     return [*{body["groupKey"]: body["status"] for body in bodies(pager, switch)}.values()]
-
-
-def post_as_released(peer, fired: AlertEvent) -> None:
-    labels = {"alertname": "SwitchFault", "source": "hopsight", "severity": "critical", "switch": fired.switch}
-    labels |= {"page": "1", "scope": "switch", "routing": "scope"}
-    page = {"labels": labels, "annotations": {"kind": fired.kind, "seq": str(fired.seq)}}
-    span = {"startsAt": timestamp(int(fired.at)), "endsAt": timestamp(time.time() + 86_400)}
-    httpx.post(f"{peer.url}/api/v2/alerts", json=[page | span]).raise_for_status()
 
 
 @ROUTES
@@ -80,22 +77,6 @@ def test_an_alert_that_came_and_went_while_the_peer_was_away_pages_late_and_once
     assert pager.pages("tor-0-1") == ["firing", "resolved"]
 
 
-def test_a_late_page_that_a_node_of_the_last_release_resolves_is_not_posted_again(desk, tools, notify):
-    peer = tools.alertmanager(pager := tools.receiver())
-    notify(alertmanagers={"a": {"url": peer.url}})
-    desk.until(lambda: peer.alerts("HopsightHeartbeat"), PATIENCE_S)
-    desk.supervisor.kill(*APIS)
-    for state in ("firing", "resolved"):
-        desk.append("leaf-0-0", state, page=1)
-    desk.supervisor.start("api-0")
-    desk.until(lambda: pager.pages("leaf-0-0"), PATIENCE_S)
-    time.sleep(REPEAT_S)
-    end = as_resolved(peer.alerts()["leaf-0-0"], time.time() - 1)
-    httpx.post(f"{peer.url}/api/v2/alerts", json=[end]).raise_for_status()
-    desk.until(lambda: pager.pages("leaf-0-0") == ["firing", "resolved"], REPEAT_S)
-    assert not peer.alerts()
-
-
 def test_a_peer_that_returns_is_not_sent_what_another_has_paged(desk, tools, notify):
     steady, away = tools.alertmanager(pager := tools.receiver()), tools.alertmanager(pager)
     notify(alertmanagers={"a": {"url": steady.url}, "b": {"url": away.url}})
@@ -122,23 +103,6 @@ def test_a_grown_alerts_earlier_page_is_resolved_though_the_peer_has_restarted(d
     time.sleep(2 * REPEAT_S + 1)  # so each node has seen the restart while the alert was open
     desk.append("tor-0-4", "resolved", page=2)
     desk.until(lambda: incidents(pager, "tor-0-4") == ["resolved"] * 2, PATIENCE_S)
-
-
-@ROUTES
-def test_an_upgrade_neither_ends_nor_repeats_a_page_nor_takes_it_for_the_next_alerts(desk, tools, notify, released):
-    peer = tools.alertmanager(pager := tools.receiver(), released)
-    for switch in ("tor-1-0", "tor-1-1"):
-        post_as_released(peer, desk.append(switch, page=1, at=time.time() - 60))
-    desk.until(lambda: pager.pages("tor-1-0") and pager.pages("tor-1-1"), PATIENCE_S)
-    desk.append("tor-1-1", "resolved", page=1)
-    desk.append("tor-1-1", page=1, kind="down")
-    notify(alertmanagers={"a": {"url": peer.url}})
-    desk.until(lambda: "down" in paged(pager, "tor-1-1"), PATIENCE_S)
-    time.sleep(2)
-    assert pager.pages("tor-1-0") == ["firing"] and "summary" in peer.alerts()["tor-1-0"]["annotations"]
-    for switch in ("tor-1-0", "tor-1-1"):
-        desk.append(switch, "resolved", page=1)
-    desk.until(lambda: {*incidents(pager, "tor-1-0"), *incidents(pager, "tor-1-1")} == {"resolved"}, PATIENCE_S)
 
 
 def test_a_node_that_has_yet_to_read_a_links_maintenance_does_not_page_it(desk, tools, notify):
@@ -177,6 +141,45 @@ def test_a_link_that_was_mended_in_its_maintenance_is_paged_afterwards_only_if_i
     desk.view = replace(desk.view, clean_s={"tor-1-3": 0.0})
     desk.until(lambda: pager.pages("tor-1-3"), PATIENCE_S)
     assert not pager.pages("tor-1-2")
+
+
+@pytest.mark.parametrize("how", ["ended", "expired"])
+def test_api_nodes_that_restart_after_its_maintenance_page_only_the_link_that_has_lost_since(desk, tools, notify, how):
+    peer, url = tools.alertmanager(pager := tools.receiver()), f"http://{desk.addresses[0]}/maintenance"
+    leaf, (mended, over, lossy) = (
+        ("leaf-0-0", ("tor-0-1", "tor-0-2", "tor-0-3"))
+        if how == "ended"
+        else ("leaf-1-0", ("tor-1-0", "tor-1-1", "tor-1-6"))
+    )
+    asked = {
+        "parts": [f"{leaf}:{tor}" for tor in (mended, over, lossy)],
+        "by": "ada",
+        "force": True,
+        "for_s": 3600 if how == "ended" else 12,
+    }
+    httpx.post(url, params=desk.as_of(), json=asked, timeout=30).raise_for_status()
+    for tor in (mended, over, lossy):
+        desk.append(tor, peer=leaf, page=1)
+    desk.view = replace(desk.view, clean_s=dict.fromkeys((mended, over, lossy), 29.0))
+    notify(alertmanagers={"a": {"url": peer.url}})
+    if how == "ended":
+        httpx.delete(url, params=desk.as_of(parts=asked["parts"]), timeout=30).raise_for_status()
+    desk.until(lambda: not read_works(desk.ledger.etcd, time.time()).in_force, PATIENCE_S)
+    desk.supervisor.kill(*APIS)
+    desk.append(over, "resolved", peer=leaf, page=1)
+    desk.view = replace(desk.view, clean_s={mended: 29.0, lossy: 0.0})
+    desk.await_ready()
+    desk.until(lambda: pager.pages(lossy), PATIENCE_S)
+    assert peer.alerts().keys() == {lossy} and not pager.pages(mended) + pager.pages(over)
+
+
+def test_a_page_that_an_earlier_release_adopted_without_its_alert_seq_is_posted_with_it(desk, tools, notify):
+    peer, fired = tools.alertmanager(tools.receiver()), desk.append("spine-0-0", page=1)
+    own = labels_for(Notify(), FAULT, severity="critical", switch="spine-0-0", alert_seq=str(fired.seq), page="1")
+    first_labels(desk.ledger.etcd, [(own, {"scope": "switch", "routing": "scope", "alert_seq": ""})])
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.until(lambda: "spine-0-0" in peer.alerts(), PATIENCE_S)
+    assert peer.alerts()["spine-0-0"]["labels"] == own | {"scope": "switch", "routing": "scope"}
 
 
 def test_a_pause_leaves_no_cell_unwatched_for_the_rule_that_pages_as_blind(desk, client):
@@ -223,7 +226,7 @@ def test_a_restarted_peer_is_given_the_first_labels_though_the_servers_have_chan
         return [alert["labels"] for name in ("SwitchFault", "HopsightNotice") for alert in peer.alerts(name).values()]
 
     peer, url = tools.alertmanager(tools.receiver()), f"http://{desk.addresses[0]}/labels/team=ads"
-    post_as_released(peer, desk.append("leaf-1-1", page=1))
+    desk.append("leaf-1-1", page=1)
     notify(alertmanagers={"a": {"url": peer.url}})
     desk.append("leaf-0-1", page=1)
     desk.view = replace(desk.view, notices=[Notice(kind="hosts_overloaded", switch="tor-0-1", text="they are busy")])
@@ -247,28 +250,3 @@ def test_a_page_is_routed_by_the_labels_that_were_confirmed_just_before_it(desk,
         desk.append(tor, page=1)
         desk.until(lambda tor=tor: tor in peer.alerts(), PATIENCE_S)
         assert peer.alerts()[tor]["labels"].get("owner") == tor
-
-
-def test_an_alert_that_a_node_of_the_last_release_paged_and_cleared_is_not_paged_late(desk, tools, notify):
-    peer = tools.alertmanager(pager := tools.receiver())
-    notify(alertmanagers={"a": {"url": peer.url}})
-    desk.until(lambda: peer.alerts("HopsightHeartbeat"), PATIENCE_S)
-    desk.supervisor.kill(*APIS)
-    post_as_released(peer, desk.append("spine-0-0", page=1))
-    desk.until(lambda: pager.pages("spine-0-0"), PATIENCE_S)
-    desk.append("spine-0-0", "resolved", page=1)
-    httpx.post(f"{peer.url}/api/v2/alerts", json=[as_resolved(peer.alerts()["spine-0-0"], time.time())])
-    desk.append("spine-0-1", page=1)
-    desk.await_ready()
-    desk.until(lambda: "spine-0-1" in peer.alerts(), PATIENCE_S)
-    assert "spine-0-0" not in peer.alerts(), "it is paged again"
-
-
-def test_an_alert_that_nodes_of_both_releases_post_at_once_is_one_page(desk, tools, notify):
-    peer = tools.alertmanager(tools.receiver())
-    notify(alertmanagers={"a": {"url": peer.url}})
-    fired = desk.append("spine-1-0", page=1)
-    desk.until(peer.alerts, PATIENCE_S)
-    post_as_released(peer, fired)  # which had read the peer just before
-    held = httpx.get(f"{peer.url}/api/v2/alerts", params={"filter": "switch=spine-1-0"}).json()
-    assert len(held) == 1, "it is paged twice"

@@ -162,3 +162,23 @@ def test_so_is_a_page_from_before_the_ledger_was_founded_though_no_node_knows_of
     founded = AlertState(lineage=Lineage((Generation(), Generation(id=time.time_ns() // 10**6))))
     assert after_a_start(28, founded) == {"dead", "mended"}
     assert after_a_start(33, founded) == {"dead"}
+
+
+def test_a_page_that_a_ledger_lacks_after_a_restore_that_nobody_noted_is_kept_too(tools, monkeypatch):
+    peer, now = tools.alertmanager(tools.receiver()), [0.0]
+    monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
+    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+
+    def after_a_start(alerts: AlertState) -> dict[str | None, str]:
+        tracker.confirmed_alerts = lambda: alerts
+        alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)._step()
+        return {switch: page["labels"]["severity"] for switch, page in peer.alerts().items()}
+
+    saved = [event("again"), event("again", 2, "resolved"), event("over"), event("rose", severity="warning")]
+    after_a_start(AlertState().followed_by([*saved, event("again", 3), event("new")]))
+    saved += [event("over", 2, "resolved"), event("rose", 2, "updated")]
+    lineage = Lineage((Generation(), Generation(id=1), Generation(id=time.time_ns() // 10**6, alerts=len(saved))))
+    assert after_a_start(AlertState(lineage=lineage).followed_by(saved)) == dict.fromkeys(
+        ("again", "new", "rose"), "critical"
+    )

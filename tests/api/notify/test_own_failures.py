@@ -66,7 +66,7 @@ def test_two_lost_disks_page_with_the_command_and_after_a_restore_no_node_needs_
     cluster.nodes.start()
     until(lambda: "`hopsight give-up-store store-1`" in critical(peer, "HopsightBlind"), 30)
 
-    command(cluster, "restore-ledger", "store-0", cluster.folder / "backup")
+    command(cluster, "restore-ledger", "store-0", cluster.folder / "backup", "--after-probe", "0")
     until(lambda: "firing" in states() and "acknowledged" not in states(), 30)
     until(lambda: peer.alerts("HopsightLostWrites"))
     assert not critical(peer, "HopsightLostWrites"), "the operator knows"

@@ -1,4 +1,5 @@
 import base64
+import json
 import secrets
 import subprocess
 import sys
@@ -108,3 +109,24 @@ def test_a_secret_that_is_not_one_gets_one_line(desk, tools, tmp_path):
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert (result.returncode, result.stderr.count("\n")) == (2, 1)
     assert "secret_file: expected whsec_" in result.stderr
+
+
+@pytest.mark.parametrize("status", [204, 404, 500])
+def test_a_new_webhook_is_told_which_alerts_are_open_and_gets_them_whatever_it_answers(desk, tools, hooks, status):
+    def heard() -> list[tuple[str, object]]:
+        bodies = [json.loads(sent.body) for sent in receiver.requests if sent.status < 300]
+        return [
+            (body["type"], body["data"].get("switch") or {it["switch"] for it in body["data"]["open"]})
+            for body in bodies
+        ]
+
+    desk.append("tor-0-6")
+    receiver = tools.receiver()
+    receiver.skips_greeting, receiver.rejects, receiver.rejects_with = False, b'"type": "ledger.', status
+    hooks(**{f"new-{status}": receiver})
+    desk.until(lambda: ("alert.firing", "tor-0-6") in heard())
+    desk.append("tor-0-7")
+    desk.until(lambda: ("alert.firing", "tor-0-7") in heard())
+    receiver.rejects = None
+    desk.until(lambda: "ledger.recovered" in dict(heard()), 30)
+    assert dict(heard())["ledger.recovered"] == ({"tor-0-6"} if status == 204 else {"tor-0-6", "tor-0-7"})

@@ -1,14 +1,20 @@
 """Two clusters are given the same archive by mistake."""
 
+import shutil
 import time
 from contextlib import ExitStack
 
 import pytest
 
+from hopsight.base.inputs import BadInput
+from hopsight.base.records import LostWrites
+from hopsight.ledger.alerts.forgotten import unlisted_events
 from hopsight.ledger.archive.archiver import Archiver
-from hopsight.ledger.archive.files import SECONDS_PER_DAY, ArchiveUnavailable
+from hopsight.ledger.archive.files import SECONDS_PER_DAY, ArchiveUnavailable, Segment
 from hopsight.ledger.archive.scan import Scan
+from hopsight.ledger.rollback import note_loss
 from tests.ledger.conftest import Stores, wrong_clock
+from tests.ledger.test_whole_backups import move_to_archive, write_old_alerts
 
 pytestmark = pytest.mark.cluster
 
@@ -58,3 +64,62 @@ def test_nor_does_a_query_count_the_others_outcomes(clusters):
             archive(stores, number * batches)
     with ExitStack() as stack:
         assert Scan(clusters[0].config, stack).table.to_table().num_rows == 1, "it has the other cluster's"
+
+
+def rows_in(stores) -> int:
+    with ExitStack() as stack:
+        return Scan(stores.config, stack).table.to_table().num_rows
+
+
+def test_files_of_the_same_second_and_positions_are_kept_apart(clusters, monkeypatch):
+    for stores in clusters:
+        archive(stores, 0)
+    of, at = Segment.of, time.time()
+    monkeypatch.setattr(Segment, "of", lambda *given: of(*given).model_copy(update={"archived_at": at}))
+    clusters[1].ledger.new_epoch("prober-0")  # so that their probes differ
+    sealed = [archive(stores, 2) for stores in clusters]
+    assert [stores.feed()[0] for stores in clusters] == sealed
+
+
+def test_a_cluster_that_is_stopped_for_the_others_whole_retention_keeps_its_files(clusters):
+    (first, second), now = clusters, time.time()
+    for stores in clusters:
+        archive(stores, 0)
+    Archiver(second.config, second.ledger).expire(now)
+    sealed = archive(first, 3)
+    with wrong_clock(2 * SECONDS_PER_DAY):
+        archive(second, 2)
+        Archiver(second.config, second.ledger).expire(time.time())
+    assert first.feed()[0] == sealed
+
+
+def test_a_query_after_a_loss_counts_none_of_the_others_old_alerts(clusters):
+    first, second = clusters
+    archive(second, 0)
+    write_old_alerts(first, range(1, 1502))
+    assert move_to_archive(first) == 500
+    note_loss(second.ledger.etcd, LostWrites(text="restored"))
+    assert [*unlisted_events(second.config, [])] == []
+
+
+def test_without_its_ledger_a_query_goes_by_an_api_nodes_folder_or_is_refused(clusters):
+    for batches in (0, 1):
+        for number, stores in enumerate(clusters, 1):
+            archive(stores, number * batches)
+    (first := clusters[0]).supervisor.kill()
+    assert rows_in(first) == 1
+    shutil.rmtree(first.config.state_dir / "api-0")
+    with pytest.raises(BadInput, match="several ledgers"):
+        rows_in(first)
+
+
+@pytest.mark.parametrize("has_folder", [True, False], ids=["by the api node's folder", "by the operator's word"])
+def test_a_ledger_that_is_founded_anew_owns_the_files_of_the_one_before(clusters, has_folder):
+    old, new = clusters
+    archive(old, 3)
+    if has_folder:
+        shutil.copytree(old.config.state_dir / "api-0", new.config.state_dir / "api-0")
+    with wrong_clock(100):
+        archive(new, 0)
+    assert rows_in(new) == 3 * has_folder
+    assert new.command("adopt-archive").returncode == 0 and rows_in(new) == 3

@@ -150,7 +150,7 @@ def test_empty_stores_wait_for_a_backup_and_then_use_no_probe_id_again(stores, t
     recent, alerts, backup = stores.seal_batches(5), acknowledged_alert(stores), tmp_path / "backup"
     stores.command("backup-ledger", backup)
     epochs = [stores.ledger.new_epoch("prober-0") for _ in range(30)]
-    assert stores.command("restore-ledger", "store-1", backup).returncode == 2, "the ledger is running"
+    assert stores.restore("store-1", backup).returncode == 2, "the ledger is running"
     for attempt in ("first", "second"):
         stores.supervisor.kill()
         shutil.rmtree(stores.config.state_dir)
@@ -158,7 +158,7 @@ def test_empty_stores_wait_for_a_backup_and_then_use_no_probe_id_again(stores, t
         stores.eventually(lambda: all(map(stores.state, stores.names)))
         if attempt == "first":
             assert_nothing_is_served(stores)
-        assert stores.command("restore-ledger", "store-1", backup).returncode == 0
+        assert stores.restore("store-1", backup).returncode == 0
         stores.await_serving()
         assert (alerts_of(stores), stores.feed()[0]) == (alerts, archived + recent)
         epochs += [stores.ledger.new_epoch("prober-0") for _ in range(30)]
@@ -174,8 +174,8 @@ def test_a_restore_keeps_the_disks_that_it_replaces_and_is_not_undone_by_one(sto
     stores.supervisor.kill()
     spoilt = Path(shutil.copy(backup, tmp_path / "spoilt"))
     flip(spoilt, 20_000)
-    assert "not a sound backup" in stores.command("restore-ledger", "store-0", spoilt).stderr
-    assert stores.command("restore-ledger", "store-0", backup).returncode == 0
+    assert "not a sound backup" in stores.restore("store-0", spoilt).stderr
+    assert stores.restore("store-0", backup).returncode == 0
     stores.supervisor.start(*stores.names)
     stores.await_serving()
     assert len(list(stores.config.state_dir.glob("store-*/former-*/member/snap/db"))) == 3
@@ -193,7 +193,7 @@ def test_a_restore_learns_from_the_archive_how_far_probe_ids_had_got(stores, tmp
     (batch,) = stores.seal_batches(1)
     assert Archiver(stores.config, stores.ledger).archive_next()
     stores.supervisor.kill()
-    assert stores.command("restore-ledger", "store-0", tmp_path / "backup").returncode == 0
+    assert stores.restore("store-0", tmp_path / "backup").returncode == 0
     stores.supervisor.start(*stores.names)
     assert stores.eventually(lambda: stores.seal_batches(1))[0] > batch
 

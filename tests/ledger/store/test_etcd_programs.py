@@ -26,7 +26,7 @@ def test_a_backup_is_restored_where_only_etcdutl_can_do_that(start_stores, tmp_p
 
     for name in ("etcdutl", "etcdctl"):  # the command puts the programs beside its interpreter first on PATH
         monkeypatch.setenv(f"HOPSIGHT_{name.upper()}", str(tmp_path / name))
-    restored = stores.command("restore-ledger", "store-0", backup)
+    restored = stores.restore("store-0", backup)
     assert restored.returncode == 0, restored.stderr
     stores.supervisor.start("store-0")
     stores.await_serving()

@@ -151,7 +151,7 @@ def test_other_numbers_of_stores_recover_and_are_restored(start_stores, tmp_path
         stores.await_serving()
         assert stores.feed()[0] == confirmed
     stores.supervisor.kill()
-    assert stores.command("restore-ledger", stores.names[-1], tmp_path / "backup").returncode == 0
+    assert stores.restore(stores.names[-1], tmp_path / "backup").returncode == 0
     stores.supervisor.start(*stores.names)
     stores.await_serving()
     assert stores.feed()[0] == confirmed

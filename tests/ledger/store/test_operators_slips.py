@@ -42,14 +42,14 @@ def test_a_probe_id_that_would_leave_none_is_refused_and_changes_nothing(stopped
     stores, backup = stopped
     before = sorted(tmp_path.rglob("*"))
     for probe in (10**30, 2**63 - 1):
-        assert is_refused(stores.command("restore-ledger", "store-0", backup, "--after-probe", probe), "--after-probe")
+        assert is_refused(stores.restore("store-0", backup, "--after-probe", probe), "--after-probe")
     assert sorted(tmp_path.rglob("*")) == before
 
     (notes := backup.with_name(RESTORES_FILE)).write_text(f"{EPOCHS - 1}\n")
-    assert is_refused(stores.command("restore-ledger", "store-0", backup), "line 1")
+    assert is_refused(stores.restore("store-0", backup), "line 1")
     notes.unlink()
     for highest in (["--after-probe", batch_id(epochs.LAST_NAMED, 0)], []):
-        assert stores.command("restore-ledger", "store-0", backup, *highest).returncode == 0
+        assert stores.restore("store-0", backup, *highest).returncode == 0
     stores.supervisor.start("store-0")
     assert batch_id(epochs.LAST_NAMED, 0) < stores.seal_batches(1)[0] < 2**63
 
@@ -62,7 +62,7 @@ def test_what_root_restores_is_the_stores(stopped, has_folder):
         stores.replace_disk("store-0", None)
     give_to_service(stores.config.state_dir)
     give_to_service(backup.parent)
-    assert stores.command("restore-ledger", "store-0", backup).returncode == 0
+    assert stores.restore("store-0", backup).returncode == 0
     assert (stores.config.state_dir / "store-0/restored/member").exists()
     assert not_the_services(stores.config.state_dir) == not_the_services(backup.parent) == []
 
@@ -88,7 +88,7 @@ def test_a_backups_name_may_begin_with_a_dash(stopped, monkeypatch):
     stores, backup = stopped
     backup.rename(backup.with_name("-x.db"))
     monkeypatch.chdir(backup.parent)
-    result = stores.command("restore-ledger", "store-0", "./-x.db")
+    result = stores.restore("store-0", "./-x.db")
     assert result.returncode == 0, result.stderr
 
 
@@ -96,5 +96,5 @@ def test_a_backups_name_may_begin_with_a_dash(stopped, monkeypatch):
 def test_settings_for_another_etcd_are_ignored(stopped, monkeypatch, tmp_path, name):
     stores, backup = stopped
     monkeypatch.setenv(name, str(tmp_path / "other"))
-    result = stores.command("restore-ledger", "store-0", backup)
+    result = stores.restore("store-0", backup)
     assert (result.returncode, (tmp_path / "other").exists()) == (0, False), result.stderr

@@ -27,7 +27,7 @@ from urllib.parse import quote, urlencode
 
 import httpx
 
-from hopsight.api.notify.all_clears import AllClears, peers_after, said_to_be_over
+from hopsight.api.notify.all_clears import AllClears, ending_at, is_said_to_be_over, peers_after, without_ends
 from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Notifier, Undelivered, bearer
 from hopsight.api.notify.owed import LOOK_S, Owed
 from hopsight.api.notify.pages import ALERT_SEQ, OWN_LABELS, Pages, annotations_of, as_late
@@ -96,6 +96,7 @@ class AlertmanagerNotifier(Notifier):
         self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
         self._repairs, self._owed, self._mitigated = repairs, owed, dict[str, str]()
         self._all_clears, self._peer_timeout_s = AllClears(), peer.peer_timeout_s
+        self._knows_turn = False  # the peer has been asked for its turn in its cluster
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
         self._pages_at = math.inf  # unless a node sees before then
@@ -135,7 +136,7 @@ class AlertmanagerNotifier(Notifier):
             raise
         try:
             pages = Pages(self._settings, alerts := self._confirmed(held), held)
-            due, late = self._due(pages, peer_now, _start_of(held))
+            due, late = self._due(pages, peer_now)
         except LedgerUnavailable:
             self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
             self._page_on_time()
@@ -155,7 +156,7 @@ class AlertmanagerNotifier(Notifier):
         over = self._health_resolved_again(alerts, [*held, *health], peer_now)
         waiting = self._put_off([*faults, *health], held, peer_now)
         faults, health = ([each for each in own if key_of(each["labels"]) not in waiting] for own in (faults, health))
-        ending = said_to_be_over(page for page in held if key_of(page["labels"]) in waiting)
+        ending = self._ends_dated_ahead([page for page in held if key_of(page["labels"]) in waiting], alerts, peer_now)
         faults, health = faults + named(FAULT, ending), health + named(BLIND, ending)
         self._send([*self._routing.dress(faults, alerts), *health, *over])
         self._may_have_paged -= {alert["labels"]["alertname"] for alert in over}
@@ -177,30 +178,40 @@ class AlertmanagerNotifier(Notifier):
         ends = {key_of(page["labels"]): unix_s(page["endsAt"]) for page in (*named(FAULT, posts), *named(BLIND, posts))}
         firing = {key for key, end in ends.items() if end > peer_now}
         ended = are_held & ends.keys() - firing
-        if self._all_clears.has_news(ended) and firing <= are_held and self._request_s <= SLOW_S:
+        is_first = not self._knows_turn and named(FAULT, held)  # ahead of need, since a later chance may not come
+        is_due = is_first or (self._all_clears.has_news(ended) and self._request_s <= SLOW_S)
+        if is_due and firing <= are_held:
+            self._knows_turn = True
             with suppress(Undelivered, ValueError):  # a proxy may pass only the alerts
                 status = json.loads(self._get(f"{self._url.removesuffix('alerts')}status", self._headers)[1])
                 self._all_clears.wait_s = peers_after(status) * self._peer_timeout_s
         return self._all_clears.put_off(ended, now)
 
+    def _ends_dated_ahead(self, waiting: list[Posted], alerts: AlertState, peer_now: float) -> list[Posted]:
+        """For those that do not yet say that they are over. The peer is first made ready to take an earlier end."""
+        pages = [page for page in waiting if not is_said_to_be_over(page)]
+        if opened := without_ends(pages):
+            with suppress(Undelivered):  # the ends are still posted when they fall due
+                body = json.dumps([*self._routing.dress(named(FAULT, opened), alerts), *named(BLIND, opened)])
+                self._call("POST", self._url, self._headers | {"content-type": "application/json"}, body.encode())
+        exact_now, now = peer_now + self._rounded_off_s, time.monotonic()
+        return [ending_at(page, exact_now + self._all_clears.left_s(key_of(page["labels"]), now)) for page in pages]
+
     def _confirmed(self, held: list[Posted]) -> AlertState:
         alerts = self._tracker.confirmed_alerts()
         return self._owed.with_recalled(Pages(self._settings, alerts, held)) if self._owed else alerts
 
-    def _due(self, pages: Pages, peer_now: float, peer_start: str) -> tuple[list[Alert], list[Alert]]:
+    def _due(self, pages: Pages, peer_now: float) -> tuple[list[Alert], list[Alert]]:
         """The alerts that the peer must have: the open ones, and the ended ones that are still owed."""
         alerts = pages.alerts
         due = [alerts.last[switch] for switch in alerts.open]
-        for alert in due:
-            if ALERT_SEQ not in (labels := pages.last_of(alert)):
-                self._routing.adopt(labels, alert.fired.seq)
         if self._repairs:
             if not all(map(pages.held_for, due)) or (self._owed and self._owed.has_unpaged(alerts)):
                 self._repairs.catch_up()
             due = [alert for alert in due if not self._repairs.is_held_back(alert, alerts)]
         if not self._owed:
             return due, []
-        self._owed.note(pages, peer_now, peer_start)
+        self._owed.note(pages, peer_now)
         return due, self._owed.settle(alerts)
 
     def _settle_without_peer(self) -> None:
@@ -250,7 +261,7 @@ class AlertmanagerNotifier(Notifier):
     def _kept(self, pages: Pages) -> set[str]:
         """The switches whose alert at the peer is newer than what the ledger has gone back to."""
         alerts, held = pages.alerts, [*pages.held.values()]
-        if not (loss := alerts.lineage.last_loss or _founding_since(held, alerts.lineage)):
+        if not (loss := alerts.lineage.last_loss or _begun_since(held, alerts.lineage)):
             return set()
         if alerts.cursor > PAGE:  # so an alert that is not in memory may have ended before this node started
             for switch in {alert["labels"].get("switch") for alert in held}.difference(alerts.last):
@@ -403,10 +414,10 @@ def clock_of(headers: httpx.Headers) -> float:
     return parsedate_to_datetime(date).timestamp() if date else time.time()
 
 
-def _founding_since(held: list[Posted], lineage: Lineage) -> Generation | None:
-    """The ledger's first generation, if a page is older. That ledger replaces one of which no node knows."""
-    first = next(iter(lineage.after(0)), None)
-    return first if first and any(unix_s(page["startsAt"]) < first.id / 1000 for page in held) else None
+def _begun_since(held: list[Posted], lineage: Lineage) -> Generation | None:
+    """The present generation, if a page is older. It may follow a loss of which no node knows."""
+    current = lineage.current
+    return current if any(unix_s(page["startsAt"]) < current.id / 1000 for page in held) else None
 
 
 def _is_lost(pages: Pages, held: Posted, loss: Generation) -> bool:
@@ -418,6 +429,8 @@ def _is_lost(pages: Pages, held: Posted, loss: Generation) -> bool:
     if alerts.claimed.get(switch, 0) > loss.alerts or int(labels.get(ALERT_SEQ, alert.fired.seq)) < alert.fired.seq:
         return False
     ahead = int(held["annotations"].get("seq", 0)) - alert.last.seq
+    if not loss.lost:
+        return ahead > 0
     return ahead > 0 or not pages.is_open(labels) if switch in alerts.open else ahead >= 0
 
 

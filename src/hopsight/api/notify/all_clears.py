@@ -3,6 +3,8 @@
 A clustered peer notes a page's state, waits once for each peer that is before it, and then passes on what the others
 have not. If they have resolved the page meanwhile, it pages again. So the last peer is told first, and each earlier one
 a wait later. They then all come to the end at the same moment. Until then the page says that it is over.
+
+The earlier peers are given their ends at once, dated ahead, so no api node needs to be there when those fall due.
 """
 
 import math
@@ -10,7 +12,7 @@ from collections.abc import Collection, Iterable
 from contextlib import suppress
 from typing import Any
 
-from hopsight.api.notify.posted import Key, Posted, as_resolved, unix_s
+from hopsight.api.notify.posted import Key, Posted, as_resolved
 
 OVER = "This is over, and its all-clear follows when the other Alertmanagers have had their turn. It said: "
 
@@ -22,13 +24,20 @@ def peers_after(status: Any) -> int:
     return 0
 
 
-def said_to_be_over(held: Iterable[Posted]) -> list[Posted]:
-    """Those that do not say so yet. New words make no peer notify."""
-    return [
-        as_resolved(page, unix_s(page["endsAt"])) | {"annotations": page["annotations"] | {"summary": OVER + summary}}
-        for page in held
-        if not (summary := page["annotations"].get("summary", "")).startswith(OVER)
-    ]
+def is_said_to_be_over(page: Posted) -> bool:
+    return str(page["annotations"].get("summary", "")).startswith(OVER)
+
+
+def without_ends(held: Iterable[Posted]) -> list[Posted]:
+    """A peer keeps the later of two ends, unless the first was its own choice. These posts make it that."""
+    fields = "labels", "annotations", "generatorURL", "startsAt"
+    return [{field: page[field] for field in fields if field in page} for page in held]
+
+
+def ending_at(page: Posted, peer_time: float) -> Posted:
+    """Neither new words nor a new end make a peer notify."""
+    summary = OVER + page["annotations"].get("summary", "")
+    return as_resolved(page, peer_time) | {"annotations": page["annotations"] | {"summary": summary}}
 
 
 class AllClears:
@@ -41,6 +50,10 @@ class AllClears:
 
     def has_news(self, ended: Collection[Key]) -> bool:
         return any(key not in self._ended_at for key in ended)
+
+    def left_s(self, key: Key, now: float) -> float:
+        """Until the end of a page that is put off."""
+        return self._ended_at[key] + self.wait_s - now
 
     def put_off(self, ended: Collection[Key], now: float) -> set[Key]:
         """Of the pages that are over and that the peer still holds, those that it must go on holding."""

@@ -5,7 +5,6 @@ is owed until some peer has been seen to hold it for a while. The ledger is told
 that finds the page missing at its peer, and then still owed in the ledger, thus knows that it is not just over.
 """
 
-import math
 import time
 from collections.abc import Callable, Iterator
 from itertools import islice, takewhile
@@ -24,7 +23,7 @@ SHOWN_S = 15.0  # chosen: a peer that has just started sends nothing until its c
 LEAST_SHOWN_S = 1.0  # given: the shipped route's `group_interval`
 READINGS = 3  # chosen: the peer may have been paused for all the time between two
 LOOK_S = LEAST_SHOWN_S / (READINGS - 1)
-TOO_OLD_S = 86_400.0  # chosen: for an alert that no node saw to be owed, as while only those of 0.2.0 ran
+TOO_OLD_S = 86_400.0  # chosen: for an alert that no node saw to be owed, as while no Alertmanager was configured
 RECALLED_AT_ONCE = 20  # chosen: switches, at a read or two each; a new page waits for them
 
 
@@ -42,7 +41,7 @@ class Owed:
         self._paged = Paged(seqs={})  # as last read. Within a generation its `seqs` only rise
         self._in_memory, self._too_old_at = AlertState(), 0.0
         self._generation: int | None = None
-        self._first_cursor, self._peer_start = 0, ""
+        self._first_cursor = 0
         self._seen: dict[tuple[str, int], _Seen] = {}
         self._in_time: set[tuple[str, int]] = set()  # the pages that were still open at some reading
 
@@ -70,8 +69,8 @@ class Owed:
     def _unread(self, alerts: AlertState, last_seqs: dict[str, int]) -> Iterator[tuple[str, int]]:
         return (each for each in last_seqs.items() if self._recall.lacks(alerts, each[0], self._paged.seqs, each[1]))
 
-    def note(self, pages: Pages, peer_now: float, peer_start: str) -> None:
-        """Counts a reading of the peer. `peer_start` changes when it restarts, and is empty if that cannot be told."""
+    def note(self, pages: Pages, peer_now: float) -> None:
+        """Counts a reading of the peer."""
         now, seen, in_time = time.monotonic(), {}, set()
         for alert in (alert for unpaged in self._unpaged(pages.alerts) for alert in unpaged):
             if alert.state != "resolved" or _name(alert) in self._in_time:
@@ -80,9 +79,7 @@ class Owed:
                 first = _Seen(now - max(0.0, peer_now - unix_s(page["updatedAt"])), 0)
                 since, readings = self._seen.get(_name(alert), first)
                 seen[_name(alert)] = _Seen(since, readings + 1)
-            elif _name(alert) in self._seen and peer_start and peer_start == self._peer_start:
-                seen[_name(alert)] = _Seen(-math.inf, READINGS)  # another node has resolved it, and would do so again
-        self._seen, self._in_time, self._peer_start = seen, in_time, peer_start
+        self._seen, self._in_time = seen, in_time
 
     def lose_sight(self) -> None:
         """The peer has not answered, and may come back empty."""

@@ -7,7 +7,7 @@ that the ledger has used again. Whatever the peer has missed, it then cannot tak
 
 from collections.abc import Iterator
 
-from hopsight.api.notify.posted import FAULT, LabelSet, Posted, key_of, labels_for, named, unix_s
+from hopsight.api.notify.posted import FAULT, LabelSet, Posted, key_of, labels_for, named
 from hopsight.api.wording import describe_congestion, describe_event, describe_fault, describe_growth
 from hopsight.base.config import Notify
 from hopsight.base.records import AlertEvent
@@ -15,7 +15,6 @@ from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 
 ALERT_SEQ = "alert_seq"
 OWN_LABELS = "severity", "switch", ALERT_SEQ, "page", "after_lost_writes"
-ROUNDED_OFF_S = 1.001  # derived: a page starts at its event's millisecond, or at the peer's whole second if earlier
 PROBES_LISTED = 10
 SENT_LATE = "Sent late, and over since: "
 
@@ -28,24 +27,18 @@ class Pages:
         self.held = {key_of(page["labels"]): page for page in named(FAULT, held)}
 
     def last_of(self, alert: Alert) -> LabelSet:
-        """The labels of its last page. One that 0.2.0 posted has no `alert_seq`, and counts if it began with it."""
-        labels = self._labels(alert, alert.claim)
-        if not (unnumbered := self.held.get(key_of(_without(labels, ALERT_SEQ)))):
-            return labels
-        start, own = unix_s(unnumbered["startsAt"]), self.alerts.alerts_of(alert.fired.switch)
-        fitting = [each for each in own if 0 <= round(each.raised.at - start, 3) <= ROUNDED_OFF_S]
-        return _without(labels, ALERT_SEQ) if fitting == [alert] else labels
+        """The labels of its last page."""
+        return self._labels(alert, alert.claim)
 
     def held_for(self, alert: Alert) -> Posted | None:
         """Its last page, if the peer has that."""
         return self.held.get(key_of(self.last_of(alert)))
 
-    def is_open(self, labels: LabelSet) -> bool:
-        """Whether they are of an open alert's last page, or of an earlier page with the same severity. A page with no
-        `alert_seq` may be of any of its switch's alerts."""
+    def is_open(self, labels: LabelSet, *ignored: str) -> bool:
+        """Whether they are of an open alert's last page, or of an earlier page with the same severity."""
         if (switch := labels.get("switch")) not in self.alerts.open:
             return False
-        alert, ignored = self.alerts.last[switch], ["page"] if ALERT_SEQ in labels else ["page", ALERT_SEQ]
+        alert, ignored = self.alerts.last[switch], ("page", *ignored)
         pages = ["", *map(str, range(1, alert.claim.page + 1))]
         is_same_alert = _without(labels, *ignored) == _without(self._labels(alert, alert.claim), *ignored)
         return is_same_alert and labels.get("page", "") in pages
@@ -59,7 +52,7 @@ class Pages:
 
     def has_open_twin(self, labels: LabelSet) -> bool:
         """Whether a route that does not group by `alert_seq` puts it in one incident with an open page."""
-        return self.is_open(_without(labels, ALERT_SEQ))
+        return self.is_open(labels, ALERT_SEQ)
 
     def ended(self, alert: Alert) -> Iterator[LabelSet]:
         """Each of its pages that is over, whether or not the peer holds it."""

@@ -19,6 +19,7 @@ from hopsight.ledger.lineage import Generation, Lineage
 LOST = "the ledger went back and lost it. If the fault lasts, it is alerted again"
 WENT_BACK = "The ledger was restored or has lost writes. Close every alert that is not listed as open."
 RECOVERED = "The ledger was down, and no write is known to be lost. Close every alert that is not listed as open."
+NEW = "This webhook is new to the ledger. Close every alert that is not listed as open."
 UNSENT: dict[str, Any] = {"signature_peer": True}  # only the localizers need it
 
 
@@ -53,14 +54,16 @@ class Message(NamedTuple):
 
 
 def untold(progress: Progress, lineage: Lineage) -> list[Generation]:
-    """Those that began before the webhook's next event."""
+    """Those that began before the webhook's next event. A new webhook is first told of the one in which it began."""
+    if progress.is_new:
+        return [Generation(id=progress.told)]
     return [generation for generation in lineage.after(progress.told) if generation.alerts <= progress.position]
 
 
 def next_message(
     progress: Progress, begun: list[Generation], alerts: AlertState, lost: Mapping[str, LostAlert]
 ) -> tuple[Message, Progress]:
-    """With the progress once it is sent. `alerts` are as of the webhook's position."""
+    """With the progress once it is sent. `alerts` are as of the webhook's position, or of where a new one began."""
     newest = begun[-1]
     for switch, (generation, alert) in sorted(lost.items()):
         if progress.told <= generation < newest.id and switch not in alerts.open and switch not in progress.closed:
@@ -73,6 +76,6 @@ def next_message(
         | {"summary": describe_event(alert.claim)}
         for alert in alerts.worst_first()
     ]
-    data = {"summary": summary, "generation": newest.id, "open": still_open}
+    data = {"summary": NEW if progress.is_new else summary, "generation": newest.id, "open": still_open}
     told = progress.model_copy(update={"told": newest.id, "closed": ()})
     return Message(f"ledger.{kind}", newest.id / 1000, data), told

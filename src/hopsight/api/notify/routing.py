@@ -3,8 +3,7 @@
 To Alertmanager other labels are another alert. So a page keeps those with which it first got to any peer. The
 notifier never sees them: they are taken off what the peer holds, and put back on what is sent.
 
-`routing` names them, since another hopsight that shares the peer may have the same names among its `notify.labels`. It
-names `alert_seq` too, so an api node of 0.2.0 knows such a page for its own, and neither repeats it nor leaves it open.
+`routing` names them, since another hopsight that shares the peer may have the same names among its `notify.labels`.
 """
 
 from collections import defaultdict
@@ -50,24 +49,17 @@ class Routing:
     def __init__(self, settings: Notify, repairs: RepairKeeper | None) -> None:
         self._settings, self._repairs = settings, repairs
         self._held: dict[Key, list[tuple[LabelSet, dict[str, str]]]] = {}
-        self._adopted: set[Key] = set()
 
     def strip(self, held: list[Posted]) -> list[Posted]:
         self._held = defaultdict(list)
         for alert in held:
             labels, annotations = alert["labels"], alert.setdefault("annotations", {})
-            added = {*labels.get(ROUTING, "").split(","), ROUTING} - {ALERT_SEQ}
+            added = {*labels.get(ROUTING, "").split(","), ROUTING} - {ALERT_SEQ}  # an earlier release named that too
             taken = {name: labels.pop(name) for name in added if name in labels}
             self._held[key_of(labels)].append(
                 (taken, {BEHIND: annotations.pop(BEHIND)} if BEHIND in annotations else {})
             )
         return held
-
-    def adopt(self, unnumbered: LabelSet, alert_seq: int) -> None:
-        """A page that 0.2.0 left at this peer stands for that alert, so a peer that lacks it is given the same."""
-        if self._repairs and key_of(own := unnumbered | {ALERT_SEQ: str(alert_seq)}) not in self._adopted:
-            self._repairs.first_labels([(own, self._held[key_of(unnumbered)][0][0] | {ALERT_SEQ: ""})])
-            self._adopted.add(key_of(own))
 
     def dress(self, faults: list[Posted], alerts: AlertState) -> list[Posted]:
         """If the peer has one page under two sets of labels, both are kept up, and end together."""
@@ -78,7 +70,7 @@ class Routing:
                 firsts = self._repairs.first_labels([(dict(key), labels) for key, (labels, _) in new.items()])
                 new = {key: (first, new[key][1]) for key, first in zip(new, firsts, strict=True)}
         return [
-            fault | {"labels": fault["labels"] | labels, "annotations": annotations | fault.get("annotations", {})}
+            fault | {"labels": labels | fault["labels"], "annotations": annotations | fault.get("annotations", {})}
             for fault in faults
             for labels, annotations in self._held.get(key_of(fault["labels"])) or [new[key_of(fault["labels"])]]
         ]
@@ -90,4 +82,4 @@ class Routing:
             scope, places = scope_of(claim, known.wiring.fabric), exposed_places(claim, known.wiring)
             labels, annotations = routing_of(known, self._settings, claim.switch, scope, places)
         labels = {name: value for name, value in labels.items() if name not in fault["labels"]}
-        return labels | {ROUTING: ",".join(sorted([*labels, ALERT_SEQ]))}, annotations
+        return labels | {ROUTING: ",".join(sorted(labels))}, annotations

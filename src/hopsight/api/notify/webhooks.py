@@ -121,14 +121,15 @@ class WebhookNotifier(Notifier):
                 self._deliveries.release(self.name, claim, changes)
 
     def _begin(self, lineage: Lineage) -> None:
-        """It may only seem new, because the ledger has lost its record. So it is told of a loss that is recent."""
+        """It may only seem new, because the ledger has lost its record or was founded anew. So it is told of a loss
+        that is recent, and otherwise which alerts are open."""
         recent = [
             each.id for each in lineage.generations if each.lost and self._clock.time() - each.id / 1000 < LOSS_TOLD_S
         ]
         told = max((each.id for each in lineage.generations if each.id < min(recent, default=math.inf)), default=0)
         alerts = self._history.alert_state()  # it hears of every alert that is open, but not of all history
         position = min((alerts.fired[switch] - 1 for switch in alerts.open), default=alerts.cursor)
-        self._deliveries.begin(self.name, position, lineage.current.id, told, alerts.cursor)
+        self._deliveries.begin(self.name, position, lineage.current.id, told, alerts.cursor, is_new=not recent)
 
     def _take_turn(self, progress: Progress, lineage: Lineage) -> None:
         self._landed = self._landed or (self._flights.landed() if self._flights else None)
@@ -316,7 +317,7 @@ class WebhookNotifier(Notifier):
         return after
 
     def _tell_of(self, begun: list[Generation], progress: Progress) -> None:
-        alerts = self._history.alert_reader.open_at(progress.position)
+        alerts = self._history.alert_reader.open_at(max(progress.position, progress.began * progress.is_new))
         message, sent = next_message(progress, begun, alerts, self._lost_alerts())
         self._claiming(progress, partial(self._tell, message, sent, self._clock.monotonic()))
 
@@ -343,7 +344,9 @@ class WebhookNotifier(Notifier):
         accepted = (
             0 if claim.rejected or claim.held else claim.accepted
         )  # a repeat must not reopen what this has closed
-        return claim.model_copy(update={"told": sent.told, "closed": sent.closed, "accepted": accepted})
+        return claim.model_copy(
+            update={"told": sent.told, "is_new": False, "closed": sent.closed, "accepted": accepted}
+        )
 
     def _count_try_if_up(self, repeat: Message, claim: Progress) -> Progress:
         """A receiver that refuses the news may have taken a later event, and gone down again. It is asked twice,

@@ -13,12 +13,14 @@ from anyio.to_thread import run_sync
 
 from hopsight.api.readers.shared_read import SharedRead
 from hopsight.base.records import AlertEvent
+from hopsight.ledger import witnesses
 from hopsight.ledger.client import ALERTS_PER_READ, LedgerUnavailable
 from hopsight.ledger.history import History
-from hopsight.ledger.lineage import BadCursor, Lineage, position_in
+from hopsight.ledger.lineage import BadCursor, Feed, Lineage, position_in
 
 RECHECK_S = 0.5  # for the outcomes, and for the alerts in case no watch is working
 KEEPING_UP_BATCHES = 128  # chosen: over 10 s of two probers' batches
+ALERTS: Feed = "alerts"
 WOKEN_AT_ONCE = 8  # uvloop accepts one connection in each round, so rounds must be short
 
 
@@ -27,7 +29,7 @@ class AlertFeed:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._end, self._lineage = 0, Lineage()
+        self._end, self._lineage, self._end_cursor = 0, Lineage(), "0"
         self._newest: list[bytes] = []  # the events up to `_end`
         self._waiting: dict[asyncio.Future[None], None] = {}  # in the order in which they came
         self._to_wake: deque[asyncio.Future[None]] = deque()
@@ -52,7 +54,7 @@ class AlertFeed:
         """Returns once events follow the cursor, or the time is up. Raises BadCursor and LedgerUnavailable."""
         if not self._is_at_end(cursor):
             await self._check(cursor)
-            if self._lineage.position("alerts", cursor) != self._end or not wait_s:
+            if self._lineage.position(ALERTS, cursor) != self._end or not wait_s:
                 return
         lineage = self._lineage
         if wait_s and not self._closed:
@@ -67,20 +69,24 @@ class AlertFeed:
 
         Only after `await_events`. Raises BadCursor.
         """
-        behind = self._end - self._lineage.position("alerts", cursor)
+        behind = self._end - self._lineage.position(ALERTS, cursor)
         if not 0 <= behind <= min(most, len(self._newest)):
             return None
-        return _page(self._newest[len(self._newest) - behind :], self._end, self._lineage, caught_up=True)
+        return _page(self._newest[len(self._newest) - behind :], self._end_cursor, caught_up=True)
 
     async def page(self, cursor: str) -> bytes:
         return self.recent_page(cursor) or await run_sync(self._stored_page, cursor)
 
     def _is_at_end(self, cursor: str) -> bool:
-        return (cursor or "0") == self._lineage.cursor("alerts", self._end)
+        return (cursor or "0") == self._end_cursor
 
     async def _check(self, cursor: str) -> None:
         await self._confirmed_end()
-        if self._lineage.position("alerts", cursor) > self._end:
+        cursors, asked = self._history.cursors, (self._lineage, ALERTS, cursor)
+        position = (
+            cursors.position(*asked) if cursors.needs_no_read(*asked) else await run_sync(cursors.position, *asked)
+        )
+        if position > self._end:
             raise BadCursor(f"cursor {cursor} is outside the feed, which ends at {self._end}")
 
     async def _await_commit(self, wait_s: float) -> None:
@@ -94,8 +100,8 @@ class AlertFeed:
 
     def _stored_page(self, cursor: str) -> bytes:
         events, end, lineage = self._history.stored_alerts(position_in(cursor))
-        reached = lineage.position("alerts", cursor) + len(events)
-        return _page(_encoded(events), reached, lineage, caught_up=reached >= end)
+        reached = lineage.position(ALERTS, cursor) + len(events)
+        return _page(_encoded(events), self._history.cursors.cursor(lineage, ALERTS, reached), caught_up=reached >= end)
 
     async def _watch(self) -> None:
         while not self._closed:
@@ -111,7 +117,7 @@ class AlertFeed:
                     await self._confirmed_end()
 
     async def _catch_up(self) -> int:
-        events, end, lineage = await run_sync(self._history.alert_news, self._end)
+        events, end, lineage, self._end_cursor = await run_sync(self._read_news, self._end)
         if lineage.current != self._lineage.current or end != self._end + len(events):
             self._end, self._lineage, self._newest = end, lineage, []  # what was in memory may be gone from the ledger
             self._wake_all()
@@ -119,6 +125,13 @@ class AlertFeed:
             self._end, self._newest = end, [*self._newest, *_encoded(events)][-ALERTS_PER_READ:]
             self._wake_all()
         return end
+
+    def _read_news(self, position: int) -> tuple[list[AlertEvent], int, Lineage, str]:
+        """As `History.alert_news`, with the cursor at the feed's end."""
+        events, end, lineage = self._history.alert_news(position)
+        for at, event in enumerate(events, position + 1):
+            self._history.cursors.note(lineage, ALERTS, at, witnesses.of_event(event))
+        return events, end, lineage, self._history.cursors.cursor(lineage, ALERTS, end)
 
     def _wake_all(self) -> None:
         self._to_wake.extend(self._waiting)
@@ -157,6 +170,6 @@ def _encoded(events: list[AlertEvent]) -> list[bytes]:
     return [event.model_dump_json().encode() for event in events]
 
 
-def _page(events: list[bytes], reached: int, lineage: Lineage, caught_up: bool) -> bytes:
-    fields = b",".join(events), lineage.cursor("alerts", reached).encode(), b"true" if caught_up else b"false"
+def _page(events: list[bytes], cursor: str, caught_up: bool) -> bytes:
+    fields = b",".join(events), cursor.encode(), b"true" if caught_up else b"false"
     return b'{"events":[%b],"cursor":"%b","caught_up":%b}' % fields

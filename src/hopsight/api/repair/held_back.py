@@ -8,9 +8,11 @@ from hopsight.api.repair.happenings import faulty_places
 from hopsight.api.repair.wiring import Place, Wiring, by_its_host
 from hopsight.base.repairs import Work
 from hopsight.ledger.alerts.state import Alert
+from hopsight.ledger.repairs.ended import Ended
 
 CLEAN_S = 10.0  # given: the time in which loss that is due an alert must show
 RESOLVED_IN_S = 60.0  # given: an alert that outlasts its loss by more is not known to be over
+QUIET_S = 30.0  # given: an alert stays open for so long after its last loss
 UNSEEN_S = 20.0  # derived: loss that came back since the last look would keep its alert open for longer than this
 
 
@@ -27,6 +29,18 @@ def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
         worked_on.issuperset(map(frozenset, wiring.ports_in(it))) or _has_left_with(it, alert, wiring, begun)
         for it in faulty_places(alert.claim, wiring)
     )
+
+
+def since_its_end_s(alert: Alert, wiring: Wiring, works: list[Work], ends: list[Ended], wall_now: float) -> float:
+    """How long ago the maintenance that held it back ended, by the ledger's record. Infinite if there was none; and for
+    a resolved alert, if its link may have lost probes since."""
+    own = [end for end in ends if alert.fired.switch in (end.work.switch, end.work.peer)]
+    own = sorted((end for end in own if alert.position <= end.alert_events), key=lambda end: -end.at)
+    for count, end in enumerate(own, 1):  # a hold ends with the first of its links' maintenances
+        if is_held_back(alert, wiring, [*works, *(each.work for each in own[:count])]):
+            has_lost = alert.state == "resolved" and alert.last.at - end.at > QUIET_S
+            return math.inf if has_lost else max(0.0, wall_now - end.at)
+    return math.inf
 
 
 def _has_left_with(link: Place, alert: Alert, wiring: Wiring, begun: Iterable[Place]) -> bool:
@@ -49,10 +63,16 @@ class Holds:
         with self._lock:
             return any(worked_at < held_at > now - UNSEEN_S for worked_at, held_at in self._held.values())
 
-    def lasts(self, alert: Alert, is_in_maintenance: bool, clean_s: float, now: float) -> bool:
-        """`is_in_maintenance` is the answer of `is_held_back`."""
+    def lasts(
+        self, alert: Alert, is_in_maintenance: bool, clean_s: float, now: float, ended_s: float = math.inf
+    ) -> bool:
+        """`is_in_maintenance` is the answer of `is_held_back`, and `ended_s` that of `since_its_end_s`. By that, a node
+        that did not see the end takes the hold up, if the link has been clean ever since."""
         with self._lock:
-            worked_at, held_at = self._held.pop(name := (alert.fired.switch, alert.raised.seq), (-math.inf, -math.inf))
+            name = alert.fired.switch, alert.raised.seq
+            worked_at, held_at = self._held.pop(name, (-math.inf, -math.inf))
+            if now - held_at >= UNSEEN_S and (alert.state == "resolved" or clean_s >= ended_s):
+                worked_at, held_at = now - ended_s, now
             is_clean = alert.state == "resolved" or (clean_s >= CLEAN_S and len(alert.claim.all_parts) == 1)
             if is_in_maintenance:
                 self._held[name] = now, now

@@ -14,7 +14,7 @@ from hopsight.api.coverage import Picture
 from hopsight.api.repair import absences, happenings
 from hopsight.api.repair.clocks import is_shared, of_clock
 from hopsight.api.repair.delays import Delays, of_queues
-from hopsight.api.repair.held_back import Holds, is_held_back
+from hopsight.api.repair.held_back import Holds, is_held_back, since_its_end_s
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.port_counters import Prometheus
 from hopsight.api.repair.recorder import Recorder, Seen
@@ -34,6 +34,7 @@ from hopsight.ledger.etcd.calls import get
 from hopsight.ledger.lineage import Generation
 from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.countdown import TICK_S, Countdown
+from hopsight.ledger.repairs.ended import Ended
 from hopsight.ledger.repairs.happening import EVERYWHERE, Happening, add_happenings, hashes_of
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH
@@ -63,7 +64,7 @@ class RepairKeeper:
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
         self._wiring, self.holds = Wiring(tracker.fabric), Holds()
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
-        self._works: tuple[float, list[Work]] = -math.inf, []  # with when they were asked for
+        self._works: tuple[float, list[Work], list[Ended]] = -math.inf, [], []  # with when they were asked for
         self._works_lock = threading.Lock()
         self._mitigated: tuple[Picture, AlertState, dict[str, str]] | None = None
         self._lock, self._stopped = threading.RLock(), threading.Event()
@@ -119,9 +120,13 @@ class RepairKeeper:
 
     def is_held_back(self, alert: Alert, alerts: AlertState) -> bool:
         """Whether the alert is only for links in maintenance, as last read; or that were mended in it."""
-        picture, is_in_maintenance = self._tracker.picture(), is_held_back(alert, self._wiring, self.works)
+        picture, works, ends = self._tracker.picture(), self.works, self._works[2]
+        is_in_maintenance = is_held_back(alert, self._wiring, works)
+        ended_s = since_its_end_s(alert, self._wiring, works, ends, time.time())
+        if ended_s < math.inf and alert.state != "resolved" and picture.stale and self._tracker.is_starting:
+            return True  # until its first view says whether the link is clean
         clean_s = 0 if picture.blind else picture.clean_s.get(alert.fired.switch, 0)
-        return self.holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic())
+        return self.holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic(), ended_s)
 
     def taken_out(self, places: Collection[Place], loss: Generation) -> set[str]:
         """The switches of those parts that the topology lacks, unless an operator has applied it since the ledger went
@@ -175,7 +180,8 @@ class RepairKeeper:
         self.labels(self._tracker.fabric)
 
     def _read_works(self) -> None:
-        read = time.monotonic(), list(read_works(self._etcd, time.time()).in_force.values())
+        asked_at, works = time.monotonic(), read_works(self._etcd, time.time())
+        read = asked_at, [*works.in_force.values()], [*works.ended]
         with self._works_lock:
             self._works = max(self._works, read, key=lambda each: each[0])
 

@@ -49,6 +49,7 @@ class Progress(BaseModel, frozen=True):
     accepted: int = 0  # of the event that it accepted last, if that may be repeated
     began: int = 0  # where the feed ended when the webhook was new
     told: int = 0  # the last generation of the ledger that the receiver was told of
+    is_new: bool = False  # it is yet to be told which alerts were open when it `began`
     closed: tuple[str, ...] = ()  # the switches whose lost alerts were resolved since
     claimed: str | None = None  # drawn anew for each attempt, so that a node knows its own claim
     writes: int = Field(0, exclude=True)  # how often the key was put; each change is a compare-and-set on it
@@ -61,19 +62,7 @@ class Progress(BaseModel, frozen=True):
 
 
 class _Stored(Progress, frozen=True):
-    """A node of 0.2.0 drops the fields that it does not know, and would never send the `spilled` events. So a record
-    with any is kept in `whole`, and the other fields make such a node start again from the first event that waits."""
-
-    whole: Progress | None = None
-
-
-def _encode(progress: Progress) -> bytes:
-    if not progress.spilled:
-        return codec.to_json(progress)
-    position = min([*(at - 1 for at, _ in progress.held), *(spilled.after for spilled in progress.spilled.values())])
-    rejected = tuple(old._replace(passed_by=0) for old in progress.rejected if old.position <= position)
-    again = {"position": position, "rejected": rejected, "held": (), "spilled": {}, "accepted": 0, "whole": progress}
-    return codec.to_json(_Stored.model_validate(dict(progress) | again))
+    whole: Progress | None = None  # an earlier release kept a record with `spilled` events here
 
 
 def _decode(value: bytes) -> Progress:
@@ -104,13 +93,19 @@ class Deliveries:
         }
 
     def begin(
-        self, webhook: str, position: int, generation: int | None = None, told: int | None = None, began: int = 0
+        self,
+        webhook: str,
+        position: int,
+        generation: int | None = None,
+        told: int | None = None,
+        began: int = 0,
+        is_new: bool = False,
     ) -> None:
         """Does nothing if the webhook has begun already, or the position's generation is over."""
         if generation is None:
             generation = keys.number_held(*self._etcd.read(get(keys.GENERATION)))
         told = generation if told is None else told
-        first = Progress(position=position, began=began, told=told, writes=1, generation=generation)
+        first = Progress(position=position, began=began, told=told, is_new=is_new, writes=1, generation=generation)
         self._write(webhook, first, self._etcd.deadline())
 
     def claim(self, webhook: str, seen: Progress) -> Progress | None:
@@ -131,7 +126,7 @@ class Deliveries:
             now = self.read(webhook)
 
     def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
-        key, value = keys.named(keys.DELIVERY, webhook), _encode(progress)
+        key, value = keys.named(keys.DELIVERY, webhook), codec.to_json(progress)
         unchanged = [written(key, progress.writes - 1), in_generation(progress.generation)]
         reply = self._etcd.txn(unchanged, [put(key, value), *also], [get(key)])
         return reply.succeeded or any(stored.value == value for stored in found(reply)[0])

@@ -8,7 +8,7 @@ from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import AlertEvent
 from hopsight.ledger import codec, keys
-from hopsight.ledger.archive import alert_files
+from hopsight.ledger.archive import alert_files, owners
 from hopsight.ledger.archive.files import Archive
 from hopsight.ledger.archive.timed_reads import TimedReads
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -16,28 +16,25 @@ from hopsight.ledger.etcd.calls import get, get_under
 
 
 def unlisted_events(config: Config, damaged: list[str]) -> Iterator[AlertEvent]:
-    """Those in the files that the ledger does not list, by position. The feed may have some of them too.
+    """Those in the ledger's own files that it does not list, by position. The feed may have some of them too.
 
     Adds the names of files that cannot be read to `damaged`. Raises ArchiveUnavailable.
     """
-    if (listed := _listed(config)) is None:
-        return
+    try:
+        with closing(Ledger(config)) as ledger:
+            loss, stored = ledger.etcd.read(get(keys.LOST), get_under(keys.ALERTS_FILE))
+            listed, owned = {codec.unpack(entry.value)["name"] for entry in stored}, owners.owned_ids(ledger.etcd)
+        if not loss and len(owned - {owners.UNSIGNED}) <= 1:  # it has lost no write, and replaces no other ledger
+            return
+    except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it
+        listed, owned = set(), set()
     archive = Archive(config.archive, lambda folder: damaged.append(f"{folder}/*"))
     names, read = (
-        TimedReads(alert_files.names_in, 0)(archive),
+        TimedReads(alert_files.owners_by_name, 0)(archive),
         TimedReads(partial(alert_files.intact_lines, archive), 0),
     )
-    for name in (name for name in names if name not in listed):
+    owned = owned or owners.without_ledger(config, names.values())
+    for name in (name for name, owner in names.items() if owner in owned and name not in listed):
         if not (lines := read(name)):
             damaged.append(name)
         yield from map(codec.alert_from_json, lines)
-
-
-def _listed(config: Config) -> set[str] | None:
-    """None if the ledger has never lost a write. Empty if it is down, or this machine has no certificate for it."""
-    try:
-        with closing(Ledger(config)) as ledger:
-            loss, listed = ledger.etcd.read(get(keys.LOST), get_under(keys.ALERTS_FILE))
-            return {codec.unpack(entry.value)["name"] for entry in listed} if loss else None
-    except (LedgerUnavailable, BadInput, OSError):
-        return set()

@@ -65,7 +65,7 @@ class AlertMover:
             return False
         if len(lines := packed.lines_in(*self._etcd.read(packed.read_of(end - PAGE + 1, end)))) < PAGE:
             return False
-        self._files.write(end - PAGE + 1, list(lines.values()))
+        self._files.write(end - PAGE + 1, list(lines.values()), name)
         log.warning("a file of old alerts was missing or damaged, and has been written again", file=name)
         return True
 

@@ -1,6 +1,6 @@
 """Old pages of the alert feed, as files of the archive: a line of JSON for each event, compressed.
 
-A file's name ends with a digest of its lines. So it proves its content, and a ledger that has gone back, and filled the
+A file's name has a digest of its lines. So it proves its content, and a ledger that has gone back, and filled the
 same positions with other events, overwrites nothing.
 """
 
@@ -12,11 +12,12 @@ import zstandard
 
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole
 from hopsight.ledger.archive.index import ArchiveIndex
+from hopsight.ledger.archive.owners import ID_PATTERN, UNSIGNED, signature
 from hopsight.ledger.archive.timed_reads import TimedReads
 
 CACHED_FILES = 16  # chosen: one switch's last alerts lie in up to eleven, of about 1.5 MB each
 ZSTD_LEVEL = 9  # chosen: they are written once, and kept for ever
-_NAME = re.compile(r"alerts/(\d+)-\d+-[0-9a-f]+\.jsonl\.zst")
+_NAME = re.compile(rf"alerts/(\d+)-\d+-[0-9a-f]+(?:\.({ID_PATTERN}))?\.jsonl\.zst")
 
 
 class AlertHole(Hole):
@@ -34,10 +35,12 @@ class AlertFiles:
         self._index = index
         self._cached = TimedReads(self._lines, CACHED_FILES)
 
-    def write(self, first: int, lines: list[bytes]) -> str:
-        """Returns the file's name, once it is durable in the ledger's own archive, and has been read back."""
+    def write(self, first: int, lines: list[bytes], name: str = "") -> str:
+        """Returns the file's name, once it is durable in the ledger's own archive, and has been read back.
+        One that is written again keeps its `name`."""
         text = b"".join(line + b"\n" for line in lines)
-        name = f"alerts/{first}-{first + len(lines) - 1}-{_digest(text)}.jsonl.zst"
+        stem = f"alerts/{first}-{first + len(lines) - 1}-{_digest(text)}"
+        name = name if name.startswith(f"{stem}.") else f"{stem}{signature(self._index.own_id())}.jsonl.zst"
         self._index.archive.write_file(self._index.prove().value.decode(), name, zstandard.compress(text, ZSTD_LEVEL))
         if self._intact(name) != lines:
             raise ArchiveUnavailable(f"{name} cannot be read from the archive, although it was just written")
@@ -66,10 +69,10 @@ class AlertFiles:
         return intact_lines(self._index.archive, name)
 
 
-def names_in(archive: Archive) -> list[str]:
-    """Of the files that are there, by their first position."""
+def owners_by_name(archive: Archive) -> dict[str, str]:
+    """Of every ledger's files, by their first position."""
     found = filter(None, map(_NAME.fullmatch, archive.files_in("alerts")))
-    return [name[0] for name in sorted(found, key=lambda name: (int(name[1]), name[0]))]
+    return {name[0]: name[2] or UNSIGNED for name in sorted(found, key=lambda name: (int(name[1]), name[0]))}
 
 
 def intact_lines(archive: Archive, name: str) -> list[bytes]:

@@ -66,6 +66,7 @@ class Archiver:
         self._topologies = TopologyArchiver(ledger.etcd, self._index)
         self._alerts = AlertMover(ledger.etcd, AlertFiles(self._index))
         self._compactor = Compactor(ledger.etcd, config.archive) if config.etcd else None
+        self._rollbacks = ledger.rollbacks
         self._stopped, self._founded = threading.Event(), False
         self._failure: str | None = None
         self._pause_s, self._moved_at = self._settings.file_seconds / CHECKS_PER_FILE, time.monotonic()
@@ -112,6 +113,8 @@ class Archiver:
     def _work(self) -> None:
         if self._compactor:
             self._compactor.step()
+        if not self._founded:
+            self._rollbacks.check()  # a ledger that replaces another is to know so before it looks at that one's files
         now = self._clock.advance()  # first, since the ledger's records age by it even with no archive
         self._founded, is_due = self._index.found(self._api), self._is_due()
         if not (self._founded or is_due):
@@ -149,7 +152,7 @@ class Archiver:
             if not order.entries:
                 return False
             batches = order.batches_after(order.trimmed, SEALS_PER_FILE)
-            segment = Segment.of(order.trimmed + 1, batches, clock.read(self._etcd))
+            segment = Segment.of(order.trimmed + 1, batches, clock.read(self._etcd), self._index.own_id())
             return self._agree(segment, order.trimmed, unchanged) and self.archive_next()
         left = segment.last - order.trimmed
         try:
@@ -206,22 +209,24 @@ class Archiver:
         """A ledger that was restored from a backup does not list the files that were written after that.
 
         Their names have only their writers' wall clocks, so all of them stay for a whole retention from the restore.
-        While there is a younger one, which another cluster may have written, none goes.
+        While there is a younger one, which another cluster may have written before names had owners, none goes.
         """
         (oldest,) = self._etcd.read(get_under(keys.SEGMENT, limit=1))
         listed_since = codec.from_json(Segment, oldest[0].value).archived_at if oldest else now
         present, (newest,) = self._index.archive.segments(), self._etcd.read(get(keys.LAST_SEGMENT))
+        owned = self._index.owned_ids(self._api)
         # By name, since a listed file whose writer's clock was behind looks just as old.
         in_hand = (codec.from_json(Segment, entry.value) for entry in newest)
         listed = {segment.file for segment in (*in_hand, *self._index.segments())}
-        unlisted = [segment for segment in present if segment.file not in listed]
+        unlisted = [segment for segment in present if segment.owner in owned and segment.file not in listed]
         young = (segment for segment in unlisted if not segment.is_older_than(self._settings.retention_days, now))
         if any(segment.archived_at <= time.time() for segment in young):
             return
         for segment in unlisted:
             if segment.archived_at < int(listed_since) and segment.is_older_than(self._settings.retention_days, now):
                 self._index.archive.remove(segment)
-        self._topologies.expire()  # only now, since one that a backup has as retired may have been used again since
+        if all(segment.owner in owned for segment in present):  # another ledger may have had the same topologies
+            self._topologies.expire()  # only now, since one that a backup has as retired may have been used again since
 
     def _unlisted_since(self) -> float:
         """By the archive's clock, when the ledger was founded or last lost writes."""

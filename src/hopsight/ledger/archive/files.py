@@ -1,12 +1,12 @@
 """The archive's files, in a folder or an S3-compatible store.
 
-    outcomes/DAY/TIME-FIRST-LAST.parquet    the seals at those positions
-    alerts/FIRST-LAST-DIGEST.jsonl.zst      the alert events at those positions: see alert_files.py
-    topologies/FINGERPRINT                  a topology under which some were planned: see topologies.py
-    identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
-    identity/ID/clock.MILLISECONDS          empty: the archive's clock, when a file was last dropped for its age
-    spare/...                               as the first three, where the file system has damaged the usual place
-    spare-identity-ID/...                   as `identity`, where it has damaged the folder `identity`
+    outcomes/DAY/TIME-FIRST-LAST.OWNER.parquet    the seals at those positions, of that ledger: see owners.py
+    alerts/FIRST-LAST-DIGEST.OWNER.jsonl.zst      the alert events at those positions: see alert_files.py
+    topologies/FINGERPRINT                        a topology under which some were planned: see topologies.py
+    identity/ID/POSITION                          empty: this is the archive with that ID, written up to that position
+    identity/ID/clock.MILLISECONDS                empty: the archive's clock, when a file was last dropped for its age
+    spare/...                                     as the first three, where the file system has damaged the usual place
+    spare-identity-ID/...                         as `identity`, where it has damaged the folder `identity`
 
 POSITION tells the archive from a bare mount point, from another machine's own folder and from an old copy.
 The clock outlasts a restore, which brings back the ledger's entries for such files and sets that clock back.
@@ -27,11 +27,12 @@ from typing import Self
 
 import pyarrow as pa
 import pyarrow.fs
-from pydantic import BaseModel
+from pydantic import AliasChoices, BaseModel, Field
 
 from hopsight.base import config
 from hopsight.base.records import Seal, epoch_of
 from hopsight.ledger.archive import parquet
+from hopsight.ledger.archive.owners import ID_PATTERN, UNSIGNED, signature
 from hopsight.ledger.disk import sync
 from hopsight.ledger.etcd.calls import LedgerUnavailable
 from hopsight.ledger.lineage import Feed
@@ -41,7 +42,7 @@ DAMAGE = {errno.EIO, errno.EUCLEAN, errno.EBADMSG}  # of the disk, or of what th
 _BAD_PLACE = {*DAMAGE, errno.ENOTDIR, errno.EEXIST}  # a damaged folder may read as a file
 _CLOCK, _SPARE, _SPARE_IDENTITY = "clock.", "spare/", "spare-identity-"
 _FILE_TIME = "%Y-%m-%d/%H%M%S"
-_FILE_NAME = re.compile(r"outcomes/(\d{4}-\d\d-\d\d/\d{6})-(\d+)-(\d+)\.parquet$")
+_FILE_NAME = re.compile(rf"outcomes/(\d{{4}}-\d\d-\d\d/\d{{6}})-(\d+)-(\d+)(?:\.({ID_PATTERN}))?\.parquet$")
 
 
 class ArchiveUnavailable(LedgerUnavailable):
@@ -60,30 +61,32 @@ class Hole(Exception):
         self.cursor = str(last)  # from which a reader of the feed goes on
 
 
-class Segment(BaseModel, frozen=True):
+class Segment(BaseModel, frozen=True, serialize_by_alias=True):
     """One file: the seals at positions `first` to `last`."""
 
     first: int
     last: int
-    archived_at: float  # a wall clock, for its name and for queries
+    # A wall clock, for its name and for queries. It is stored as `named_at`, so that a release which does not know the
+    # `owner` refuses the record, and does not take the file for lost.
+    archived_at: float = Field(validation_alias=AliasChoices("archived_at", "named_at"), serialization_alias="named_at")
+    owner: str = UNSIGNED
     spans: tuple[tuple[int, int], ...] = ()  # the lowest and highest batch of each epoch
     kept_from: float | None = None  # by the archive's clock, for retention
     written_to: int | None = None  # if the file goes on past `last`, with seals that the next file holds too
 
     @classmethod
-    def of(cls, first: int, batches: Sequence[int], kept_from: float | None = None) -> Self:
+    def of(cls, first: int, batches: Sequence[int], kept_from: float | None = None, owner: str = UNSIGNED) -> Self:
         by_epoch: dict[int, list[int]] = {}
         for batch in batches:
             by_epoch.setdefault(epoch_of(batch), []).append(batch)
         spans = tuple((min(group), max(group)) for group in by_epoch.values())
-        return cls(
-            first=first, last=first + len(batches) - 1, archived_at=time.time(), spans=spans, kept_from=kept_from
-        )
+        last = first + len(batches) - 1
+        return cls(first=first, last=last, archived_at=time.time(), owner=owner, spans=spans, kept_from=kept_from)
 
     @property
     def file(self) -> str:
         moment = time.strftime(_FILE_TIME, time.gmtime(self.archived_at))
-        return f"outcomes/{moment}-{self.first}-{self.written_to or self.last}.parquet"
+        return f"outcomes/{moment}-{self.first}-{self.written_to or self.last}{signature(self.owner)}.parquet"
 
     def may_hold(self, batch: int) -> bool:
         return any(low <= batch <= high for low, high in self.spans)
@@ -254,12 +257,17 @@ class Archive:
 
     @_as_archive_trouble
     def segments(self) -> list[Segment]:
-        """The files that are there, as far as their names describe them. `on_damaged_folder` hears of the rest."""
+        """Every ledger's files, as far as their names describe them. `on_damaged_folder` hears of the rest."""
         paths = self._list_with_spares("outcomes")
-        names = dict.fromkeys(name.groups() for path in paths if (name := _FILE_NAME.search(path.as_posix())))
+        names = dict.fromkeys(name.groups(UNSIGNED) for path in paths if (name := _FILE_NAME.search(path.as_posix())))
         return [
-            Segment(first=int(first), last=int(last), archived_at=calendar.timegm(time.strptime(moment, _FILE_TIME)))
-            for moment, first, last in names
+            Segment(
+                first=int(first),
+                last=int(last),
+                archived_at=calendar.timegm(time.strptime(moment, _FILE_TIME)),
+                owner=owner,
+            )
+            for moment, first, last, owner in names
         ]
 
     def _list_with_spares(self, folder: str) -> list[Path]:

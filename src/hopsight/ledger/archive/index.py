@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 
 from hopsight.base.config import Config
 from hopsight.ledger import codec, keys
-from hopsight.ledger.archive import clock
+from hopsight.ledger.archive import clock, owners
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, delete, get, get_under, put, rpc, written
 
@@ -30,6 +30,7 @@ class ArchiveIndex:
     def __init__(self, config: Config, etcd: Etcd) -> None:
         self.archive = Archive(config.archive)
         self._etcd, self._retention_days = etcd, config.archive.retention_days
+        self._config = config
         self._quiet_s = QUIET_FILES * config.archive.file_seconds
         is_folder = (config.archive.url or "file:").startswith("file:")
         self._needs_two = is_folder and len(config.apis) > 1  # a path can mean another disk on each machine
@@ -39,6 +40,7 @@ class ArchiveIndex:
 
         Each node leaves a new ID in its folder and offers it in the ledger. One that finds another's adopts it.
         """
+        self.owned_ids(api)
         adopted, floor, offers = self._etcd.read(get(keys.ARCHIVE), get(keys.TRIMMED), get_under(keys.ARCHIVE_OFFER))
         if adopted:
             return True
@@ -60,7 +62,7 @@ class ArchiveIndex:
         return not self._needs_two and self.found(api)
 
     def _refuse_if_in_use(self) -> None:
-        """Two ledgers would give their files the same names, and each would read the other's as from before a loss."""
+        """Two ledgers keep their files apart, but a reader of the folder itself would count both."""
         if any(self._etcd.read(get(keys.LAST_SEGMENT, keys_only=True), get(keys.LOST, keys_only=True))):
             return  # the files may be its own
         if any(abs(time.time() - file.archived_at) < self._quiet_s for file in self.archive.segments()):
@@ -68,6 +70,14 @@ class ArchiveIndex:
                 f"another ledger has written to {self.archive.location} in the last {self._quiet_s:g} s. "
                 "If its cluster still runs, give this one an archive of its own"
             )
+
+    def own_id(self) -> str:
+        """For the name of a new file."""
+        return owners.own_id(self._etcd)
+
+    def owned_ids(self, api: str) -> set[str]:
+        """Those of the files that are this ledger's. That node's folder and the ledger then both have them all."""
+        return owners.reconcile(self._config, self._etcd, api)
 
     def give_up(self) -> None:
         """Lets the api nodes adopt the place that they now share. The files that it lacks become holes."""

@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import Outcome
-from hopsight.ledger.archive import clock
+from hopsight.ledger.archive import clock, owners
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive.index import ArchiveIndex, Expired
 from hopsight.ledger.archive.parquet import SCHEMA
@@ -47,11 +47,12 @@ class Scan:
             index, self._clock = ArchiveIndex(config, etcd), clock.read(etcd) or time.time()
             if listed := list(index.segments()):
                 index.prove()
-            self._read = index.read
+            self._read, owned = index.read, owners.owned_ids(etcd)
         except ArchiveUnavailable:
             raise
         except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it
-            self.caveat = NO_LEDGER
+            self.caveat, owned = NO_LEDGER, owners.without_ledger(config, [segment.owner for segment in present])
+        present = [segment for segment in present if segment.owner in owned]
         self._segments = {segment.file: segment for segment in (*present, *listed)}
         # The newest file may be here too, if it is not trimmed yet. It repeats nothing, so nothing is left out of it.
         unlisted = (s for s in self._segments.values() if not s.spans and not self.caveat)

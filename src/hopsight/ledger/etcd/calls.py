@@ -12,7 +12,15 @@ from typing import Any
 
 from aetcd.rpc import rpc_pb2
 
-from hopsight.ledger.etcd.channels import CallFailed, CallRefused, CallTimedOut, CallTooLarge, Connection, Credentials
+from hopsight.ledger.etcd.channels import (
+    CallDenied,
+    CallFailed,
+    CallRefused,
+    CallTimedOut,
+    CallTooLarge,
+    Connection,
+    Credentials,
+)
 
 # The generated module builds its classes at import, so a type checker cannot see them.
 rpc: Any = rpc_pb2
@@ -41,6 +49,10 @@ class LedgerUnavailable(Exception):
 
 class RequestTooLarge(LedgerUnavailable):
     """etcd refused it for its size. Nothing was written, and asking again does not help."""
+
+
+class NotPermitted(LedgerUnavailable):
+    """An etcd of the operator's own gives hopsight's user no role for it. Nothing was written."""
 
 
 @dataclass
@@ -173,6 +185,8 @@ class Etcd:
             )
             if isinstance(error, CallTooLarge):
                 raise RequestTooLarge(f"that is too large for the ledger, so ask for less at a time ({error})")
+            if isinstance(error, CallDenied):
+                raise NotPermitted(f"etcd must let our certificate's name read and write hopsight/ ({error})")
             if error and not isinstance(error, CallFailed):
                 raise error
             if not (problem and wait_s == left_s):  # a last try that is cut short would hide the true reason

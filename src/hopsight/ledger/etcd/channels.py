@@ -49,6 +49,10 @@ class CallTooLarge(CallRefused):
     """Every member would refuse it, every time."""
 
 
+class CallDenied(CallRefused):
+    """Our user's role does not allow it."""
+
+
 def credentials(files: Tls | None) -> Credentials:
     """The client's side of mutual TLS."""
     if files is None:
@@ -95,6 +99,8 @@ class Connection:
                 raise CallTimedOut(f"{self._address}: no answer in {timeout_s:.2g} s") from error
             if any(words in (error.details() or "") for words in _TOO_LARGE):
                 raise CallTooLarge(error.details()) from error
+            if error.details() == "etcdserver: permission denied":
+                raise CallDenied(f"{self._address}: {error.details()}") from error
             failure = CallRefused if (error.details() or "").startswith("etcdserver:") else CallFailed
             raise failure(f"{self._address}: {error.details()}") from error
         except ValueError as error:  # it was closed

@@ -14,7 +14,8 @@ from pydantic import BaseModel
 from hopsight.base.repairs import Work
 from hopsight.ledger import codec, keys
 from hopsight.ledger.ages import drop_unchanged
-from hopsight.ledger.etcd.calls import Etcd, get, get_under, put
+from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Etcd, get, get_under, put, times_written
+from hopsight.ledger.repairs.ended import noting_ends
 from hopsight.ledger.rollback import in_generation
 
 TICK_S = 1.0
@@ -43,7 +44,8 @@ class Countdown:
     def tick(self, is_clock_shared: bool = False) -> None:
         """Raises LedgerUnavailable."""
         prefixes = keys.MAINTENANCE, keys.LINK_MAINTENANCE, keys.MAINTENANCE_LEFT
-        switches, links, noted, current = self._etcd.read(*map(get_under, prefixes), get(keys.GENERATION))
+        reads = *map(get_under, prefixes), get(keys.GENERATION), get(keys.ALERT_COUNTER)
+        switches, links, noted, current, alerts = self._etcd.read(*reads)
         now, generation = time.monotonic(), keys.number_held(current)
         records = [(record, codec.from_json(Work, record.value)) for record in (*switches, *links)]
         works = {_span_of(work): work for _, work in records}
@@ -58,8 +60,11 @@ class Countdown:
             # Only once for each, or a step of the whole fleet's clocks would end what this node has been counting.
             self._shorten({it: ends_at[it] - time.time() for it in ends_at.keys() - self._dated}, now + SHARED_WITHIN_S)
             self._dated, ends_at = {*timed}, {span: time.time() + self._due[span] - now for span in timed}
-        over = (record for record, work in records if self._due[_span_of(work)] <= now)
-        drop_unchanged(self._etcd, over, in_generation(generation))
+        over = [(record, work) for record, work in records if self._due[_span_of(work)] <= now]
+        ends = noting_ends(self._etcd, (work for _, work in over), times_written(alerts))
+        for start in range(0, len(ends), MAX_TXN_OPS):  # first, so that no reader finds neither
+            self._etcd.txn([in_generation(generation)], ends[start : start + MAX_TXN_OPS])
+        drop_unchanged(self._etcd, (record for record, _ in over), in_generation(generation))
         if timed:
             left_s = {span: round(self._due[span] - now, 6) for span in timed}
             note = Note(

@@ -3,7 +3,7 @@
 That condition is what keeps two drains apart: each is judged with all that was started before it.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from hopsight.base.records import LONGEST_MAINTENANCE_S
@@ -22,6 +22,7 @@ from hopsight.ledger.etcd.calls import (
     times_written,
     unchanged_since,
 )
+from hopsight.ledger.repairs.ended import Ended, noting_ends
 
 OPERATIONS_IN_GROUP = 30  # derived: etcd allows 128, less those of the enclosing transactions, so these nest four deep
 MOST_PARTS = 1000  # chosen: for one request to start or check
@@ -34,6 +35,7 @@ class Works(NamedTuple):
     changed: set[Place]  # started or ended after the revision that the reader gave
     revision: int
     alert_events: int  # in the feed
+    ended: Sequence[Ended] = ()
 
     def begun(self, work: Work) -> Work:
         """As it is to be stored. A link's maintenance that is only extended keeps its beginning."""
@@ -46,21 +48,23 @@ class Works(NamedTuple):
 
 def read_works(etcd: Etcd, now: float, since: int | None = None) -> Works:
     changes = [] if since is None else [get_under(keys.MAINTENANCE_CHANGED, min_mod_revision=since + 1)]
-    listings = map(get_under, (keys.MAINTENANCE, keys.LINK_MAINTENANCE))
+    listings = map(get_under, (keys.MAINTENANCE, keys.LINK_MAINTENANCE, keys.LINK_MAINTENANCE_ENDED))
     reply = etcd.txn((), [*listings, get(keys.ALERT_COUNTER), *changes])
-    switches, links, counter, *changed = found(reply)
+    switches, links, ends, counter, *changed = found(reply)
     works = (codec.from_json(Work, entry.value) for entry in (*switches, *links))
     names = (keys.name_in(keys.MAINTENANCE_CHANGED, entry.key).partition("\0") for each in changed for entry in each)
     in_force = {(work.switch, work.peer): work for work in works if work.is_in_force(now)}
     places = {(switch, peer or None) for switch, _, peer in names}
-    return Works(in_force, places, reply.header.revision, times_written(counter))
+    ended = [codec.from_json(Ended, entry.value) for entry in ends]
+    return Works(in_force, places, reply.header.revision, times_written(counter), ended)
 
 
-def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[Work], ended: Iterable[Place]) -> bool:
+def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[Work], ended: Collection[Place]) -> bool:
     """All or nothing. False if any maintenance has changed since it was `read`, perhaps by this very call."""
     writes = {(work.switch, work.peer): put(_key(work.switch, work.peer), codec.to_json(work)) for work in started}
     writes |= {place: delete(_key(*place)) for place in ended}
     operations = [*writes.values(), *(put(keys.named(keys.MAINTENANCE_CHANGED, _name(*place))) for place in writes)]
+    operations += noting_ends(etcd, (read.in_force[it] for it in ended if it in read.in_force), read.alert_events)
     while len(operations) > OPERATIONS_IN_GROUP:
         operations = [
             rpc.RequestOp(request_txn=rpc.TxnRequest(success=operations[start : start + OPERATIONS_IN_GROUP]))

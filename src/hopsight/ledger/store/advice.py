@@ -1,26 +1,49 @@
 """Why the stores have no quorum, and which command a person should run. For the guards' logs and for the page."""
 
+from functools import partial
+
 from hopsight.base.config import Config
 from hopsight.ledger.store import rules
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Reports
 from hopsight.ledger.store.wal import LOG_BYTES
 from hopsight.security import tls
+from hopsight.security.expiry import RENEW
 
 RESTORE = "restore a backup with `hopsight restore-ledger STORE FILE`"
+
+Refusals = dict[str, str]  # by store: why TLS with it fails
 
 
 def ask_for_advice(config: Config) -> str | None:
     """For a client that finds no quorum. None if the trouble may as well be its own."""
-    context = tls.calling(config.security.tls)
-    reports = {name: ask(store.guard.reach, context) for name, store in config.stores.items()}
+    reports, refusals = _ask_all(config)
     are_up = [report.is_up for report in rules.heard(reports).values()]
     has_no_quorum = are_up and sum(are_up) < rules.majority(reports)
-    return what_to_do(reports, config) if has_no_quorum else None
+    return what_to_do(reports, config, refusals) if has_no_quorum else _about_tls(refusals)
 
 
-def what_to_do(reports: Reports, config: Config) -> str:
-    """A disk on which etcd fails for lack of room passes for a damaged one. The cures for that would lose writes."""
+def ask_about_tls(config: Config) -> str | None:
+    """Whether new connections to the stores would work."""
+    return _about_tls(_ask_all(config)[1])
+
+
+def _ask_all(config: Config) -> tuple[Reports, Refusals]:
+    context, refusals = tls.calling(config.security.tls), Refusals()
+    guards = {name: store.guard.reach for name, store in config.stores.items()}
+    return {name: ask(at, context, partial(refusals.__setitem__, name)) for name, at in guards.items()}, refusals
+
+
+def _about_tls(refusals: Refusals) -> str | None:
+    stores = "; ".join(f"{name} is running, but {why}" for name, why in refusals.items())
+    return f"{stores}; check the machines' clocks, or {RENEW} the nodes" if refusals else None
+
+
+def what_to_do(reports: Reports, config: Config, refusals: Refusals | None = None) -> str:
+    """A store with which TLS fails passes for a lost one, and a disk on which etcd fails for lack of room for a damaged
+    one. The cures for those would lose writes."""
+    if refusals:
+        return f"no quorum: {_about_tls(refusals)}"
     needed_mb = max(config.archive.min_free_mb, LOG_BYTES >> 20)
     short = [name for name, report in rules.heard(reports).items() if report.free_mb < needed_mb]
     if not short:

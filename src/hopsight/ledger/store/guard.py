@@ -102,6 +102,7 @@ class Guard:
     def _forget_damage(self) -> None:
         self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
         self._made_for, self._stands_aside = list[str](), False
+        self._refusals = advice.Refusals()  # at the last asking
         self._log_before_failures: Log | None = None
 
     @property
@@ -135,10 +136,14 @@ class Guard:
         self._report = self._report.model_copy(update=fields)
 
     def _gather(self) -> Reports:
+        refusals = advice.Refusals()
         reports = {
-            name: self._current_report() if name == self._name else ask(store.guard.reach, self._tls)
+            name: self._current_report()
+            if name == self._name
+            else ask(store.guard.reach, self._tls, partial(refusals.__setitem__, name))
             for name, store in self._config.stores.items()
         }
+        self._refusals = refusals
         self._committed = max(report.committed for report in reports.values() if report)
         return reports
 
@@ -193,7 +198,9 @@ class Guard:
                 return self._despite_disk(self._join)
             if any(self._takes_entries(copy, name, reports, asked) for name in rules.logs_to_take(reports, self._name)):
                 break  # to report the longer log, under a new stop
-            if time.monotonic() > complain_at and complaint != (complaint := advice.what_to_do(reports, self._config)):
+            if time.monotonic() > complain_at and complaint != (
+                complaint := advice.what_to_do(reports, self._config, self._refusals)
+            ):
                 log.warning(complaint)
             if (self._wont_start or copy.log.is_unread) and time.monotonic() > self._try_again_at:
                 self._failed_starts, self._stands_aside = min(self._failed_starts, FAILED_STARTS - 1), False

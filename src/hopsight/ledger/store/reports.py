@@ -66,12 +66,21 @@ def _connect(address: str, tls: ssl.SSLContext | None) -> socket.socket:
     return tls.wrap_socket(plain, server_hostname=host) if tls else plain
 
 
-def ask(address: str, tls: ssl.SSLContext | None = None) -> Report | None:
+def ask(
+    address: str, tls: ssl.SSLContext | None = None, on_refusal: Callable[[str], object] = lambda _: None
+) -> Report | None:
+    """`on_refusal` hears why, if the guard is running and one side does not accept the other's certificate."""
     try:
         with _connect(address, tls) as connection, connection.makefile("rb") as file:
             return Report.model_validate_json(file.readline(MAX_REPORT_BYTES))
+    except ssl.SSLCertVerificationError as error:
+        on_refusal(f"its certificate is not accepted: {error.verify_message}")
+    except ssl.SSLError as error:
+        if alert := (error.reason or "").partition("ALERT_")[2]:
+            on_refusal(f"it does not accept our certificate: {alert.lower().replace('_', ' ')}")
     except (OSError, ValidationError):
-        return None
+        pass
+    return None
 
 
 def put_question(address: str, tls: ssl.SSLContext | None, question: str, *arguments: object) -> Any:
