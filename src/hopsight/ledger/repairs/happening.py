@@ -112,9 +112,7 @@ class Packed(NamedTuple):
         return cls(rows, np.array(table, ROW), np.array(places, PLACE))
 
     def unpacked(self, rows: Iterable[int]) -> Iterator[Happening]:
-        return (
-            Happening._make(msgpack.unpackb(self.rows[row], use_list=False)[: len(Happening._fields)]) for row in rows
-        )
+        return (Happening(*msgpack.unpackb(self.rows[row], use_list=False)[: len(Happening._fields)]) for row in rows)
 
     def ending_at(self, names: set[int]) -> Iterator[Happening]:
         """Among them is each with a place that is one of those switches, or a link to one of those peers."""
