@@ -23,7 +23,10 @@ def unlisted_events(config: Config, damaged: list[str]) -> Iterator[AlertEvent]:
     try:
         with closing(Ledger(config)) as ledger:
             loss, stored = ledger.etcd.read(get(keys.LOST), get_under(keys.ALERTS_FILE))
-            listed, owned = {codec.unpack(entry.value)["name"] for entry in stored}, owners.owned_ids(ledger.etcd)
+            listed, owned = (
+                {codec.unpack(entry.value)["name"] for entry in stored},
+                owners.for_reading(config, ledger.etcd),
+            )
         if not loss and len(owned - {owners.UNSIGNED}) <= 1:  # it has lost no write, and replaces no other ledger
             return
     except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it

@@ -63,15 +63,24 @@ def reconcile(config: Config, etcd: Etcd, api: str) -> set[str]:
     return owned | kept
 
 
+def for_reading(config: Config, etcd: Etcd) -> set[str]:
+    """The owned IDs, with any that this machine's api node has yet to put back after a restore."""
+    return owned_ids(etcd) | _kept_here(config)
+
+
 def without_ledger(config: Config, present: Collection[str]) -> set[str]:
     """The owned IDs, by this machine's api node, or by the files that are `present`. Raises BadInput."""
-    kept = {owner for api in config.apis for owner in _kept_by(config, api)}
+    kept = _kept_here(config)
     if not kept and len(set(present) - {UNSIGNED}) > 1:
         raise BadInput(
             "the archive has the files of several ledgers, and ours cannot be reached to say which are its own: "
             "ask on an api node's machine"
         )
     return kept or set(present)
+
+
+def _kept_here(config: Config) -> set[str]:
+    return {owner for api in config.apis for owner in _kept_by(config, api)}
 
 
 def _kept_by(config: Config, api: str) -> set[str]:

@@ -47,7 +47,7 @@ class Scan:
             index, self._clock = ArchiveIndex(config, etcd), clock.read(etcd) or time.time()
             if listed := list(index.segments()):
                 index.prove()
-            self._read, owned = index.read, owners.owned_ids(etcd)
+            self._read, owned = index.read, owners.for_reading(config, etcd)
         except ArchiveUnavailable:
             raise
         except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it
