@@ -2,6 +2,7 @@
 
 Each weighing that has enough losses is checked again without each term in turn. A term is an `if`, or one operand of
 `and`, `or`, `&` or `|`, in the functions of CHECKED. The runs themselves do not change.
+Two terms may stand in for each other, so those that match the pattern TERMS_TOGETHER are also left out all at once.
 
     TERMS_OUT=FOLDER pytest -p deciding_terms tests/localizer tests/lab/sim
     TERMS_OUT=FOLDER python benchmarks/deciding_terms.py sweep run OUT production:1-8
@@ -13,10 +14,12 @@ import importlib
 import inspect
 import json
 import os
+import re
 import sys
 import warnings
 from collections import defaultdict
 from collections.abc import Callable
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -79,14 +82,15 @@ def is_mask(node: ast.expr) -> bool:
 
 class Census:
     def __init__(self, folder: Path) -> None:
-        self.folder, self.without = folder, ""
+        self.folder, self.without = folder, list[str]()
+        self.together = re.compile(os.environ.get("TERMS_TOGETHER", "^$"))
         self.met: dict[str, None] = {}  # the terms that had an effect on their own expression
         self.results: dict[tuple, Any] | None = None  # of the calls so far for this weighing
         self.looked_at: dict[tuple, float] = {}
         self.found: dict[tuple, list[float]] = {}  # by term, effect, switch and peer: count, first and last time
 
     def term(self, name: str, neutral: bool, value: Any) -> Any:
-        if name == self.without:
+        if name in self.without:
             return np.full(value.shape, neutral) if isinstance(value, np.ndarray) else neutral
         if not self.without and ((value != neutral).any() if isinstance(value, np.ndarray) else bool(value) != neutral):
             self.met[name] = None
@@ -94,7 +98,7 @@ class Census:
 
     def remembered(self, function: Callable, is_checked: bool) -> Callable:
         def call(*args: Any, **named: Any) -> Any:
-            is_changed = is_checked and self.without.startswith(function.__name__)
+            is_changed = is_checked and any(name.startswith(function.__name__) for name in self.without)
             if self.results is None or is_changed or named:
                 return function(*args, **named)
             key = (function, *(key_of(arg) for arg in args))
@@ -112,7 +116,7 @@ class Census:
                 self._look_into(check, evidence, weighing, now, verdict)
                 return verdict
             finally:
-                self.without, self.results = "", None
+                self.without, self.results = [], None
 
         return checked
 
@@ -125,19 +129,20 @@ class Census:
         is_link = fault["port"] >= 0 and site.graph.far_port[fault["port"]] >= 0
         peer = site.name_of(int(site.graph.peer[fault["port"]])) if is_link else ""
         effects = {"": "proof"} if is_proof else {}
-        for self.without in met:
+        trials = {name: [name] for name in met} | {"together": [*filter(self.together.search, met)]}
+        for name, self.without in filter(itemgetter(1), trials.items()):
             try:
                 with warnings.catch_warnings(action="error"):
                     other = check(evidence, weighing, now)
             except Exception:  # the term guards the code after it
-                effects[self.without] = "guards"
+                effects[name] = "guards"
                 continue
             if hasattr(other, "rows") != is_proof:
-                effects[self.without] = "allows" if is_proof else "stops"
+                effects[name] = "allows" if is_proof else "stops"
             elif is_proof and not np.array_equal(other.rows["at"], verdict.rows["at"]):
-                effects[self.without] = "lists"
+                effects[name] = "lists"
             else:
-                effects[self.without] = "met"
+                effects[name] = "met"
         for name, effect in effects.items():
             seen = self.found.setdefault((name, effect, switch, peer), [0, now, now])
             seen[0], seen[2] = seen[0] + 1, now
@@ -193,8 +198,8 @@ def install() -> Census:
     return census
 
 
-def pytest_configure(config: Any) -> None:
-    config.census = install()
+def pytest_load_initial_conftests(early_config: Any) -> None:
+    early_config.census = install()
 
 
 def pytest_runtest_teardown(item: Any) -> None:
