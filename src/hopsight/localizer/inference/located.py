@@ -31,7 +31,7 @@ from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.inference.policed import may_be_policers
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere
-from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.inference.weigh import Weighing, floors_of
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ENOUGH,
@@ -93,7 +93,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     least = SURE * (may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM))
     # A loss that is as likely another's shows nothing: that neighbour may lose as much on all its links.
     likelier = rows["loss"]["events"] * (2 * weighing.shares - 1).clip(0) * (weighing.shares > least)
-    likelier *= rows["explained"] < KNOWN_MARGIN * fault["rate"]  # nor does one that a louder proved fault may have had
+    # Nor does one that another switch's louder fault may have had. Its rate is counted KNOWN_MARGIN times here.
+    likelier *= floors_of(known, node, rows) - rows["beyond"] < KNOWN_MARGIN**2 * fault["rate"]
     by_neighbour = np.sort(np.bincount(beside["node"] + 1, likelier * is_shared, 3)[1:])
     is_spread = by_neighbour[:-1].sum() > max(LEAST_EVENTS / 2, by_neighbour[-1] / WIDE_MARGIN)
     # A chip's few links may be probed very unevenly.
