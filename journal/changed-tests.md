@@ -231,3 +231,12 @@ Not yet read by a second person.
 | `test_api`, `test_holes`, `test_moved_alerts`, `test_old_alerts`, `test_old_topologies` | they made cursors and lineages for generation 0, which an etcd of the operator's own now leaves at once. They use its present one, at the same positions |
 | restores without an archive, in eight files | they pass `--after-probe 0` |
 | `test_mixed_releases.py`; four tests of `test_distinct_pages.py`; "after a rollback" in `test_confirmed_topology.py` | gone with the code for nodes of 0.2.0. In `test_a_restarted_peer_is_given_the_first_labels…` one of the three pages is no longer posted as 0.2.0 did |
+
+## With one list of faults for each alert
+
+Not yet read by a second person. See [open-faults.md](open-faults.md).
+
+| test | change |
+| --- | --- |
+| `test_two_faults::test_a_dead_links_alert_does_not_read_milder_for_a_second_fault` | it demanded that the whole switch's part gives the dead link's rate, which `test_the_whole_switchs_part_has_its_own_rate_beside_a_bad_uplink` forbids. Both passed only by their seeds. It now demands that rate of one of the parts |
+| hand-made trials in `tests/localizer` | they hold a list of faults, and read `trial.spell.seconds` for `trial.clean_s`. The assertions are the same |

@@ -1,6 +1,6 @@
 # LIFE2: After a paged uplink is shut, congestion pages for the sound one
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_beside_a_shut_link.py`
 - **Found by:** an independent test of alerts on real processes
@@ -17,3 +17,8 @@ Seconds of losses are then set against a fraction of a second's probes, which is
 | --- | --- |
 | Forget only the shut link's probes | no false page, and true rates. But 4 of the 12 second faults were told late or never, where all had been in time |
 | Prove a further link again, on a fresh count, before it is told | no page for the queues, and true rates. But one sound leaf was paged for its ToR's fault |
+
+**Fix.** No probes are forgotten for a shut link. They are left out only of that fault's own test of whether it has ended, so the weighing keeps both its losses and its probes.
+On four unused seeds all 12 second faults were told within 6 s at about their true rates, and congestion never paged; before, it paged in two.
+
+**What is left** is another bug: loss on a whole ToR's way down was still listed as its last uplink in two of those four runs, and before in all four.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (122)
+## Open, or partly fixed (118)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -45,9 +45,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of | other | none yet |
-| [LIFE1](LIFE1.md) | A second fault's end gives an all-clear for a first that no probe can meet (partly fixed) | wrong answer | `lab/sim/test_unmet_faults.py` |
-| [LIFE2](LIFE2.md) | After a paged uplink is shut, congestion pages for the sound one | wrong answer | `lab/sim/test_beside_a_shut_link.py` |
-| [LIFE3](LIFE3.md) | Without IP-in-IP, congestion gives a lasting black hole its all-clear | wrong answer | none yet |
 | [LIFE4](LIFE4.md) | A ToR's congestion hides 1% loss on its uplink | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LIFE6](LIFE6.md) | Beside a leaf with a silent mirror, a ToR's alert is narrowed to one link and then resolved (partly fixed) | wrong answer | `lab/sim/test_beside_a_dark_leaf.py` |
 | [LOUD8](LOUD8.md) | A dead spine is not paged where packets are sprayed, or large probes leave no copies (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py` |
@@ -98,7 +95,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR is unseen (partly fixed) | wrong answer | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
-| [RIP9](RIP9.md) | Where large copies never arrive, a mended fault of large packets keeps its alert (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
@@ -113,7 +109,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (874)
+## Fixed (879)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -258,6 +254,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late | late or missed | `prober/test_caps.py` |
 | [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | `cluster/test_versions.py`, `lab/sim/test_changing_topology.py` |
 | [CHG7](CHG7.md) | An update gave a quiet fault nine times its rate, just after its prober had died | wrong answer | `localizer/test_undercount.py` |
+| [CLEAR1](CLEAR1.md) | A bad link loses its alert when the switch that names it begins to lose a little | wrong answer | `lab/sim/test_open_faults.py` |
 | [CLI1](CLI1.md) | A drain is `safe` over a lossy uplink, if the ToR's alert is for the whole switch | wrong answer | `api/repair/test_parts.py` |
 | [CLI2](CLI2.md) | `verify` passes a switch in maintenance that drops east-west packets on one link | wrong answer | `api/repair/test_verdicts.py` |
 | [CLI3](CLI3.md) | With a prober in a rack, an alert names the wrong servers and pages their teams | wrong answer | `api/repair/test_wirings.py` |
@@ -373,6 +370,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LEAK2](LEAK2.md) | On EOS, `mirror-config` opens ways past the operator's ACLs | leak | `cli/test_switches.py` |
 | [LEAK3](LEAK3.md) | A revoked token stays valid if the configuration's file is a link that is switched | wrong answer | `security/test_switched_folder.py` |
 | [LEAK4](LEAK4.md) | On EOS, the guard on a port or subinterface can hide the operator's ACL on the other | leak | `cli/test_switches.py` |
+| [LIFE1](LIFE1.md) | A second fault's end gives an all-clear for a first that no probe can meet | wrong answer | `lab/sim/test_open_faults.py` |
+| [LIFE2](LIFE2.md) | After a paged uplink is shut, congestion pages for the sound one | wrong answer | `lab/sim/test_beside_a_shut_link.py` |
+| [LIFE3](LIFE3.md) | Without IP-in-IP, congestion gives a lasting black hole its all-clear | wrong answer | `lab/sim/test_open_faults.py` |
 | [LIFE5](LIFE5.md) | Beside a shut link, a mended link never leaves the alert | wrong answer | `lab/sim/test_unmet_faults.py` |
 | [LOUD1](LOUD1.md) | With two classes of traffic, a ToR from which nothing leaves is often not paged | late or missed | `lab/sim/test_heavy_loss.py`, `lab/sim/test_stopped_tors.py` |
 | [LOUD2](LOUD2.md) | Outages at a ToR are taken for its policer of IP-in-IP and its hosts | late or missed | `lab/sim/test_heavy_loss.py` |
@@ -873,6 +873,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [RIP6](RIP6.md) | A dead spine is not paged if no reply is routed through it | wrong answer | `lab/sim/test_dead_or_shut.py` |
 | [RIP7](RIP7.md) | A sound ToR is paged if its hosts go down as it begins to police IP-in-IP tightly | wrong answer | `lab/sim/test_stopped_tors.py` |
 | [ROLL2](ROLL2.md) | A restart of an api node pages a link that was mended in maintenance | wrong answer | `api/notify/test_distinct_pages.py` |
+| [RIP9](RIP9.md) | Where large copies never arrive, a mended fault of large packets keeps its alert | late or missed | `lab/sim/test_retests.py` |
 | [ROLL3](ROLL3.md) | `mirror-config --running` takes a file that is cut short, or another switch's | wrong answer | `cli/test_switches.py` |
 | [RUN1](RUN1.md) | A restore puts a maintenance that has expired back in force | late or missed | `ledger/test_countdown.py` |
 | [RUN2](RUN2.md) | After a restore, a switch that was added since the backup gets an all-clear while it drops | wrong answer | `api/notify/test_kept_pages.py` |

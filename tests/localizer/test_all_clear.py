@@ -75,7 +75,7 @@ def test_a_known_policers_losses_below_it_do_not_end_a_clean_spell(new_bench, go
     for _ in bench.rounds(2):
         policers.limits[LOOPBACKS, tors], policers.policed_at[LOOPBACKS, tors] = 5000, bench.now
         bench.send(routes, 200)
-    assert (trial.clean_s < 3) == goes_on
+    assert (trial.spell.seconds < 3) == goes_on
 
 
 def test_a_clean_spell_goes_on_once_the_losses_that_ended_it_are_proved_a_neighbours(new_bench):
@@ -84,11 +84,11 @@ def test_a_clean_spell_goes_on_once_the_losses_that_ended_it_are_proved_a_neighb
     bench.probe(bench.loopbacks(spine), seconds=16, rate=400)
     bench.drop(LEAF, 0.005, behind="spine-*", eats_copy=True)
     bench.probe(bench.loopbacks(spine, LEAF), seconds=2, rate=4000)
-    assert trial.clean_s < 2
+    assert trial.spell.seconds < 2
     leafs = Trial(bench.number[LEAF], Stage.suspect, Aim(DOWN, 0), bench.now)
     bench.watch.trials.count_afresh(leafs, bench.now)
     bench.probe(bench.loopbacks(LEAF) + bench.loopbacks(spine), seconds=2)
-    assert leafs.fault is not None and trial.clean_s > 15
+    assert leafs.fault is not None and trial.spell.seconds > 15
 
 
 def test_a_link_that_was_long_clean_has_not_stood_as_its_switchs_only_fault(new_bench):
@@ -109,7 +109,7 @@ def test_a_congestion_warning_ends_in_time_though_few_probes_fit(new_bench):
     trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")
     trial.fault["pattern"], trial.fault["rate"] = QUEUE, 0.002
     bench.watch.trials.count_afresh(trial, bench.now)
-    trial.clean = 0
+    trial.faults[0].clean = 0
     runs = 6 / 50 / (bench.watch.trials.following.sought_of(trial.fault) - BACKGROUND) / 8 / RUN
     assert is_ever_over(bench, trial, (routes, round(runs)))
 
@@ -118,11 +118,11 @@ def test_old_losses_that_are_weighed_again_do_not_end_a_clean_spell(new_bench):
     bench = new_bench(searching=True)
     routes = bench.to_hosts(TOR)
     trial = proved(bench, TOR, routes, 0.1, behind="leaf-*")
-    trial.lead, trial.clean_s = trial.fault.copy(), 4.0
+    trial.lead, trial.spell.seconds = trial.fault.copy(), 4.0
     bench.now += 4
     trial.lost_at, trial.weighed = bench.now - 4, 1e9
     bench.probe(routes, seconds=0.5, rate=200)
-    assert trial.clean_s >= 4
+    assert trial.spell.seconds >= 4
 
 
 @pytest.mark.parametrize("has_returned", [False, True])
@@ -199,7 +199,7 @@ def test_a_full_queue_does_not_end_the_clean_spell_of_a_fault_that_is_mended(new
     for _ in bench.rounds(12):
         bench.send(routes, round(200 / RUN))
         bench.send(routes, 400, 2)  # as a suspect gets them
-    assert trial.clean_s > 8
+    assert trial.spell.seconds > 8
 
 
 @pytest.mark.parametrize("is_back", [False, True])
@@ -216,7 +216,7 @@ def test_a_neighbours_next_spell_puts_off_an_all_clear_only_until_its_deadline(n
     bench.probe(routes, seconds=20, rate=2000)
     assert not trial.is_over(bench.now)  # it may have lost some of those
     bench.probe(routes, seconds=9.5, rate=2000)
-    assert (trial.clean_s > 48) != is_back
+    assert (trial.spell.seconds > 48) != is_back
 
 
 def test_nor_does_a_known_policer_that_is_overrun_for_a_moment_end_the_clean_spell_of_outages(new_bench):
@@ -231,7 +231,7 @@ def test_nor_does_a_known_policer_that_is_overrun_for_a_moment_end_the_clean_spe
             bench.drop(TOR, 0.2, behind="leaf-*", ahead="leaf-*", shape="whole")
             bench.drop(TOR, 0.025, behind="leaf-*", ahead="leaf-*", shape="tail")
         bench.send(routes, 100)
-    assert trial.clean_s > 20
+    assert trial.spell.seconds > 20
 
 
 def test_a_switch_that_dropped_everything_gets_loopbacks_again_once_it_is_mended(new_bench):
@@ -252,7 +252,7 @@ def test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room(new
     bench.evidence.policers.limits[COPIES, trial.node] = 1000
 
     def probes_ordered(clean_s: float) -> int:
-        trial.clean_s, trial.stage = clean_s, Stage.followed
+        trial.spell.seconds, trial.stage = clean_s, Stage.followed
         streams = bench.watch.dispatcher.orders([], bench.now).streams
         return streams["runs"] @ (streams["run"] * (streams["first"] == trial.node) * streams["marked"])
 
@@ -282,7 +282,7 @@ def test_a_policer_that_a_new_owner_meets_for_the_first_time_does_not_end_a_quie
     bench.probe(routes, seconds=0.375, rate=20_000)
     bench.drops.clear()
     bench.probe(routes, seconds=2, rate=2000)
-    assert trial.clean_s > 12
+    assert trial.spell.seconds > 12
 
 
 def test_nor_does_unproved_loss_on_one_link_hold_open_the_alert_for_a_fault_that_hit_them_all(new_bench):
@@ -307,7 +307,7 @@ def test_one_stray_and_the_faults_old_losses_do_not_end_its_clean_spell(new_benc
         bench.send(routes, lost)
         bench.drops.clear()
         bench.probe(routes, seconds, rate=400)
-    assert (trial.clean_s > 4) == (strays == 1)
+    assert (trial.spell.seconds > 4) == (strays == 1)
 
 
 def test_nor_is_that_alert_resolved_while_its_other_links_still_lose(new_bench):
@@ -331,7 +331,7 @@ def test_replies_that_a_leaf_eats_whole_do_not_end_the_clean_spell_of_random_los
     bench.watch.trials.may_try[bench.number[LEAF]] = False
     bench.drop("leaf-3-*", 0.02, behind=TOR, eats_copy=True, shape=shape)
     bench.probe(routes, seconds=1, rate=2000, run=2)
-    assert (trial.clean_s > 11) == is_kept
+    assert (trial.spell.seconds > 11) == is_kept
 
 
 @pytest.mark.parametrize("still_lost", [0, 0.001])
@@ -361,4 +361,4 @@ def test_a_policer_that_is_not_known_does_not_end_the_clean_spell_of_outages(new
     bench.probe(routes, seconds=0.375, rate=20_000)
     bench.drops.clear()
     bench.probe(routes, seconds=2, rate=2000)
-    assert trial.clean_s > 12, "its spell has ended"
+    assert trial.spell.seconds > 12, "its spell has ended"

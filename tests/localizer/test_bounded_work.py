@@ -11,6 +11,7 @@ from hopsight.localizer.inference.explain import compare
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS, MOST_WORK, allowance
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN, NONE
 
@@ -107,7 +108,14 @@ def test_when_work_is_short_a_loud_fault_that_goes_on_is_weighed_before_it_would
     bench, weighed = new_bench(searching=True), []
     trials, fault = bench.watch.trials, np.zeros(1, FAULT)[0]
     fault["rate"], fault["events"], fault["port"] = 0.3, 100, NONE
-    dead = Trial(bench.number[SPINE], Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now - 1.6)
+    dead = Trial(
+        bench.number[SPINE],
+        Stage.followed,
+        Aim(DOWN, 0),
+        bench.now,
+        faults=[Followed(fault, Aim(DOWN, 0))],
+        lost_at=bench.now - 1.6,
+    )
     neighbour = Trial(bench.number["border-0"], Stage.suspect, Aim(DOWN, 0), bench.now)
     for trial in (dead, neighbour):
         trials.count_afresh(trial, bench.now)

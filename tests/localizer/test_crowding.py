@@ -11,6 +11,7 @@ from hopsight.localizer.evidence.places import Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.explain import Mixture, settle
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import FULL_RATE, LIMIT_GROWTH, LIMIT_SHARE, QUIET_S
 from hopsight.plan.rounds import RACKS, Avoided
@@ -140,7 +141,14 @@ def followed(bench, name: str) -> Trial:
     fault = bench.evidence.known.faults[bench.number[name]].copy()
     fault["node"], fault["place"] = bench.number[name], bench.evidence.places.first[bench.number[name]]
     fault["port"], fault["traffic"], fault["rate"] = -1, -1, 0.001
-    trial = Trial(bench.number[name], Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now)
+    trial = Trial(
+        bench.number[name],
+        Stage.followed,
+        Aim(DOWN, 0),
+        bench.now,
+        faults=[Followed(fault, Aim(DOWN, 0))],
+        lost_at=bench.now,
+    )
     bench.watch.trials.count_afresh(trial, bench.now)
     return trial
 
@@ -157,7 +165,7 @@ def test_a_standby_keeps_the_clean_spell_unless_it_has_seen_the_fault(new_bench,
     view = bench.watch.surveyor.report([trial.node], [], {}, Avoided(), bench.now)
     view.clean_s[NEW] = 25.0
     bench.watch.surveyor.take_over(view, bench.now)
-    assert trial.clean_s < 9 if has_seen_it else trial.clean_s == 25
+    assert trial.spell.seconds < 9 if has_seen_it else trial.spell.seconds == 25
 
 
 def test_a_clean_spell_goes_on_under_a_new_topology(new_bench):
@@ -165,7 +173,7 @@ def test_a_clean_spell_goes_on_under_a_new_topology(new_bench):
     old, new = new_bench(searching=True, tors_per_pod=5), new_bench(searching=True, borders=3)
     trials = [followed(old, name) for name in (NEW, "tor-0-4")]  # the second is then taken out
     for trial in trials:
-        trial.clean_s = 17.0
+        trial.spell.seconds = 17.0
     view = old.watch.surveyor.report([trial.node for trial in trials], [], {}, Avoided(), old.now)
     trial, routes = followed(new, NEW), new.to_hosts(NEW)
     new.watch.surveyor.take_over(view, new.now)
@@ -178,7 +186,7 @@ def test_a_clean_spell_goes_on_under_a_new_topology(new_bench):
 def test_an_alert_that_lacks_only_probes_resolves_between_two_takeovers(new_bench):
     bench = new_bench(searching=True)
     trial, routes = followed(bench, NEW), bench.to_hosts(NEW)
-    trial.clean_s = QUIET_S
+    trial.spell.seconds = QUIET_S
     for _ in bench.rounds(8):
         bench.send(routes, round(ordered_for(bench, NEW) * 0.125 / 24 / 2))  # a trial counts it down and up again
     assert trial.is_over(bench.now)
@@ -240,7 +248,8 @@ def test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neigh
 def test_a_localizer_that_is_behind_lets_a_fault_that_has_paged_wait(new_bench, monkeypatch, gap_s, is_weighed):
     bench, weighed = new_bench(searching=True, **LARGE), []
     trials, trial = bench.watch.trials, suspect(bench, NEW)
-    trial.stage, trial.fault, trial.weighed_at = Stage.followed, np.zeros(1, FAULT)[0], bench.now
+    trial.stage, trial.weighed_at = Stage.followed, bench.now
+    trial.faults = [Followed(np.zeros(1, FAULT)[0], trial.aim)]
     trial.fault["rate"], bench.evidence.news[trial.node] = 0.001, 2
     monkeypatch.setattr(trials, "_weigh", lambda trial, now, work: weighed.append(now - bench.now))
     monkeypatch.setattr(trials.following, "follow", lambda trial, now: None)
@@ -266,7 +275,7 @@ def test_losses_that_a_faulty_tor_may_have_had_keep_a_leafs_alert_open_only_if_l
     bench.drop(NEW, 0.01)
     bench.probe(bench.loopbacks(NEW), seconds=0.125)
     weighing = best_weighing(bench.evidence.known, leaf.node, bench.rows_near("leaf-3-0"))
-    leaf.fault, tor.fault = np.zeros(2, FAULT)
+    leaf.faults, tor.faults = ([Followed(fault, leaf.aim)] for fault in np.zeros(2, FAULT))
     leaf.fault["mode"], weighing.fault["mode"] = SHOWN, mode
     weighing = weighing._replace(margin=margin, rival=tor.node, is_queueing=False, has_queue_too=False)
     assert bench.watch.trials.following._is_masked(leaf, weighing, bench.now) == is_masked

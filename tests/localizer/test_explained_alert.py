@@ -9,6 +9,7 @@ import pytest
 from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
 from hopsight_lab.sim.agenda import Agenda
@@ -31,7 +32,7 @@ class Desk:
 
     def prove(self, switch: str, proof) -> None:
         bench, aim = self.bench, Aim(DOWN, 0)
-        trial = Trial(bench.number[switch], Stage.followed, aim, bench.now, fault=proof.fault, fault_aim=aim)
+        trial = Trial(bench.number[switch], Stage.followed, aim, bench.now, faults=[Followed(proof.fault, aim)])
         trial.proof, trial.lost_at, bench.watch.trials[trial.node] = proof, bench.now, trial
         bench.evidence.known.set(trial.node, proof.fault)
         self.write()

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from hopsight.base.records import AlertEvent
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
 from tests.localizer.test_rise_to_critical import Desk
@@ -25,7 +26,9 @@ def test_a_link_is_not_alerted_for_what_it_lost_while_its_far_end_was_down(new_b
     assert bench.site.graph.peer[proof.fault["port"]] == bench.number[LEAF]
     if not is_back:
         trials[bench.number[LEAF]].lost_at = bench.now
-    trial = trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault, lost_at=bench.now)
+    trial = trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))], lost_at=bench.now
+    )
     trial.proof = replace(proof, at=bench.now)
     desk.run(0.5)
     assert [event.peer for _, event in desk.ledger.alerts if event.switch == SPINE] == peers

@@ -10,6 +10,7 @@ from hopsight.localizer.coverage.notices.probers import Probers
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import DOWN, LOWER
@@ -91,7 +92,15 @@ def test_a_fault_that_was_only_read_from_an_old_alert_is_no_unobserved_loss(benc
         report(bench)
     node, fault = bench.number[TOR], np.zeros(1, FAULT)[0]
     fault["node"], fault["rate"] = node, 0.001
-    trial = Trial(node, Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now, was_seen=was_seen)
+    trial = Trial(
+        node,
+        Stage.followed,
+        Aim(DOWN, 0),
+        bench.now,
+        faults=[Followed(fault, Aim(DOWN, 0))],
+        lost_at=bench.now,
+        was_seen=was_seen,
+    )
     bench.watch.trials[node] = trial
     assert (("unobserved_loss", TOR) in noticed(bench)) == was_seen
 
@@ -261,7 +270,7 @@ def test_no_loss_is_put_on_a_switch_that_routing_has_just_gone_round(bench) -> N
     for _ in bench.rounds(1):
         report(bench)
     fault["node"], fault["rate"], bench.evidence.avoided_at[node] = node, 0.1, bench.now
-    followed = {"fault": fault, "lost_at": bench.now, "was_seen": True}
+    followed = {"faults": [Followed(fault, Aim(DOWN, 0))], "lost_at": bench.now, "was_seen": True}
     bench.watch.trials[node] = Trial(node, Stage.followed, Aim(DOWN, 0), bench.now, **followed)
     assert not noticed(bench)
 
@@ -433,6 +442,8 @@ def test_a_probers_nic_is_blamed_only_for_loss_on_several_of_its_links(bench, lo
     bench.probe([["border-0"], ["border-1"]], seconds=1, rate=2400)
     prober, fault = len(bench.site.fabric), np.zeros(1, FAULT)[0]
     fault["node"], fault["rate"] = prober, 0.1
-    bench.watch.trials[prober] = Trial(prober, Stage.followed, Aim(0, 0), bench.now, fault=fault, lost_at=bench.now)
+    bench.watch.trials[prober] = Trial(
+        prober, Stage.followed, Aim(0, 0), bench.now, faults=[Followed(fault, Aim(DOWN, 0))], lost_at=bench.now
+    )
     notices = bench.watch.surveyor.report([], [], {}, Avoided(), bench.now).notices
     assert [text in notice.text for notice in notices if notice.kind == "prober_loss"] == [True]

@@ -16,6 +16,7 @@ from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.recount import Recount
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS
 from hopsight.plan.rounds import RACKS, RUN
@@ -239,7 +240,9 @@ def test_a_chip_is_not_taken_back_by_proofs_that_only_lean_towards_it(new_bench)
         bench.drop(spine, 0.01 * (graph.chip[port] == 1), behind=bench.site.name_of(graph.peer[port]))
     bench.probe(bench.loopbacks("spine-0-*"))
     proof = bench.verdict(spine)
-    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    trial = bench.watch.trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))]
+    )
     for odds in (3 * PRECISE_ODDS, *[1.5 * PRECISE_ODDS] * 3):
         proof.fault["precise"], trial.proof, trial.lost_at = odds, replace(proof, at=bench.now), bench.now
         desk.run(0.25)
@@ -259,7 +262,9 @@ def test_nor_is_a_link_by_proofs_that_only_lean_towards_its_chip(new_bench, odds
     link = {"peer": "leaf-1-0", "kind": "loss", "severity": "critical", "loss": Loss.measured(100, 10_000)}
     desk.ledger.append_alert(AlertEvent(switch=spine, seq=1, at=0, state="firing", **link))
     desk.run(1)
-    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    trial = bench.watch.trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))]
+    )
     for _ in range(3):
         proof.fault["precise"], trial.lost_at = odds * PRECISE_ODDS, bench.now
         trial.proof = replace(proof, at=bench.now)
@@ -279,7 +284,9 @@ def test_a_new_owner_does_not_narrow_a_chips_alert_to_the_link_by_which_it_follo
     said = {"chip": chip, "kind": "loss", "severity": "critical", "loss": Loss.measured(100, 10_000)}
     desk.ledger.append_alert(AlertEvent(switch=spine, seq=1, at=0, state="firing", **said))
     desk.run(1)
-    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    trial = bench.watch.trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))]
+    )
     for _ in range(3):
         trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
         desk.run(0.25)
@@ -293,7 +300,9 @@ def test_total_loss_does_not_go_to_and_fro_between_two_true_kinds(new_bench, mon
     bench.probe(bench.to_hosts(TOR), 1)
     proof = bench.verdict(TOR)
     proof.fault["rate"] = 1
-    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    trial = bench.watch.trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))]
+    )
     for kind in ("blackhole", "loss", "loss", "blackhole", "loss", "loss"):
         monkeypatch.setattr(Events, "kind", lambda *_, kind=kind: kind)
         trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
@@ -309,7 +318,9 @@ def test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall(new_be
     bench.drop(TOR, 0.05, behind="leaf-*")
     bench.probe(bench.to_hosts(TOR), 1)
     proof = bench.verdict(TOR)
-    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    trial = bench.watch.trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))]
+    )
     for rate in (0.05, *[0.005] * round(4 * lasts_s)):
         proof.extent.worst["rate"], trial.lost_at = rate, bench.now
         extent = proof.extent._replace(by_sort=proof.extent.by_sort * [[rate / 0.05], [1]])
@@ -331,7 +342,9 @@ def test_corruption_is_not_taken_back_while_some_probes_are_still_seen_damaged(
     logged = bench.evidence.log.since(0)
     logged["loss"]["flags"][::5] |= CORRUPTED * has_damage
     proof = bench.verdict(TOR)
-    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    trial = bench.watch.trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))]
+    )
     for kind in ("corruption", "loss", "loss", "loss"):
         monkeypatch.setattr(Events, "kind", lambda *_, kind=kind: kind)
         trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
@@ -410,7 +423,13 @@ def test_loopbacks_that_a_tor_refuses_raise_no_page_while_its_replies_get_home(b
     bench.evidence.links.review = lambda *_: None
     bench.evidence.baselines.answered_at[node] = bench.now if has_replies else 0
     bench.watch.trials[node] = Trial(
-        node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault, proof=proof, lost_at=bench.now
+        node,
+        Stage.proved,
+        Aim(DOWN, 0),
+        bench.now,
+        faults=[Followed(proof.fault, Aim(DOWN, 0))],
+        proof=proof,
+        lost_at=bench.now,
     )
     desk.run(1)
     assert desk.written() == ([] if has_replies else [("firing", "critical")])
@@ -471,7 +490,9 @@ def test_a_kind_whose_evidence_is_at_the_bar_does_not_go_to_and_fro(new_bench, m
     bench.drop(TOR, 0.05, behind="leaf-*")
     bench.probe(bench.to_hosts(TOR), 1)
     proof = bench.verdict(TOR)
-    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    trial = bench.watch.trials[node] = Trial(
+        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))]
+    )
     for kind in (["blackhole"] * 3 + ["loss"] * 3) * 4:
         monkeypatch.setattr(Events, "kind", lambda *_, kind=kind: kind)
         trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now

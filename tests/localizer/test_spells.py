@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan.rounds import Avoided
 from hopsight.topology.graph import DOWN
@@ -24,7 +25,9 @@ def take_over(bench) -> None:
 def adopt(bench) -> Trial:
     node, fault = bench.number[TOR], np.zeros(1, FAULT)[0]
     fault["node"], fault["rate"], fault["events"] = node, 0.001, 3
-    trial = bench.watch.trials[node] = Trial(node, Stage.followed, Aim(DOWN, 0), bench.now, fault=fault)
+    trial = bench.watch.trials[node] = Trial(
+        node, Stage.followed, Aim(DOWN, 0), bench.now, faults=[Followed(fault, Aim(DOWN, 0))]
+    )
     return trial
 
 

@@ -146,6 +146,7 @@ class Part(BaseModel):
     either: Either | None = None
     signature: list[int] = []  # where in the switch the loss is, for whichever localizer has to follow it
     signature_peer: str | None = None  # at the far end of the signature's port, which another topology numbers anew
+    signature_missed: float = 0.0  # how much more of its large copies than of its small ones were missing at its proof
 
     @property
     def place(self) -> tuple[str | None, str | None, int | None]:
@@ -186,6 +187,7 @@ class AlertEvent(Part, _Heading):
     """With several `parts` its own fields are the gravest one's, but `servers_affected` counts those of all."""
 
     parts: list[Part] = []  # each faulty part, the gravest first, if there are several
+    open_faults: list[Part] = []  # if several were proved: where each is. It resolves only once all have ended
     page: int = 0  # 1 as it fires, and one more each time it grows; 0 in events from before pages were counted
     grew: Growth | None = None  # how, in an update that pages anew: see localizer/growth.py
     by: str | None = None  # who acknowledged
@@ -422,7 +424,7 @@ class Coverage:
     # Whether each switch's mirror worked for as long as it was seen to pass probes.
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`
-    gaps: dict[str, tuple[float, float]] = field(default_factory=dict)  # in those of `clean_s`: see `Trial.gaps`
+    gaps: dict[str, tuple[float, float]] = field(default_factory=dict)  # in those of `clean_s`: see `CleanSpell.gaps`
     # By kind and switch: for how long each notice that a new localizer inherits has gone without a new finding.
     unfound_s: dict[str, float] = field(default_factory=dict, kw_only=True)
     cell_size: int = 0  # the setting by which the fabric was divided; 0 if this is a view of all of it

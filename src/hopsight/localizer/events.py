@@ -31,12 +31,14 @@ from hopsight.localizer.evidence.places import (
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference import either
 from hopsight.localizer.inference.beside import loses_alone
+from hopsight.localizer.inference.elsewhere import ports_of_part
 from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.inference.undercount import Undercount
 from hopsight.localizer.naming import Naming
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -140,6 +142,24 @@ class Events:
         port = aimed_at if fault["port"] == NONE else int(fault["port"])
         return {"signature": numbers, "signature_peer": None if port == NONE else site.name_of(site.graph.peer[port])}
 
+    def to_store(self, followed: Followed) -> Part:
+        """No more of a fault than `to_follow` needs."""
+        fault, node = followed.fault, int(followed.fault["node"])
+        is_chip = BY_CHIP <= fault["slot"] < BY_PORT
+        return Part(
+            kind="congestion" if fault["pattern"] == QUEUE else "loss",
+            chip=int(self._site.graph.chip[ports_of_part(self._evidence.places, fault)[0]]) if is_chip else None,
+            loss=Loss.measured(events := max(fault["events"], 1), events / fault["rate"]),
+            signature_missed=followed.large_missed,
+            **self._signature(fault, followed.aim),
+            **self.naming.of_link(node, followed.port),
+        )
+
+    def to_follow(self, node: int, part: Part, now: float) -> Followed:
+        """A fault that another localizer proved. This one takes some seconds to learn whether its link is in use."""
+        fault, aim = self.read_signature(node, part)
+        return Followed(fault, aim, large_missed=part.signature_missed, unused_at=now)
+
     def read_signature(self, node: int, event: Part) -> tuple[np.void, Aim]:
         """The fault that an alert stands for. If its part cannot be found, the whole switch is followed."""
         places, fault, aim = self._evidence.places, np.zeros(1, FAULT)[0], Aim(DOWN, 0)
@@ -226,14 +246,10 @@ class Events:
         is_vague = proof.fault["slot"] < BY_CHIP and not np.isinf(proof.fault["precise"])
         return chip == self.chip_of(proof) or bool(is_vague and is_on.all(axis=0).any())
 
-    def of_whole_switch(self, event: AlertEvent, node: int, first: np.void, now: float) -> AlertEvent:
-        """For two faults that are not both links. The alert may leave out neither; nor give the second's rate while
-        the first costs the switch's traffic far more."""
+    def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
+        """For two faults that are not both links. The alert may leave out neither."""
         whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self.naming.servers_below(node)}
-        event = event.model_copy(update=WIDEST | whole)
-        if event.loss and self.cost_of_link(first, now) > WIDE_MARGIN * event.loss.estimate:
-            event.loss = Loss.measured(first["events"], first["events"] / first["rate"])
-        return event
+        return event.model_copy(update=WIDEST | whole)
 
     def cost_of_link(self, fault: np.void, now: float) -> float:
         """The share of all that crosses that side of its switch which it takes, if it is on a link and goes on."""

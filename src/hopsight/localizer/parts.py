@@ -1,10 +1,11 @@
 """One alert for a switch with several faults. A proof is of one part; the others stay as they were last told."""
 
+from typing import Any
+
 from hopsight.base.records import AlertEvent, Part
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.inference.proof import Proof
-from hopsight.localizer.search.other_links import CHANGE, OtherLink
+from hopsight.localizer.search.followed import CHANGE, Followed
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S
 from hopsight.topology.graph import NONE
@@ -14,24 +15,42 @@ class Parts:
     def __init__(self, evidence: Evidence, events: Events) -> None:
         self._evidence, self._events = evidence, events
 
-    def adopt(self, trial: Trial, said: AlertEvent | None, now: float) -> None:
-        """Makes the trial's other links those of the alert, whoever wrote that. An untold one is kept out of the
-        weighing until the trial's own fault has been told, and is then proved anew."""
-        if not trial.links and not (said and said.parts):
+    def adopt(self, trial: Trial, said: AlertEvent | None, now: float, is_new: bool = False) -> None:
+        """Adds the alert's faults to the trial's, whoever wrote that, and keeps apart the links that it lists. A link
+        that is untold stays apart until the weighed fault has been told, and is then proved anew. The alert `is_new`
+        to this localizer if it may be of an earlier fault than any that the trial has proved."""
+        if len(trial.faults) == 1 and not (said and (said.parts or said.open_faults or is_new)):
+            trial.adopted.clear()
             return
-        told = {self._events.port_of(trial.node, part): part for part in said.all_parts} if said else {}
-        weighed = NONE if trial.fault is None else int(trial.fault["port"])
-        waiting = {at: link for at, link in trial.links.items() if at not in told and now - link.since < 2 * ACTIVE_S}
-        if waiting and NONE != weighed in told:
-            trial.move(Stage.proved, now)
-            for link in waiting.values():
+        told = {self._events.port_of(trial.node, part) for part in said.all_parts} if said else set()
+        stored = [*(said.open_faults or said.all_parts), *said.parts] if said else []
+        read = [self._events.to_follow(trial.node, part, now) for part in stored]
+        for followed in read:
+            is_missing = all(followed.key != it.key for it in trial.faults)
+            if is_missing and (followed.key not in trial.adopted or NONE != followed.port in told):
+                followed.next_row, followed.listed_at = trial.first_row, now
+                trial.faults.append(followed)
+        trial.adopted, (first, *others) = {followed.key for followed in read}, trial.faults
+        for followed in trial.faults:
+            followed.is_stored |= followed.key in trial.adopted
+        for link in others:
+            if NONE != link.port in told:
+                link.is_part |= bool(trial.links or (said and said.parts))
+            elif link.is_part and link.is_over(now):
+                trial.faults.remove(link)
+            elif link.is_part and now - link.listed_at >= 2 * ACTIVE_S:
+                link.is_part = False
+            elif link.is_part and NONE != first.port in told:
                 link.has_changed = True
-        trial.links = waiting | {
-            port: trial.links.get(port)
-            or OtherLink(*self._events.read_signature(trial.node, part), self._evidence.log.end, now, unused_at=now)
-            for port, part in told.items()
-            if port not in (NONE, weighed)
-        }
+                trial.move(Stage.proved, now)
+
+    def is_unstored(self, trial: Trial, now: float) -> bool:
+        """Whether another localizer would not learn from the alert of a fault that has had time to be told."""
+        if len(unended := _unended(trial, now)) == 1:
+            return False
+        lacking = (it for it in unended if now - it.proved_at > ACTIVE_S and not it.is_stored)
+        read_back = (self._events.to_follow(trial.node, self._events.to_store(it), now) for it in lacking)
+        return any(it.key not in trial.adopted for it in read_back)
 
     def followed(self, trial: Trial, said: AlertEvent) -> AlertEvent:
         """What the alert says of the fault that the trial weighs, as if that were its only part."""
@@ -49,45 +68,67 @@ class Parts:
     def is_weighed(self, trial: Trial, part: Part) -> bool:
         return trial.fault is not None and self._events.port_of(trial.node, part) == trial.fault["port"]
 
-    def has_mended(self, trial: Trial, said: AlertEvent) -> bool:
+    def has_mended(self, trial: Trial, said: AlertEvent, now: float) -> bool:
         """Whether the alert lists a part that it should no longer."""
-        return len(said.parts) > len(self._others(trial, said)) + 1
+        return len(said.parts) > len(self._others(trial, said, now)) + 1
 
-    def joined(self, trial: Trial, event: AlertEvent, said: AlertEvent | None) -> AlertEvent:
-        """An event about the trial's fault, with the alert's other parts added."""
+    def joined(self, trial: Trial, event: AlertEvent, said: AlertEvent | None, now: float) -> AlertEvent:
+        """An event about the trial's fault, with the alert's other parts added, and all that is to be followed."""
+        event = event.model_copy(update=self.to_store(trial, now))
         if not event.peer:  # whether it names a chip is settled only now
             event = event.model_copy(update={"servers_affected": self._events.servers_of(trial.node, [event])})
         own = Part(**event.part_fields())
-        parts = [own, *(part for part in (self._others(trial, said) if said else ()) if part.place != own.place)]
-        if proof := self._unlisted_link(trial):
-            parts.append(Part(**self._events.of(proof, trial.aside_aim or trial.aim, proof.at).part_fields()))
+        parts = [own, *(part for part in (self._others(trial, said, now) if said else ()) if part.place != own.place)]
+        for link in trial.faults:
+            if (
+                link.proof
+                and self._is_to_be_listed(trial, link)
+                and all(self._events.port_of(trial.node, p) != link.port for p in parts)
+            ):
+                parts.append(Part(**self._events.of(link.proof, link.aim, link.proof.at).part_fields()))
         if len(parts) == 1:
             return event.model_copy(update={"parts": []})
-        parts.sort(
-            key=lambda p: (p.severity == "critical", p.width, p.servers_affected or 0, p.share_lost), reverse=True
-        )
+        parts.sort(key=lambda part: self._gravity(trial, part, parts, now), reverse=True)
         whole = {"parts": parts, "servers_affected": self._events.servers_of(trial.node, parts)}
         return event.model_copy(update=parts[0].part_fields() | whole)
 
-    def _unlisted_link(self, trial: Trial) -> Proof | None:
-        """The proof of a bad link that has just been set aside for a quieter fault of the whole switch."""
-        link, proof = trial.aside, trial.link_proof
-        if link is None or not proof or proof.fault["port"] != link["port"] or link["port"] in trial.links:
-            return None
-        return proof if proof.extent.spares_other_links and self._events.cost_of_link(link, trial.weighed_at) else None
+    def _gravity(self, trial: Trial, part: Part, parts: list[Part], now: float) -> tuple:
+        """Wider parts are graver. But above the racks, where traffic can go round the switch, a link that loses more
+        than the rest comes first: its far end may be at fault, and the event's own `peer` is all that names that."""
+        site, port = self._evidence.site, self._events.port_of(trial.node, part)
+        is_loudest = all(part.share_lost >= other.share_lost for other in parts if not other.peer)
+        is_ahead = trial.node < site.fabric.first_tor and port != NONE and site.graph.peer[port] < len(site.fabric)
+        is_ahead = is_ahead and is_loudest and not self._evidence.is_drained(trial.node, port, now)
+        width = 3 if is_ahead and not all(other.peer for other in parts) else part.width
+        return part.severity == "critical", width, part.servers_affected or 0, part.share_lost
 
-    def _others(self, trial: Trial, said: AlertEvent) -> list[Part]:
-        ports = {port for port, link in trial.links.items() if not (link.is_over or _is_explained(link, trial))}
+    def to_store(self, trial: Trial, now: float) -> dict[str, Any]:
+        """The fields of an event from which another localizer learns what to follow, beside its signature."""
+        unended = _unended(trial, now)
+        stored = [self._events.to_store(followed) for followed in unended] if len(unended) > 1 else []
+        return {"open_faults": stored, "signature_missed": trial.faults[0].large_missed}
+
+    def _is_to_be_listed(self, trial: Trial, link: Followed) -> bool:
+        """Whether it is a bad link beside a quieter fault of the whole switch."""
+        is_alone = bool(link.widens_alert and link.proof and link.proof.extent.spares_other_links)
+        return is_alone and bool(self._events.cost_of_link(link.fault, trial.weighed_at))
+
+    def _others(self, trial: Trial, said: AlertEvent, now: float) -> list[Part]:
+        ports = {port for port, link in trial.links.items() if not (link.is_over(now) or _is_explained(link, trial))}
         return [
             Part(**part.part_fields()) for part in said.all_parts if self._events.port_of(trial.node, part) in ports
         ]
 
 
-def _is_explained(link: OtherLink, trial: Trial) -> bool:
+def _unended(trial: Trial, now: float) -> list[Followed]:
+    return [followed for followed in trial.faults if not (followed.is_apart and followed.is_over(now))]
+
+
+def _is_explained(link: Followed, trial: Trial) -> bool:
     """By a fault of the whole switch that loses about as much, or more. One that came while the link was out of use
     says nothing of it, and a new localizer takes some seconds to learn of that."""
     if trial.lost_at < link.unused_at + 2 * ACTIVE_S:
         return False
-    fault = trial.fault
+    fault, rate = trial.fault, link.counted_rate if link.has_changed and link.counted_rate else link.fault["rate"]
     is_wide = fault is not None and fault["port"] == NONE and trial.bad_chip is None
-    return bool(is_wide and fault is not None and CHANGE * fault["rate"] > link.fault["rate"])
+    return bool(is_wide and fault is not None and CHANGE * fault["rate"] > rate)

@@ -64,7 +64,7 @@ def test_a_dead_links_alert_does_not_read_milder_for_a_second_fault() -> None:
     simulation.run()
     told = [(at - ZERO, event) for at, event in simulation.ledger.alerts if event.switch == "tor-0-1"]
     assert any(event.peer is None for at, event in told if at < 16)
-    assert all(event.loss.estimate > 1 / 4 for at, event in told if at < 16)
+    assert all(max(part.share_lost for part in event.all_parts) > 1 / 4 for at, event in told if at < 16)
     assert told[-1][1].loss.estimate < 4 * 0.02
 
 

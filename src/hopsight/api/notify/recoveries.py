@@ -20,7 +20,8 @@ LOST = "the ledger went back and lost it. If the fault lasts, it is alerted agai
 WENT_BACK = "The ledger was restored or has lost writes. Close every alert that is not listed as open."
 RECOVERED = "The ledger was down, and no write is known to be lost. Close every alert that is not listed as open."
 NEW = "This webhook is new to the ledger. Close every alert that is not listed as open."
-UNSENT: dict[str, Any] = {"signature_peer": True}  # only the localizers need it
+# Only the localizers need these.
+UNSENT: dict[str, Any] = dict.fromkeys(["signature_peer", "signature_missed", "open_faults"], True)
 
 
 class Message(NamedTuple):

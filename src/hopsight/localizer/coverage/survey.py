@@ -145,8 +145,8 @@ class Surveyor:
             rechecks={
                 site.name_of(n): Tally(*trials.following.tally_of(trials[n]).tolist()) for n in alerted if n in trials
             },
-            clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
-            gaps={site.name_of(n): trials[n].gaps for n in alerted if n in trials and trials[n].has_gaps},
+            clean_s={site.name_of(node): trials[node].spell.seconds for node in alerted if node in trials},
+            gaps={site.name_of(n): trials[n].spell.gaps for n in alerted if n in trials and trials[n].spell.has_gaps},
             peers=Tally(*self._evidence.take_background(RECENT_S)),
             topology=site.fabric.fingerprint,
             suspects=[

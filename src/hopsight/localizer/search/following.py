@@ -8,7 +8,7 @@ import numpy as np
 import structlog
 
 from hopsight.base.records import Wait
-from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.cluster.messages import LARGE, PINNED, SLOW_HOST, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.places import BY_ALL
@@ -16,33 +16,30 @@ from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
-from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import loses_beside, one_link_of
 from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.search.fault_list import is_further_link, put_first, share_on_louder_part, turn_to_what_goes_on
+from hopsight.localizer.search.followed import CHANGE, Count, Followed
 from hopsight.localizer.search.leads import (
-    are_two_links,
-    has_lone_losses,
-    is_further_link,
+    has_losses_unlike_a_queues,
     is_of_another_kind,
     is_of_slow_hosts,
-    keep_if_unmet,
     may_be_worse_for_large,
     note_recurrence,
-    put_by,
     second_fault,
 )
-from hopsight.localizer.search.retest import count_retest
+from hopsight.localizer.search.retest import count_retest, is_out_of_use
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.stopping import (
     count_telling,
     has_enough,
     may_go_on_unnamed,
     odds_of_loss,
-    telling_probes,
 )
-from hopsight.localizer.search.trial import NO_BREAK, Aim, Stage, Trial
+from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
@@ -57,6 +54,7 @@ from hopsight.localizer.tuning import (
     RIVAL_ODDS,
     SILENT_S,
     SOUGHT,
+    SURE,
     WATCH_RATE,
     WIDE_MARGIN,
 )
@@ -67,6 +65,7 @@ if TYPE_CHECKING:
     from hopsight.localizer.search.trials import Trials
 
 MASKED_ODDS = RARE_COST + 1.5  # chosen: sound gear that fits just as well as a fault already wins by RARE_COST
+COUNTED_LOSSES = 12  # derived: so many give a rate that is out by CHANGE less than once in 1,000
 
 log = structlog.get_logger()
 
@@ -103,11 +102,11 @@ class Following:
         evidence, node = self._evidence, trial.node
         if trial.worked_on is not None:  # or they would keep its own fault's alert open
             rows = take(rows, np.flatnonzero(~could_lose(evidence.places, trial.worked_on, rows)))
-        if trial.aside is not None:
-            rows = rows_elsewhere(evidence.places, trial.aside, rows)
-        for link in trial.links.values():
-            if not link.has_changed and node not in evidence.lifeless:
-                rows = rows_elsewhere(evidence.places, link.fault, rows)
+        for followed in trial.faults:
+            if followed.widens_alert or (
+                followed.is_part and not followed.has_changed and node not in evidence.lifeless
+            ):
+                rows = rows_elsewhere(evidence.places, followed.fault, rows)
         return rows
 
     def narrow_to_link(
@@ -117,17 +116,23 @@ class Following:
         port = NONE if trial.fault is None else int(trial.fault["port"])
         if weighing.fault["slot"] == BY_ALL and weighing.fault["events"] > ENOUGH / 2:
             trial.spread_at = now
-        if trial.fault is not None and port != NONE and now - trial.placed_at < SILENT_S:
-            trial.had_company |= loses_beside(evidence.known, rows, trial.fault)
+        if port != NONE and now - (first := trial.faults[0]).placed_at < SILENT_S:
+            first.had_company |= loses_beside(evidence.known, rows, first.fault)
         return one_link_of(evidence.known, weighing, rows, work, port, trial.has_stood(now), trial.links)
 
     def note_weighing(self, trial: Trial, weighing: Weighing, now: float) -> None:
-        assert trial.fault is not None
-        trial.is_masked = self._is_masked(trial, weighing, now)
-        note_recurrence(self._evidence, trial, trial.fault, weighing, self.sought_of(trial.fault))
-        trial.mend_spell()
-        if weighing.is_queueing and has_lone_losses(self._evidence, trial.fault, trial.clean_s, now, trial.worked_on):
-            trial.clean_s = trial.clean = 0.0
+        evidence, trial.is_masked = self._evidence, self._is_masked(trial, weighing, now)
+        for followed in trial.faults:
+            if followed.is_apart:
+                continue
+            fault, spell = followed.fault, followed.spell
+            note_recurrence(evidence, trial, followed, weighing, self.sought_of(fault))
+            if trial.is_masked or followed.is_elsewhere:
+                spell.mend(trial.began_at, now)
+            if weighing.is_queueing and has_losses_unlike_a_queues(
+                evidence, fault, spell.seconds, now, trial.worked_on
+            ):
+                followed.note_going_on()
 
     def take_verdict(
         self, trial: Trial, weighing: Weighing, verdict: Proof | Wait, rows: np.ndarray, work: np.ndarray, now: float
@@ -141,6 +146,9 @@ class Following:
                 trial.wait = Wait.far_end
                 if self._leads_to_work(proof.fault):
                     trial.worked_on = proof.fault
+            case Proof() as proof if 1 / 2 <= share_on_louder_part(self._evidence, trial, proof, now) < SURE:
+                trial.wait = Wait.link  # it mixes two faults' losses, so the rest is weighed apart
+                second = second_fault(self._evidence, trial, trial.faults[0].fault, rows, work)
             case Proof() as proof:
                 self._accept(trial, proof, self._trials.aim_for(weighing), now, may_rest=not second and not is_by_size)
         if is_by_size and trial.stage is Stage.proved:
@@ -154,10 +162,12 @@ class Following:
             self._pursue(trial, second, now)
 
     def close_count(self, trial: Trial, now: float) -> None:
-        evidence = self._evidence
-        for link in trial.links.values():
-            link.count(evidence, self.sought_of(link.fault), now)
-            link.probed = 0.0
+        """Call it before the trial's counts are set to zero."""
+        trial.tally_before = self.tally_of(trial)
+        for followed in trial.faults:
+            if followed.is_apart:
+                self._test(trial, followed, now)
+            followed.count = Count()
 
     def _leads_to_work(self, fault: np.void) -> bool:
         graph = self._site.graph
@@ -227,7 +237,7 @@ class Following:
             case Proof() as proof if proof.is_critical and (
                 proof.fault["precise"] > PRECISE_ODDS or trial.bad_chip is not None
             ):
-                trial.aside, trial.aside_aim = trial.fault, trial.fault_aim
+                trial.faults[0].widens_alert = True
                 self._accept(trial, proof, trial.aim, now)
 
     def _accept(self, trial: Trial, proof: Proof, aim: Aim, now: float, may_rest: bool = True) -> None:
@@ -245,22 +255,10 @@ class Following:
                 "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
             )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        if is_further_link(self._evidence, trial, fault, now) and (
-            trial.links or trial.clean_s < ACTIVE_S or trial.is_active(now)
-        ):
-            put_by(self._evidence, trial, now)
-        keep_if_unmet(self._evidence, trial, fault, now)
-        trial.links.pop(int(fault["port"]), None)
-        trial.placed_at = now if is_news or trial.fault is None or trial.needs_proof else trial.placed_at
-        trial.had_company &= trial.placed_at < now
-        takes_small = proof.extent.lost[..., 0].sum() >= LEAST_EVENTS / 2 and not fault["sort"] & LARGE
-        trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
-        trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
-        trial.took_several_links, trial.first_break = proof.extent.takes_several_links, NO_BREAK
-        trial.link_proof = proof if fault["port"] != NONE else trial.link_proof
+        put_first(self._evidence, trial, proof, aim, now)
         trial.was_proved |= bool(fault["pattern"] != QUEUE)
         trial.was_critical = proof.is_critical or (trial.was_critical and not is_new)
-        trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
+        trial.needs_proof, trial.was_seen = False, True
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._trials.drop_bystanders(trial.node)
@@ -280,88 +278,114 @@ class Following:
             self._screen.clear(trial.node, LOUDER)
             self._trials.count_afresh(trial, now)
 
-    def _follow_links(self, trial: Trial, now: float) -> None:
-        """Once the link that it weighs has stopped losing, it turns to one that has not."""
-        for link in trial.links.values():
-            link.count(self._evidence, self.sought_of(link.fault), now)
-        if self._evidence.known.faults[trial.node]["rate"]:
-            self._evidence.known.set(trial.node, trial.main_fault, trial.further_links)
-        port, link = min(trial.links.items(), key=lambda item: item[1].clean_s)
-        if trial.clean_s < link.clean_s + ACTIVE_S or trial.clean < 2 * CLEAR_ODDS or link.is_over:
-            return
-        if are_two_links(trial.fault, link.fault):
-            put_by(self._evidence, trial, now)
-        del trial.links[port]
-        trial.fault, trial.fault_aim, trial.aim, trial.takes_small = link.fault, link.aim, link.aim, False
-        trial.clean_s, trial.clean, trial.lost_at, trial.proof = link.clean_s, link.clean, now - link.clean_s, None
-        self._trials.count_afresh(trial, now)
-
     def follow(self, trial: Trial, now: float) -> None:
-        """A cumulative-sum test of whether its fault has ended."""
-        if trial.aside is not None and trial.clean_s > ACTIVE_S and trial.clean > 2 * CLEAR_ODDS:
-            trial.fault, trial.fault_aim, trial.aim = trial.aside, trial.aside_aim, trial.aside_aim or trial.aim
-            trial.aside, trial.clean, trial.clean_s = None, 0.0, min(trial.clean_s, QUIET_S / 2)
-            trial.takes_small = False
+        evidence, known = self._evidence, self._evidence.known
+        if turn_to_what_goes_on(trial, now):
             self._trials.count_afresh(trial, now)
-        if trial.unmet is not None and trial.has_ended(now):
-            trial.turn_to_unmet()
-            self._trials.count_afresh(trial, now)
-        if trial.links:
-            self._follow_links(trial, now)
-        assert trial.fault is not None
-        is_unseen = trial.is_corrupting and not self._evidence.mirrors.is_heard(now, trial.node)
-        is_unseen = is_unseen or self._evidence.has_no_copies(now)
-        to_probers = (aim := trial.fault_aim or trial.aim).to_prober, *aim.maybe_to_probers
-        is_unseen = is_unseen or any(self._evidence.leads_to_idle_prober(port, now) for port in to_probers)
-        if is_unseen or self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
-            self._evidence.places.forget(trial.node)  # these died on a shut link, or may have been lost unseen
-            trial.probed, trial.routed, trial.odds, trial.clean = (0.0, trial.probed[1]), (0.0, 0.0), 0.0, 0.0
-        if trial.fault["rate"] > 1 / 2 and not trial.is_active(now):
-            self._evidence.policers.forget_refusal(trial.node, trial.lost_at + 2 * ACTIVE_S, now)
-        looks_shut = self._evidence.only_looks_shut(trial.fault)
-        if (
-            looks_shut
-            or not self._evidence.can_loop[trial.node]
-            or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S
-        ):
-            trial.fault = np.array([trial.fault])[0]
-            trial.fault["sort"] &= ~PINNED  # routed probes must do
-        known, before = self._evidence.known, trial.odds
-        probed = count_telling(
-            self._evidence, trial, telling_probes(self._evidence, trial, trial.fault), looks_shut, now
-        )
-        if probed > trial.probed[0]:
-            trial.note_probes(probed, self._evidence.baselines.lapses.last_at(trial.node), now)
-        count_retest(self._evidence, trial, now)
-        sought = self.sought_of(trial.fault)
-        trial.odds = odds_of_loss(trial, probed, sought)
-        trial.clean = min(max(trial.clean + before - trial.odds, 0), WIDE_MARGIN * CLEAR_ODDS)
-        # Old losses may also count for a little more when they are weighed again.
-        if trial.odds > before and trial.clean < CLEAR_ODDS and now - trial.recurred_at < SILENT_S:
-            is_going_on = (
-                trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
-            )  # beyond background
-            is_going_on = is_going_on and not (trial.is_explained or trial.has_one_stray)
-            trial.lost_at, trial.was_seen = now, trial.was_seen or (is_going_on and not trial.is_elsewhere)
-            if is_going_on:
-                trial.break_spell(now)
-        is_dark = not self._evidence.mirrors.is_heard(now, trial.node)
-        may_be_up = trial.fault["mode"] == EATEN or (trial.fault["slot"] == BY_ALL and is_dark)
-        may_eat_runs = self._evidence.may_eat_runs(trial.node, bool(may_be_up))
-        if may_go_on_unnamed(self._evidence, trial, trial.fault, probed, now) or may_eat_runs:
-            trial.clean_s = trial.clean = 0.0
+        if self._is_out_of_sight(trial, now):
+            evidence.places.forget(trial.node)  # these died on shut links, or may have been lost unseen
+            for followed in trial.faults:
+                followed.count, followed.clean = Count(), 0.0
+        for followed in trial.faults:
+            self._test(trial, followed, now)
+        # A listed link stays until it has left the alert.
+        trial.faults = [it for it in trial.faults if it.is_part or not (it.widens_alert and it.is_over(now))]
+        first = trial.faults[0]
+        if first.fault["rate"] > 1 / 2 and not trial.is_active(now):
+            evidence.policers.forget_refusal(trial.node, trial.lost_at + 2 * ACTIVE_S, now)
         # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
-        trial.needs_proof |= trial.clean_s > 2 * ACTIVE_S and not trial.is_active(now)
-        if (explains := trial.is_active(now) and not trial.needs_proof) != bool(known.faults[trial.node]["rate"]):
+        trial.needs_proof |= first.spell.seconds > 2 * ACTIVE_S and not trial.is_active(now)
+        explains, explained = trial.is_active(now) and not trial.needs_proof, bool(known.faults[trial.node]["rate"])
+        if explains != explained or (explains and len(trial.faults) > 1):
             known.set(trial.node, trial.main_fault if explains else None, trial.further_links)
-            self._trials.changes += explains
-        is_lapsed = now - trial.staged_at > 2 * ACTIVE_S or (trial.odds < -CLEAR_ODDS and trial.stage is Stage.proved)
-        if trial.stage is Stage.proved and is_lapsed:
+            self._trials.changes += explains and not explained
+        is_clean = first.count.odds < -CLEAR_ODDS
+        if trial.stage is Stage.proved and (is_clean or now - trial.staged_at > 2 * ACTIVE_S):
             self._screen.clear(trial.node, LOUDER)
             self._screen.tables.suspected[trial.node] = 0
             trial.move(Stage.followed, now)
-        is_old = now - max(trial.lost_at, trial.began_at) > ACTIVE_S * SOUGHT[LOUDER] / min(
-            SOUGHT[LOUDER], trial.fault["rate"]
-        )
-        if trial.odds < -CLEAR_ODDS or is_old or has_enough(self._evidence, trial, now):
+        longest_s = ACTIVE_S * SOUGHT[LOUDER] / min(SOUGHT[LOUDER], first.fault["rate"])
+        if is_clean or now - max(trial.lost_at, trial.began_at) > longest_s or has_enough(evidence, trial, now):
             self._trials.count_afresh(trial, now)
+
+    def _is_out_of_sight(self, trial: Trial, now: float) -> bool:
+        """Whether no probe that is counted at the switch could show a fault of it."""
+        evidence = self._evidence
+        is_dark = trial.is_corrupting and not evidence.mirrors.is_heard(now, trial.node)
+        return is_dark or evidence.has_no_copies(now) or evidence.is_drained(trial.node, NONE, now)
+
+    def _test(self, trial: Trial, followed: Followed, now: float) -> None:
+        """One step of a cumulative-sum test of whether the fault has ended."""
+        evidence, count, sought = self._evidence, followed.count, self.sought_of(followed.fault)
+        probed, before = self._count_probes(trial, followed, now), count.odds
+        lost = self._count_losses(followed, probed, now)
+        if followed.is_apart:
+            count.odds += odds_of_loss(lost, probed, sought)
+        else:
+            count.odds = odds_of_loss(_weighed_losses(trial, followed), count.probed, sought)
+        count_retest(evidence, followed, trial.is_corrupting, now)
+        followed.clean = min(max(followed.clean + before - count.odds, 0), WIDE_MARGIN * CLEAR_ODDS)
+        # Old losses may also count for a little more when they are weighed again.
+        if count.odds > before and followed.clean < CLEAR_ODDS and now - followed.recurred_at < SILENT_S:
+            self._note_loss(trial, followed, sought, now)
+        is_dark = not evidence.mirrors.is_heard(now, trial.node)
+        may_be_up = followed.fault["mode"] == EATEN or (followed.fault["slot"] == BY_ALL and is_dark)
+        if evidence.may_eat_runs(trial.node, bool(may_be_up)) or may_go_on_unnamed(evidence, trial, followed, now):
+            followed.note_going_on()
+
+    def _count_probes(self, trial: Trial, followed: Followed, now: float) -> float:
+        """Returns how many more have crossed the fault's place, and would have shown it."""
+        evidence, count, spell, aim = self._evidence, followed.count, followed.spell, followed.aim
+        looks_shut = evidence.only_looks_shut(followed.fault)
+        lost_at = followed.listed_at if followed.is_apart else trial.lost_at
+        if looks_shut or not evidence.can_loop[trial.node] or now - max(spell.probed_at, lost_at) > ACTIVE_S:
+            followed.fault = np.array([followed.fault])[0]
+            followed.fault["sort"] &= ~PINNED  # routed probes must do
+        crossed = count_telling(evidence, followed, looks_shut, now)
+        if is_out_of_use(evidence, followed.fault, now):
+            followed.unused_at = now
+        is_idle = any(evidence.leads_to_idle_prober(port, now) for port in (aim.to_prober, *aim.maybe_to_probers))
+        if is_idle or (followed.port != NONE and evidence.is_drained(trial.node, followed.port, now)):
+            count.unseen, count.probed, count.odds, followed.clean = crossed, 0.0, 0.0, 0.0
+        if (more := crossed - count.unseen - count.probed) > 0:
+            spell.note_probes(evidence.baselines.lapses.last_at(trial.node), now)
+        count.probed += more
+        return max(more, 0.0)
+
+    def _count_losses(self, followed: Followed, probed: float, now: float) -> float:
+        """Returns how many more probes or runs the log has that the fault may have lost, if it is kept apart."""
+        evidence, fault = self._evidence, followed.fault
+        rows, followed.next_row = evidence.log.since(followed.next_row), evidence.log.end
+        if not followed.is_apart:
+            return 0.0
+        is_own = could_lose(evidence.places, fault, rows) & (rows["loss"]["flags"] & (SLOW_HOST | UNMARKED) == 0)
+        if lost := float(rows["loss"]["probes" if fault["pattern"] == RANDOM else "runs"] @ is_own):
+            followed.recurred_at = now
+        followed.tally += lost, probed
+        if followed.tally[0] >= COUNTED_LOSSES:
+            followed.counted_rate, followed.tally = followed.tally[0] / max(followed.tally), np.zeros(2)
+            followed.has_changed = not 1 / CHANGE < followed.counted_rate / fault["rate"] < CHANGE
+            followed.widens_alert &= not followed.has_changed
+        return lost
+
+    def _note_loss(self, trial: Trial, followed: Followed, sought: float, now: float) -> None:
+        """New losses have undone the odds that the fault has ended. Beyond background, they end its clean spell too."""
+        if followed.is_apart:
+            followed.spell.seconds = 0.0
+            return
+        is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
+        is_going_on = is_going_on and not (trial.is_explained or followed.has_one_stray)
+        if followed is trial.faults[0]:
+            trial.lost_at, trial.was_seen = now, trial.was_seen or (is_going_on and not followed.is_elsewhere)
+        if is_going_on and (trial.is_masked or followed.is_elsewhere):
+            followed.spell.note_masking()
+        elif is_going_on:
+            followed.spell.end(trial.began_at, now)
+
+
+def _weighed_losses(trial: Trial, followed: Followed) -> float:
+    """Those of the trial's best fit that may be at the fault's place: probes, or runs if it takes those."""
+    if trial.lead is None:
+        return 0.0
+    is_of_probes = (followed.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM)
+    return float(trial.lead["events"] * followed.count.share_of_lead / (RUN if is_of_probes else 1))

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from hopsight.base.records import Wait
-from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, TAIL
+from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
@@ -15,15 +15,14 @@ from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weig
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
 from hopsight.localizer.inference.neighbours import could_lose
-from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
-from hopsight.localizer.inference.several_links import ports_beside
 from hopsight.localizer.inference.undercount import is_placed_at
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.search.other_links import OtherLink, is_out_of_use
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.retest import only_port
 from hopsight.localizer.search.screen import LOUDER, QUIETER
-from hopsight.localizer.search.trial import Aim, Trial, Unmet, is_promising
+from hopsight.localizer.search.trial import Aim, Trial, is_promising
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     CLEAR_ODDS,
@@ -44,10 +43,6 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, NONE, UP, UPPER
-
-
-def are_two_links(first: np.void | None, second: np.void) -> bool:
-    return first is not None and bool(NONE != first["port"] != second["port"] != NONE)
 
 
 def is_past_burst(weighing: Weighing, now: float) -> bool:
@@ -160,46 +155,54 @@ def is_of_slow_hosts(weighing: Weighing) -> bool:
     return bool(weighing.margin < 0 and of_slow > LARGE_SHARE * (losses["probes"] @ weighing.shares))
 
 
-def note_recurrence(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing, sought: float) -> None:
+def note_recurrence(evidence: Evidence, trial: Trial, followed: Followed, weighing: Weighing, sought: float) -> None:
     """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
     took a probe here and there going on, when a policer beside it takes whole runs."""
-    rows, events = weighing.rows, weighing.rows["loss"]["events"] * weighing.shares
+    fault, rows, spell_s = followed.fault, weighing.rows, followed.spell.seconds
+    events = rows["loss"]["events"] * weighing.shares
     is_there = may_be_there(evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
-    trial.is_elsewhere = trial.is_promising and _is_elsewhere(evidence, trial, fault, weighing, sought)
+    followed.is_elsewhere = trial.is_promising and _is_elsewhere(evidence, trial, fault, weighing, sought)
     is_unproved = trial.is_promising and weighing.margin < RIVAL_ODDS
-    if is_unproved and trial.took_several_links and keeps_to_one_neighbour(evidence, fault, trial.weighed_at):
-        trial.is_elsewhere, is_there[:] = True, False
-    elif trial.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
+    if is_unproved and followed.took_several_links and keeps_to_one_neighbour(evidence, fault, trial.weighed_at):
+        followed.is_elsewhere, is_there[:] = True, False
+    elif followed.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
         is_there &= could_lose(evidence.places, fault, rows)
-    elif trial.is_elsewhere and trial.clean_s > QUIET_S:
+    elif followed.is_elsewhere and spell_s > QUIET_S:
         is_there &= _may_be_own(evidence, fault, weighing.fault, rows)
     if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
         is_there &= events @ may_be_policers(evidence, rows) < LARGE_SHARE * events.sum()
-    trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
+    followed.count.share_of_lead = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
     if fault["node"] < evidence.site.fabric.first_tor and evidence.can_loop_at(fault):
         # With its ToR's copies lost, a stalled host's probe seems lost here. A fault would take loopbacks too.
         is_there &= rows["loss"]["flags"] & SLOW_HOST == 0
-    in_spell = events @ (rows["at"] > trial.weighed_at - trial.clean_s)
-    trial.has_one_stray = bool(trial.clean_s > SILENT_S and in_spell < 1.5)
-    trial.recurred_at = rows["at"][is_there & (weighing.shares > TINY_SHARE)].max(initial=-math.inf)
+    in_spell = events @ (rows["at"] > trial.weighed_at - spell_s)
+    followed.has_one_stray = bool(spell_s > SILENT_S and in_spell < 1.5)
+    followed.recurred_at = rows["at"][is_there & (weighing.shares > TINY_SHARE)].max(initial=-math.inf)
 
 
-def has_lone_losses(
+def has_losses_unlike_a_queues(
     evidence: Evidence, fault: np.void, seconds: float, now: float, worked_on: np.void | None = None
 ) -> bool:
-    """In the last so many seconds, beyond background, and each the only one of a long run. A full queue seldom
-    takes so few, but among its many losses a weighing gives it these too, and a quiet fault seems to have ended."""
-    if fault["pattern"] != RANDOM or seconds < ACTIVE_S:
+    """Whether in the last so many seconds, and beyond background, long runs have lost at the fault's place what it
+    takes and a full queue seldom does: just one probe, or all. A weighing holds only the losses that fit best, which
+    are the queue's, and so the fault would seem to have ended."""
+    if fault["pattern"] == QUEUE or seconds < ACTIVE_S:
         return False
     rows = evidence.log.since(0)
     rows = rows[np.searchsorted(rows["at"], now - seconds) :]
     losses, step = rows["loss"], int(fault["mode"] == EATEN)
-    is_lone = (losses["together"] == 1) & (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
-    is_lone &= rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] < 0.5
+    is_plain = (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
+    is_plain &= rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] < 0.5
     if worked_on is not None:
-        is_lone &= ~could_lose(evidence.places, worked_on, rows)
-    rows = take(rows, np.flatnonzero(is_lone & (rows["explained"] < KNOWN_MARGIN * fault["rate"])))
-    probed = rows["probed"][could_lose(evidence.places, fault, rows), step, fault["slot"], :, PROBES]
+        is_plain &= ~could_lose(evidence.places, worked_on, rows)
+    rows = take(rows, np.flatnonzero(is_plain & (rows["explained"] < KNOWN_MARGIN * fault["rate"])))
+    rows = take(rows, could_lose(evidence.places, fault, rows))
+    is_whole = (rows["loss"]["flags"] & WHOLE_RUN > 0) & ~may_be_policers(evidence, rows)
+    if fault["pattern"] != RANDOM and len(np.unique(rows["at"][is_whole] // RECENT_S)) >= LEAST_EVENTS:
+        return True
+    # A black hole takes loopbacks one by one, since each is a flow of its own.
+    by_probes = (fault["pattern"] == RANDOM) | ((fault["pattern"] == FLOWS) & (rows["loss"]["nic"] < 0))
+    probed = rows["probed"][by_probes & (rows["loss"]["together"] == 1), step, fault["slot"], :, PROBES]
     share = (RECENT_S / probed.sum(axis=1).clip(RUN)).sum() / seconds
     return bool(len(probed) >= 2 * LEAST_EVENTS and share > SOUGHT[QUIETER])
 
@@ -212,31 +215,3 @@ def second_fault(
         return None
     found = weigh_elsewhere(evidence.known, trial.fault if is_narrow(trial.fault) else lead, rows, work)
     return found if found and is_promising(found.fault) and found.fault["rate"] > SOUGHT[LOUDER] / 2 else None
-
-
-def is_further_link(evidence: Evidence, trial: Trial, fault: np.void, now: float) -> bool:
-    """The last link of its chip or side has no sound one beside it, so any wider fault may seem to be its own."""
-    if trial.fault is None or trial.aside is not None or not are_two_links(trial.fault, fault):
-        return False
-    graph, bad = evidence.site.graph, {*trial.links, int(trial.fault["port"]), int(fault["port"])}
-    return trial.has_stood(now) or not bad.issuperset(ports_beside(graph, int(fault["port"])).tolist())
-
-
-def put_by(evidence: Evidence, trial: Trial, now: float) -> None:
-    """Its fault becomes one of its other links."""
-    assert trial.fault is not None
-    aim, row = trial.fault_aim or trial.aim, evidence.log.end
-    link = OtherLink(trial.fault, aim, row, now, clean_s=trial.clean_s, clean=trial.clean)
-    link.unused_at = now if is_out_of_use(evidence, link.fault, now) else -math.inf
-    trial.links[int(trial.fault["port"])], trial.second_at = link, -math.inf
-
-
-def keep_if_unmet(evidence: Evidence, trial: Trial, new: np.void, now: float) -> None:
-    """Its fault is about to give way to a `new` one. If no probe can meet it, nothing has shown it to be mended."""
-    old = trial.fault
-    if old is None or old["pattern"] == QUEUE or now - trial.placed_at < ACTIVE_S or old["port"] in trial.links:
-        return
-    if old["port"] != new["port"] and is_out_of_use(evidence, old, now):
-        put_by(evidence, trial, now)
-    elif old["port"] == NONE and (old["place"], old["sort"]) != (new["place"], new["sort"]) and trial.is_unmet(now):
-        trial.unmet = trial.unmet or Unmet(old, trial.fault_aim or trial.aim, trial.takes_small)

@@ -10,13 +10,14 @@ import numpy as np
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.damage import reached_damaged
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.search.trial import Aim, Trial
+from hopsight.localizer.search.aim import Aim
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.tuning import (
-    ACTIVE_S,
     CLEAR_ODDS,
     LEAST_EVENTS,
     LOSSY_MIRROR,
@@ -36,37 +37,48 @@ def only_port(weighing: Weighing) -> int:
     return int(counts.argmax()) if counts.max() >= SURE * len(ports) else NONE
 
 
-def like_the_lost(trial: Trial) -> Aim:
+def like_the_lost(followed: Followed) -> Aim:
     """The probes that must be spared. With LARGE they must be large. Without PINNED they must then be routed too,
     since a loopback shrinks at each hop."""
-    aim = trial.fault_aim or trial.aim
+    aim = followed.aim
     port = aim.to_prober if aim.to_prober != NONE else aim.only_port
-    return Aim(aim.way, aim.cell & ~LARGE if trial.takes_small else aim.cell, port)
+    return Aim(aim.way, aim.cell & ~LARGE if followed.takes_small else aim.cell, port)
 
 
-def count_retest(evidence: Evidence, trial: Trial, now: float) -> None:
-    """Brings `trial.retest_odds` up to date. The first seconds of a clean spell do not count, since the last of the
-    right probes may have been sent in those."""
-    assert trial.fault is not None
-    is_first, seconds, trial.retested_at = np.isinf(trial.retested_at), min(now - trial.retested_at, 1.0), now
-    if is_first and trial.was_proved:
-        trial.large_missed = _large_missed(evidence, trial.node)
-    if is_first or trial.clean_s < ACTIVE_S:
-        trial.retest_odds = 0.0
-    elif not trial.is_retested or _arrive_damaged(evidence, trial, now):
-        rate = _probes_a_second(evidence, trial, trial.fault, now)
-        trial.retest_odds = CLEAR_ODDS if rate is None else trial.retest_odds + seconds * rate * trial.fault["rate"]
-        trial.retest_odds *= not _arrive_damaged(evidence, trial, now)
+def is_out_of_use(evidence: Evidence, fault: np.void, now: float) -> bool:
+    """Whether it is on a link that is shut, or on the port of a host that is off."""
+    node, port = int(fault["node"]), int(fault["port"])
+    return port != NONE and (evidence.is_drained(node, port, now) or evidence.has_silent_host(port, now))
 
 
-def _probes_a_second(evidence: Evidence, trial: Trial, fault: np.void, now: float) -> float | None:
+def is_met(evidence: Evidence, followed: Followed, now: float) -> bool:
+    """Whether probes like those that it took are getting to its place just now."""
+    fault, alike = followed.fault, _probes_a_second(evidence, followed, now)
+    rates = evidence.places.rates(np.array([fault["place"]]), now)[0, :, PROBES]
+    there = sum(rate for cell, rate in enumerate(rates) if is_hit.py_func(fault, cell))
+    return bool(there > 1 and (alike is None or alike > 1) and not is_out_of_use(evidence, fault, now))
+
+
+def count_retest(evidence: Evidence, followed: Followed, is_corrupting: bool, now: float) -> None:
+    """Brings `followed.retest_odds` up to date. The first seconds of a clean spell do not count, since the last of the
+    right probes may have been sent in those. Damage from an earlier switch hides a corrupting one's own."""
+    is_first, seconds, followed.retested_at = np.isinf(followed.retested_at), min(now - followed.retested_at, 1.0), now
+    if is_first or followed.is_going_on or (is_corrupting and followed.fault["node"] in reached_damaged(evidence, now)):
+        followed.retest_odds = 0.0
+    elif not followed.is_retested:
+        rate = _probes_a_second(evidence, followed, now)
+        followed.retest_odds += CLEAR_ODDS if rate is None else seconds * rate * followed.fault["rate"]
+
+
+def _probes_a_second(evidence: Evidence, followed: Followed, now: float) -> float | None:
     """Of those that are like the lost ones; None if any probe at the fault's place will do."""
-    places, like, at = evidence.places, like_the_lost(trial), np.array([fault["place"]])
+    fault, like, places = followed.fault, like_the_lost(followed), evidence.places
+    node, at = int(fault["node"]), np.array([fault["place"]])
     if fault["pattern"] == QUEUE or (like.port == NONE and not like.cell & LARGE):
         return None
-    if like.port != NONE and evidence.is_drained(trial.node, like.port, now):
+    if like.port != NONE and evidence.is_drained(node, like.port, now):
         return 0.0
-    if like.cell & LARGE and _large_missed(evidence, trial.node) > trial.large_missed + LOSSY_MIRROR:
+    if like.cell & LARGE and large_missed(evidence, node) > followed.large_missed + LOSSY_MIRROR:
         return 0.0  # the copies of large probes no longer arrive, so their loss would not be placed
     if evidence.site.rates.marked < WATCH_RATE:
         return None  # only the census is sent, which is not counted by port
@@ -78,10 +90,6 @@ def _probes_a_second(evidence: Evidence, trial: Trial, fault: np.void, now: floa
     return float(places.rates(at, now)[:, cells, PROBES].sum(axis=1).min())
 
 
-def _large_missed(evidence: Evidence, node: int) -> float:
+def large_missed(evidence: Evidence, node: int) -> float:
+    """By how much more of that switch's large copies are missing than of its small ones."""
     return float(evidence.mirrors.shares[node, :, ANY_COPY] @ (-1, 1))
-
-
-def _arrive_damaged(evidence: Evidence, trial: Trial, now: float) -> bool:
-    """Whether most probes get to a corrupting switch with damage from an earlier one, which hides its own."""
-    return trial.is_corrupting and trial.node in reached_damaged(evidence, now)

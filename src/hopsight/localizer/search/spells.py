@@ -1,11 +1,10 @@
 """Carries each open alert's clean spell from one owner of a cell to the next, by way of the last view."""
 
 from hopsight.base.records import Coverage
+from hopsight.localizer.search.clean_spell import Gaps
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.tuning import SILENT_S
 from hopsight.topology.fabric import Fabric
-
-Gaps = tuple[float, float]  # as in `Trial`
 
 
 class InheritedSpells:
@@ -23,10 +22,10 @@ class InheritedSpells:
             if not (trial := self._trials.get(node)) or trial.fault is None or trial.is_promising:
                 self._waiting[node] = seconds, gaps, now
             # A standby knows only of the time since it began, and in that it must not have seen the fault.
-            elif seconds > (own_s := trial.clean_s) and (is_new or not trial.was_seen):
+            elif seconds > (own_s := trial.spell.seconds) and (is_new or not trial.was_seen):
                 if unseen_s := self.unseen_s.pop(node, self.restart_s and self.restart_s + gaps[1]):
                     gaps = seconds - own_s * (not is_new), unseen_s
-                trial.clean_s, trial.gaps = seconds, gaps if gaps[1] else trial.gaps
+                inherit(trial, seconds, gaps, now)
         self.restart_s = 0.0
 
     def review(self, alerted: list[int], now: float) -> None:
@@ -37,5 +36,13 @@ class InheritedSpells:
                 del self._waiting[node]
             elif trial and trial.fault is not None and not trial.is_promising:
                 del self._waiting[node]
-                if seconds > trial.clean_s:
-                    trial.clean_s, trial.gaps = seconds, (seconds, gaps[1] + now - since)
+                inherit(trial, seconds, (seconds, gaps[1] + now - since), now)
+
+
+def inherit(trial: Trial, seconds: float, gaps: Gaps, now: float) -> None:
+    """All the alert's faults have been clean for so long, but for a listed link that has since been seen to lose."""
+    for followed in trial.faults:
+        if seconds > (spell := followed.spell).seconds and not (
+            followed.is_apart and followed.recurred_at > now - seconds
+        ):
+            spell.seconds, spell.gaps = seconds, gaps if gaps[1] else spell.gaps

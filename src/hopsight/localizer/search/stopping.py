@@ -17,7 +17,8 @@ from hopsight.localizer.inference.even_uplinks import needs_count_by_uplink
 from hopsight.localizer.inference.fit import probed_at_port, probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.odds import odds_against
-from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
+from hopsight.localizer.inference.patterns import OUTAGE
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.tuning import (
     BACKGROUND,
@@ -30,18 +31,11 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     SMALL_SHARE,
 )
-from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, LOWER, NONE, UP
 
 
-def odds_of_loss(trial: Trial, probed: float, sought: float) -> float:
-    events = 0 if trial.lead is None else trial.lead["events"] * trial.share_at_fault
-    if (
-        trial.lead is not None
-        and trial.fault is not None
-        and (trial.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM)
-    ):
-        events /= RUN  # these are of single probes, and are set against runs
+def odds_of_loss(events: float, probed: float, sought: float) -> float:
+    """The odds of the `sought` rate against background."""
     return float(events * math.log(sought / BACKGROUND) - probed * (sought - BACKGROUND))
 
 
@@ -116,39 +110,42 @@ def has_enough(evidence: Evidence, trial: Trial, now: float) -> bool:
     return not (trial.fault is None and is_thin and needs_count_by_uplink(evidence.known, trial.lead))
 
 
-def telling_probes(evidence: Evidence, trial: Trial, fault: np.void) -> np.void:
+def _telling_probes(evidence: Evidence, followed: Followed) -> np.void:
     """The fault, narrowed to the probes that can show its end. Without loopbacks only replies go up, which are
     small, and it may have been shown on large probes alone."""
+    fault = followed.fault
     telling = over_all_members(evidence.places, fault)
-    if not trial.takes_small and (is_on_bundle(evidence.places, fault) or not evidence.can_loop_at(fault)):
-        telling["sort"] |= (trial.fault_aim or trial.aim).cell & LARGE
+    if not followed.takes_small and (is_on_bundle(evidence.places, fault) or not evidence.can_loop_at(fault)):
+        telling["sort"] |= followed.aim.cell & LARGE
     return telling
 
 
-def count_telling(evidence: Evidence, trial: Trial, fault: np.void, looks_shut: bool, now: float) -> float:
+def count_telling(evidence: Evidence, followed: Followed, looks_shut: bool, now: float) -> float:
     """The probes that have crossed the fault's place, each as far as its loss would have been told."""
-    looped = np.array([fault])[0]
+    fault = _telling_probes(evidence, followed)
+    looped, node = np.array([fault])[0], int(fault["node"])
     is_silent = evidence.has_silent_host(int(fault["port"]), now)  # it may be off, and then carries nothing
     count = probed_at_port if is_silent else probed_by
     looped["sort"] |= PINNED
     every, mirrors = np.array([fault])[0], evidence.mirrors
-    if not mirrors.is_heard(now, trial.node) and mirrors.in_view[trial.node].max() < 1:
+    if not mirrors.is_heard(now, node) and mirrors.in_view[node].max() < 1:
         every["mode"] = looped["mode"] = EATEN  # one that was a little lossy before it stopped reads as policed
     probed, loopbacks = count(evidence.places, every), count(evidence.places, looped)
-    if (trial.fault_aim or trial.aim).way != UP and evidence.needs_replies(fault):
-        routed, (before, told) = probed - loopbacks, trial.routed
+    if followed.aim.way != UP and evidence.needs_replies(fault):
+        routed, (before, told) = probed - loopbacks, followed.count.routed
         if abs(routed - before) > SMALL_SHARE:  # and not by rounding
             told = min(told + max(routed - before, 0) * evidence.share_answering(fault, now), routed)
-            trial.routed = routed, told
+            followed.count.routed = routed, told
         probed = loopbacks + told
     return probed - loopbacks * looks_shut
 
 
-def may_go_on_unnamed(evidence: Evidence, trial: Trial, fault: np.void, probed: float, now: float) -> bool:
+def may_go_on_unnamed(evidence: Evidence, trial: Trial, followed: Followed, now: float) -> bool:
     """Where only routed probes can show it, some losses are never weighed against it, while the probes that get
     through are counted for it: runs that vanish at a ToR that sends no copies, and replies that a switch drops
     without a copy, since none says where they went next."""
-    way, can_loop = (trial.fault_aim or trial.aim).way, evidence.can_loop_at(fault)
+    fault, probed = followed.fault, followed.count.probed
+    way, can_loop = followed.aim.way, evidence.can_loop_at(fault)
     if can_loop and (trial.node < evidence.site.fabric.first_tor or way == BOUNCE):
         return False
     unplaced, logged = evidence.unplaced.since(trial.began_at), evidence.log.since(trial.first_row)

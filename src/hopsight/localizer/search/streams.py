@@ -23,6 +23,7 @@ from hopsight.localizer.inference.full_size import FULL_SIZE, takes_only_full_si
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
+from hopsight.localizer.search.followed import OVER_ODDS, Followed
 from hopsight.localizer.search.retest import like_the_lost
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim, Stage, Trial
@@ -75,18 +76,9 @@ class Streams:
         self._evidence, self._trials, self._site, self._random = evidence, trials, evidence.site, Random(0)
 
     def of_trial(self, trial: Trial, now: float) -> list[Stream]:
-        others = (
-            replace(
-                trial,
-                fault=link.fault,
-                fault_aim=link.aim,
-                clean=link.clean,
-                clean_s=link.clean_s,
-                lost_at=now - link.clean_s,
-            )
-            for link in trial.links.values()
-        )
-        return self._of_lead(trial, now) + [stream for other in others for stream in self._following(other, now)]
+        """A fault that is not kept apart is probed for its end only once the weighed one has stopped losing."""
+        others = [followed for followed in trial.faults[1:] if followed.is_apart or not trial.is_active(now)]
+        return self._of_lead(trial, now) + [stream for it in others for stream in self._following(trial, it, now)]
 
     def of_sighting(self, trial: Trial) -> list[Stream]:
         """All that it lacks is a few marked losses. So its mirror's copies go to the probes that it loses most of."""
@@ -97,15 +89,15 @@ class Streams:
 
     def of_overdue(self, now: float) -> list[Stream]:
         """More for each mended fault whose usual share, as at a policer, will not resolve its alert in time."""
-        overdue = [trial for trial in self._trials.values() if trial.is_short_of_odds]
-        untested = [trial for trial in self._trials.values() if trial.clean_s > QUIET_S / 2 and not trial.is_retested]
-        return [stream for trial in overdue for stream in self._following(trial, now)] + [*map(self._retest, untested)]
+        faults = [(trial, followed) for trial in self._trials.values() for followed in trial.faults]
+        overdue = [stream for trial, it in faults if it.is_short_of_odds for stream in self._following(trial, it, now)]
+        untested = [(trial, it) for trial, it in faults if it.spell.seconds > QUIET_S / 2 and not it.is_retested]
+        return overdue + [self._retest(*each) for each in untested]
 
-    def _retest(self, trial: Trial) -> Stream:
-        """Probes like those that its fault took, where following it has sent too few: see retest.py."""
-        assert trial.fault is not None
-        like, graph, rate = like_the_lost(trial), self._site.graph, max(1 / float(trial.fault["rate"]), TEST_RATE)
-        like.port = like.port if like.port != NONE else (trial.fault_aim or trial.aim).port
+    def _retest(self, trial: Trial, followed: Followed) -> Stream:
+        """Probes like those that the fault took, where following it has sent too few: see retest.py."""
+        like, graph, rate = like_the_lost(followed), self._site.graph, max(1 / float(followed.fault["rate"]), TEST_RATE)
+        like.port = like.port if like.port != NONE else followed.aim.port
         is_link = like.port != NONE and graph.peer[like.port] < len(self._site.fabric)
         if like.cell & (LARGE | PINNED) != LARGE:
             return self.aimed(trial.node, like, rate, RUN)
@@ -117,10 +109,14 @@ class Streams:
 
     def _of_lead(self, trial: Trial, now: float) -> list[Stream]:
         if trial.stage is Stage.followed:
-            return self._following(trial, now) + self._for_repeats(trial, now) + self._off_chip(trial, 2 * WATCH_RATE)
+            return (
+                self._following(trial, trial.faults[0], now)
+                + self._for_repeats(trial, now)
+                + self._off_chip(trial, 2 * WATCH_RATE)
+            )
         has_second = trial.aside is not None or trial.may_have_two_faults(now)
         if has_second and (streams := self._off_chip(trial, FULL_RATE)):
-            return streams + self._following(trial, now)
+            return streams + self._following(trial, trial.faults[0], now)
         lead, aim, crowding = trial.lead, trial.aim, self._trials.budget.crowding
         rate = min(self._rate(trial, now), self._most_rate(trial, now))
         # A proved link may be being compared with hidden ones. A whole switch's controls would spoil that.
@@ -162,7 +158,7 @@ class Streams:
         elif trial.is_promising and lead is not None:
             streams += self._for_hidden_links(lead, aim, rate / 2, run, now)
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
-            streams += self._following(trial, now)
+            streams += self._following(trial, trial.faults[0], now)
         return streams + self._for_repeats(trial, now)
 
     def _may_be_by_size(self, trial: Trial, aim: Aim) -> bool:
@@ -239,21 +235,23 @@ class Streams:
         is_stuck = trial.is_everyday or (trial.wait is Wait.rival and now - trial.promising_since > ACTIVE_S)
         return min(2 * FULL_RATE, enough) / (SEARCH_STEP if is_stuck or trial.wait is Wait.far_end else 1)
 
-    def _following(self, trial: Trial, now: float) -> list[Stream]:
+    def _following(self, trial: Trial, followed: Followed, now: float) -> list[Stream]:
         """Enough to resolve its alert in time, and to see its fault about once a second."""
-        assert trial.fault is not None
-        rate = 3 * CLEAR_ODDS / (self._trials.following.sought_of(trial.fault) - 2 * BACKGROUND) / QUIET_S
-        rate *= 1 / 2 if trial.clean > 3 * CLEAR_ODDS else 1 if trial.is_active(now) else 2
+        fault, is_losing = followed.fault, followed.is_going_on if followed.is_apart else trial.is_active(now)
+        rate = OVER_ODDS / (self._trials.following.sought_of(fault) - 2 * BACKGROUND) / QUIET_S
+        rate *= 1 / 2 if followed.clean > OVER_ODDS else 1 if is_losing else 2
         # A localizer that takes over must gather its own odds, and may itself be gone in a few seconds.
-        rate *= SEARCH_STEP if trial.clean < 3 * CLEAR_ODDS and trial.clean_s > QUIET_S - ACTIVE_S else 1
-        run = SHORT_RUN if trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
+        rate *= SEARCH_STEP if followed.clean < OVER_ODDS and followed.spell.seconds > QUIET_S - ACTIVE_S else 1
+        run = SHORT_RUN if fault["pattern"] in (OUTAGE, FLOWS) else RUN
         rate = max(rate, ENOUGH * run / SEARCH_STEP) * (run if run == SHORT_RUN else 1)
-        aim = trial.fault_aim or trial.aim
-        if self._evidence.only_looks_shut(trial.fault):
-            return [self._routed_over(int(trial.fault["port"]), rate * RUN / run, aim.cell & ~PINNED)]
+        if run == SHORT_RUN and trial.is_masked and trial.queue_shown_at > now - QUIET_S:
+            rate, run = min(rate * RUN / run, FULL_RATE / 2), RUN  # a full queue takes short runs whole too
+        aim = followed.aim
+        if self._evidence.only_looks_shut(fault):
+            return [self._routed_over(int(fault["port"]), rate * RUN / run, aim.cell & ~PINNED)]
         stream = self.aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
-        if is_on_bundle(self._evidence.places, trial.fault):
-            aim = Aim(way_over_link(self._site.graph, trial.fault), aim.cell, int(trial.fault["port"]))
+        if is_on_bundle(self._evidence.places, fault):
+            aim = Aim(way_over_link(self._site.graph, fault), aim.cell, int(fault["port"]))
         return [stream, *self._over_members(trial.node, aim, rate, run)][: 1 + (stream.kind not in HASHED)]
 
     def _over_members(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:

@@ -183,12 +183,11 @@ class Trials(dict[int, Trial]):
         return max(min(for_fleet * self._site.scope.share + FULL_RATE * losing, for_fleet), 2 * WATCH_RATE)
 
     def count_afresh(self, trial: Trial, now: float) -> None:
-        evidence, node, trial.tally_before = self._evidence, trial.node, self.following.tally_of(trial)
-        trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
-        trial.probed, trial.routed, trial.share_at_fault = (0.0, trial.probed[1]), (0.0, 0.0), 1.0
+        evidence, node = self._evidence, trial.node
+        self.following.close_count(trial, now)
+        trial.began_at, trial.first_row, trial.weighed, trial.lead = now, evidence.log.end, 0, None
         trial.was_dark = False
         self[node], evidence.places.is_tried[node], evidence.news[node] = trial, True, 0
-        self.following.close_count(trial, now)
         evidence.places.forget(node)
         evidence.history.counted_since[node] = now
 
@@ -416,7 +415,8 @@ class Trials(dict[int, Trial]):
                 self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
             if peer in self:
                 self[peer].weighed = 0
-                self[peer].resume_spell(node, now)
+                for followed in self[peer].faults if self[peer].rival == node else ():
+                    followed.spell.resume(now)
 
     def reopen_links_beside(self, node: int, now: float) -> None:
         """Its fault may have hidden half of a neighbour's, which was then put on that one's other link."""
@@ -463,7 +463,8 @@ class Trials(dict[int, Trial]):
         cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         bar = CLEAR_ODDS * (1 + (trial.is_strong and tier == LOUDER))  # once cleared, its loss is taken for noise
-        odds = odds_of_loss(trial, cells[:, (unit := RUNS if by_runs else PROBES)].sum(), SOUGHT[tier])
+        events = 0 if trial.lead is None else trial.lead["events"]
+        odds = odds_of_loss(events, cells[:, (unit := RUNS if by_runs else PROBES)].sum(), SOUGHT[tier])
         if tier == LOUDER and not (trial.is_doubted or node in self.sighted.likely):
             odds += self.sighted.window.odds_of_loss(node, trial.aim.way, trial.aim.cell, unit, trial.began_at)
         is_clear = odds < -bar and not trial.is_sighted

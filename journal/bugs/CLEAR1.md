@@ -1,0 +1,15 @@
+# CLEAR1: A bad link loses its alert when the switch that names it begins to lose a little
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_open_faults.py::test_a_loud_link_keeps_its_alert_when_the_spine_that_names_it_begins_to_lose_a_little`
+- **Found by:** `larkfield-production` with new faults, in two runs of two
+
+**How it showed.** A leaf lost 2% on its link to a spine, and the link was named from the spine. That spine then began to lose 0.1% of its own, and 5.5 s later no alert named the link.
+
+**Cause.** Size and cells play no part: it showed in 6 of 10 small simulations, which were all those in which the spine had named the link. There were two causes.
+A loud link gets few probes, so the spine's quiet loss fitted best, and its proof overwrote the link's. Or else the link was listed as a second part, and the event's own `peer` no longer named the leaf.
+
+**Fix.** A proof replaces only a fault that was a name for the same losses ([open-faults.md](../open-faults.md)). Above the racks, the louder link stays the event's first part.
+
+**What is left.** If a ToR names its uplink and then loses as a whole, the link is only in `parts`. A reader of the event's own fields alone then no longer sees the leaf.

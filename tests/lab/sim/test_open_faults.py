@@ -1,0 +1,52 @@
+"""A second fault never displaces the first, and the list of both outlives the localizer."""
+
+import pytest
+
+from hopsight_lab.checks.detection import no_false_all_clear
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 1, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 8}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+TOR = "tor-0-1"
+
+
+def simulation(seed: int, seconds: float, *events: dict, **fabric: int) -> Simulation:
+    fields = {"seed": seed, "duration": seconds, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Simulation(Scenario.model_validate(fields | {"events": events}))
+
+
+def test_a_loud_link_keeps_its_alert_when_the_spine_that_names_it_begins_to_lose_a_little() -> None:
+    """The link may be named from either end. Here the leaf's own mirror makes it the spine's."""
+    link = {"at": 1, "kind": "loss", "switch": "leaf-1-0", "peer": "spine-0-0", "rate": 0.02, "stage": "egress"}
+    spine = {"at": 7, "kind": "loss", "switch": "spine-0-0", "rate": 0.001, "direction": "up", "stage": "egress"}
+    for seed in range(82100000, 82100002):
+        run = simulation(seed, 15, link, spine, pods=4, tors_per_pod=1)
+        assert not list(no_false_all_clear(run.run(until=15)))
+        parts = [(event.switch, part.peer) for event in run.ledger.latest_alerts().values() for part in event.all_parts]
+        assert ("spine-0-0", None) in parts and {("spine-0-0", "leaf-1-0"), ("leaf-1-0", "spine-0-0")} & {*parts}
+
+
+def test_a_new_localizer_knows_of_an_earlier_fault_that_no_probe_can_meet() -> None:
+    """Only full-size packets for the rack's hosts were lost, and those are now off."""
+    first = {"at": 1, "kind": "loss", "switch": TOR, "rate": 0.02, "direction": "down", "min_bytes": 1470}
+    second = {"at": 17, "for": 3, "kind": "loss", "switch": TOR, "peer": "leaf-0-0", "rate": 0.02, "stage": "egress"}
+    restart = {"at": 22, "for": 1, "kind": "kill", "process": "analyzer-0"}
+    run = simulation(1, 75, first, {"at": 6, "kind": "host_off", "rack": TOR}, second, restart)
+    alerts = [alert for alert in run.run(until=75).alerts if alert.switch == TOR]
+    assert "leaf-0-0" in [alert.peer for alert in alerts]
+    assert "resolved" not in [alert.state for alert in alerts], "an all-clear while the fault lasts"
+
+
+@pytest.mark.parametrize("lasts", [{}, {"for": 6}], ids=["lasting", "mended"])
+def test_full_queues_neither_hide_a_black_hole_nor_hold_its_alert_open(lasts: dict) -> None:
+    """With no loopbacks, the queues' losses fit best."""
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+    black_hole = {"at": 1, "kind": "blackhole", "switch": TOR, "peer": "leaf-0-0", "rate": 0.1} | lasts
+    run = simulation(
+        82100002, 30, no_ip_in_ip, black_hole, {"at": 6, "kind": "congestion", "switch": TOR, "rate": 0.02}
+    )
+    spells = [0.0]
+    run.run(lambda _, picture: spells.append(picture.clean_s.get(TOR, 0.0)), until=30)
+    assert run.ledger.latest_alerts()[TOR].peer == "leaf-0-0"
+    assert max(spells) > 15 if lasts else max(spells) < 10
