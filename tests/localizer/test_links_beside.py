@@ -8,7 +8,7 @@ from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
 from hopsight.localizer.inference.beside import may_be_wider
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import check
-from hopsight.localizer.inference.several_links import narrowed, one_link_of, ports_beside
+from hopsight.localizer.inference.several_links import narrowed, one_link_of
 from hopsight.localizer.inference.weigh import weigh
 from hopsight.localizer.inference.work import allowance
 from hopsight.localizer.search.trial import Aim
@@ -20,11 +20,11 @@ TOR, SPINE = "tor-3-3", "spine-0-0"
 @pytest.mark.parametrize("is_other_probed", [False, True])
 def test_the_whole_switch_is_listed_as_a_cause_until_another_link_is_spared(bench, is_other_probed: bool) -> None:
     bench.drop(TOR, 0.005, behind="leaf-3-0")
-    bench.probe(bench.to_hosts(TOR))
-    link, known = bench.verdict(TOR).fault, bench.evidence.known
-    if not is_other_probed:
-        other = ports_beside(bench.site.graph, link["port"]).sum() - link["port"]
-        known.places.total[known.places.of_port[other, 0]] = 0
+    bench.probe(bench.to_hosts(TOR) if is_other_probed else bench.to_hosts(TOR, "leaf-3-0"))
+    bench.probe(bench.to_hosts("tor-3-[0-2]"), 0.5)
+    known, graph = bench.evidence.known, bench.site.graph
+    port = next(at for at in ports_of(graph, bench.number[TOR]) if graph.peer[at] == bench.number["leaf-3-0"])
+    link = narrowed(known, bench.verdict(TOR).fault, port, ENTERING)
     proof = check(bench.evidence, weigh(known, link, bench.rows_near(TOR)), bench.now)
     event = Events(bench.evidence).of(proof, Aim(DOWN, 0), bench.now)
     assert (event.peer, event.may_be_whole_switch) == ("leaf-3-0", not is_other_probed)

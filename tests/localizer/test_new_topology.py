@@ -86,9 +86,7 @@ def test_a_link_is_followed_though_its_alert_names_the_whole_switch_for_two_faul
     old.drop("leaf-1-0", 0.05, ahead="tor-1-2")
     old.probe(old.to_hosts("leaf-1-*"), rate=48_000)
     events, proof = Events(old.evidence), old.verdict("leaf-1-0")
-    event = events.of_whole_switch(
-        events.of(proof, Aim(DOWN, 0), old.now), old.number["leaf-1-0"], proof.fault, old.now
-    )
+    event = events.of_whole_switch(events.of(proof, Aim(DOWN, 0), old.now), old.number["leaf-1-0"])
     fault, _ = Events(new.evidence).read_signature(new.number["leaf-1-0"], event)
     assert event.peer is None and new.site.graph.peer[fault["port"]] == new.number["tor-1-2"]
 

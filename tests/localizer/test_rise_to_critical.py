@@ -3,8 +3,8 @@
 import math
 from collections import Counter, deque
 from dataclasses import replace
+from itertools import pairwise
 
-import numpy as np
 import pytest
 
 from hopsight.base.records import AlertEvent, Loss
@@ -12,10 +12,10 @@ from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
-from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.experiment.findings import Findings
+from hopsight.localizer.experiment.repeats import change_in_loss
 from hopsight.localizer.inference.candidates import best_weighing
-from hopsight.localizer.recount import Recount
 from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS
@@ -135,6 +135,21 @@ def paged(bench, most: float) -> Desk:
     return desk
 
 
+def paged_for(bench, rate: float) -> Desk:
+    desk = Desk(bench, 24_000)
+    bench.drops[:] = [bench.drops[0]._replace(rate=rate)]
+    bench.watch.trials.count_afresh(Trial(bench.number[TOR], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    while not desk.written():
+        desk.run(0.125)
+    return desk
+
+
+def falls_of(desk: Desk) -> list[float]:
+    """The rates that were told as under half of the one before."""
+    rates = [event.loss.estimate for _, event in desk.ledger.alerts]
+    return [rate for before, rate in pairwise(rates) if rate < before / 2]
+
+
 def test_a_neighbours_black_hole_does_not_change_the_kind_of_a_fault_that_has_long_been_gone(new_bench, monkeypatch):
     desk = paged(new_bench(searching=True), most=24_000)
     bench = desk.bench
@@ -198,13 +213,12 @@ def test_nor_is_the_background_that_follows_it(new_bench, most: int) -> None:
         assert desk.ledger.latest_alerts()[TOR].loss.estimate > 0.0045 / 4
 
 
-def test_a_recount_gives_only_a_rate_that_is_that_much_lower_and_only_once() -> None:
-    for most_lost, is_told in ((600, False), (2, True)):
-        recount = Recount(np.zeros(1, FAULT)[0], lost_at=0)
-        for at, (lost, probed) in enumerate(np.cumsum([(2, 1000)] * 3 + [(most_lost, 2000)], axis=0).tolist(), 1):
-            recount.add(0, at, lost, probed)
-        assert (recount.if_below(0.02) is not None) == is_told
-        assert recount.if_below(0.02) is None
+@pytest.mark.parametrize(("later", "updates"), [(0.03, 0), (0.002, 1)])
+def test_only_a_rate_that_is_far_lower_is_told_and_only_once(new_bench, later: float, updates: int) -> None:
+    desk = paged_for(new_bench(searching=True), 0.05)
+    desk.bench.drops[:] = [desk.bench.drops[0]._replace(rate=later)]
+    desk.run(9)
+    assert len(falls_of(desk)) == updates
 
 
 def test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses(bench):
@@ -313,20 +327,14 @@ def test_total_loss_does_not_go_to_and_fro_between_two_true_kinds(new_bench, mon
 @pytest.mark.parametrize(("lasts_s", "states"), [(0.5, ["firing"]), (1.25, ["firing"]), (2, ["firing", "updated"])])
 def test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall(new_bench, lasts_s: float, states) -> None:
     """News of them comes late, so they are in the next count too."""
-    desk = Desk(new_bench(), most=0)
-    bench, node = desk.bench, desk.bench.number[TOR]
-    bench.drop(TOR, 0.05, behind="leaf-*")
-    bench.probe(bench.to_hosts(TOR), 1)
-    proof = bench.verdict(TOR)
-    trial = bench.watch.trials[node] = Trial(
-        node, Stage.proved, Aim(DOWN, 0), bench.now, faults=[Followed(proof.fault, Aim(DOWN, 0))]
-    )
-    for rate in (0.05, *[0.005] * round(4 * lasts_s)):
-        proof.extent.worst["rate"], trial.lost_at = rate, bench.now
-        extent = proof.extent._replace(by_sort=proof.extent.by_sort * [[rate / 0.05], [1]])
-        trial.proof = replace(proof, at=bench.now, lost_at=bench.now, extent=extent)
-        desk.run(0.25)
-    assert [state for state, _ in desk.written()] == states
+    desk = paged_for(new_bench(searching=True), 0.05)
+    desk.bench.drops[:] = [desk.bench.drops[0]._replace(rate=0.005)]
+    for _ in range(round(8 * lasts_s)):
+        desk.bench.send(desk.bench.to_hosts(TOR), 40)
+        desk.run(0.125)
+    desk.bench.drops.clear()
+    desk.run(3)
+    assert len(falls_of(desk)) == len(states) - 1
 
 
 @pytest.mark.parametrize(("has_damage", "kinds"), [(True, ["corruption"]), (False, ["corruption", "loss"])])
@@ -372,13 +380,16 @@ def test_a_tor_that_eats_one_class_is_not_called_down_between_two_turns_of_the_c
 
 
 @pytest.mark.parametrize(("later_losses", "is_told"), [(2, False), (6, True)])
-def test_a_recount_does_not_average_a_faults_last_losses_with_the_strays_after_its_end(later_losses, is_told) -> None:
-    fault = np.zeros(1, FAULT)[0]
-    fault["rate"] = 0.014
-    recount = Recount(fault, lost_at=0)
-    for at, (lost, probed) in enumerate(np.cumsum([(2, 140)] * 2 + [(1, 900)] * later_losses, axis=0).tolist(), 1):
-        recount.add(0, at, lost, probed)
-    assert (recount.if_below(0.014 / 2.5) is not None) == is_told
+def test_a_faults_last_losses_are_not_averaged_with_the_strays_after_its_end(bench, later_losses, is_told) -> None:
+    bench.drop(TOR, 0.014, behind="leaf-*")
+    bench.probe(routes := bench.to_hosts(TOR), 1, rate=2000)
+    fault = bench.verdict(TOR).fault
+    for _ in range(later_losses):
+        bench.drops.clear()
+        bench.probe(routes, 0.5, rate=1800)
+        bench.drop(TOR, 1, behind="leaf-*")
+        bench.send(routes, 1, 1)
+    assert (Findings(bench.evidence, fault, bench.now).rate.loss.estimate < 0.014 / 2.5) == is_told
 
 
 def test_a_localizer_that_takes_over_a_black_hole_takes_it_back_only_after_repeats_of_its_own(new_bench):
@@ -463,13 +474,15 @@ def test_a_rate_has_not_fallen_because_fewer_of_the_probes_are_large(bench, has_
     for _ in bench.rounds(1):
         bench.send(routes, 40, large=True)
         bench.send(routes, 20)
-    told = bench.verdict(TOR)
+    told = Events(bench.evidence).of(bench.verdict(TOR), Aim(DOWN, 0), bench.now)
+    bench.now += 2 * ACTIVE_S
     bench.evidence.places.forget(node)
+    bench.evidence.history.counted_since[node] = bench.now
     first_row, bench.drops[1] = bench.evidence.log.end, bench.drops[1]._replace(rate=0.001 if has_eased else 0.005)
     bench.probe(routes)
-    proof = bench.verdict(TOR, since=first_row)
-    assert proof.extent.worst["rate"] < told.extent.worst["rate"] / 4
-    assert Recount(told.extent.worst, 0, 0, told.extent.by_sort).is_as_before(proof) != has_eased
+    later = Events(bench.evidence).of(bench.verdict(TOR, since=first_row), Aim(DOWN, 0), bench.now)
+    assert later.loss.estimate < told.loss.estimate / 4
+    assert (change_in_loss(told, later) < 1 / 2) == has_eased
 
 
 def test_a_rate_that_a_second_count_has_borne_out_is_not_cut_by_a_few_slow_losses(new_bench) -> None:

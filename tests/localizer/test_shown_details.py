@@ -9,7 +9,7 @@ from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.events import Events
 from hopsight.localizer.inference import proof
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.topology.graph import DOWN, UP
+from hopsight.topology.graph import DOWN
 
 TOR, LEAF = "tor-1-1", "leaf-1-1"
 
@@ -21,7 +21,7 @@ def said_of(bench, switch: str) -> AlertEvent:
 def test_only_damaged_probes_show_the_direction_of_corruption(bench) -> None:
     """Loopbacks that turn at a ToR go both down and up. A few plain losses on the way down do not say on which."""
     bench.drop(TOR, 0.003, behind="leaf-*")
-    bench.probe(bench.loopbacks(TOR) * 4 + bench.to_hosts(TOR), 2, rate=8000)
+    bench.probe(bench.loopbacks(TOR) * 4 + bench.to_hosts(TOR), 4, rate=8000)
     assert said_of(bench, TOR).direction == "down"
     losses = bench.evidence.log.since(0)["loss"]
     losses["flags"][losses["nic"] < 0] = CORRUPTED
@@ -132,4 +132,4 @@ def test_loss_on_the_way_up_beside_more_east_west_is_shown_only_on_several_links
     bench.drop(spine, 0.008, behind=lossy, ahead="border-*", eats_copy=True)
     crossings = [["border-0", spine, one, spine, other, spine, "border-1"] for one in leaves for other in leaves[:2]]
     bench.probe(crossings + bench.loopbacks("spine-0-1"), seconds=1, rate=12_000)
-    assert (bench.verdict(spine).extent.lost[UP].sum() > 0) == is_shown
+    assert (said_of(bench, spine).direction == "up") == is_shown

@@ -1,11 +1,13 @@
 """Mirrors that miss most of their copies, as under a policer that is overrun."""
 
+import numpy as np
 import pytest
 
 from hopsight.cluster.messages import CORRUPTED
+from hopsight.localizer.evidence.places import BY_ALL
+from hopsight.localizer.experiment.table import ONE_WAY, table_of
 from hopsight.localizer.inference.candidates import best_weighing
-from hopsight.localizer.inference.extent import extent_of
-from hopsight.topology.graph import ACROSS, DOWN
+from hopsight.topology.graph import ACROSS, DOWN, NONE
 
 
 @pytest.mark.parametrize(
@@ -63,8 +65,13 @@ def test_a_probe_that_may_have_been_damaged_on_either_of_two_ways_shows_neither(
     bench.drop("spine-0-0", 0.01, ahead="leaf-1-0")
     bench.probe([["border-0", "spine-0-0", "leaf-0-0", "spine-0-0", "leaf-1-0", "spine-0-0", "border-0"]], 1)
     weighing = best_weighing(bench.evidence.known, bench.number["spine-0-0"], bench.rows_near("spine-0-0"))
-    rows, unsure = weighing.rows, slice(0, None, 2)
-    rows["loss"]["flags"], weighing.hops[unsure] = CORRUPTED, 2  # as if no copy had come from its first visit on
-    rows["path"]["weights"][unsure, 2, weighing.fault["mode"]] = 1
-    lost = extent_of(bench.evidence, weighing).lost
-    assert lost[ACROSS].any() and not lost[DOWN].any()
+    rows = bench.evidence.log.since(0)
+    rows["loss"]["flags"] = CORRUPTED
+    rows["seen_at"][::2], rows["path"]["weights"][::2, 2, weighing.fault["mode"]] = (
+        2,
+        1,
+    )
+    whole = np.array([weighing.fault])[0]
+    whole["slot"], whole["port"] = BY_ALL, NONE
+    lost = table_of(bench.evidence, whole, bench.now).counts[ONE_WAY]
+    assert lost[:, :, ACROSS].any() and not lost[:, :, DOWN].any()

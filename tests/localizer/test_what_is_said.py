@@ -10,15 +10,16 @@ from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import HOST
-from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, LEAVING
+from hopsight.localizer.evidence.places import BY_SIDE, ENTERING, LEAVING, SIDE
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
+from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference.candidates import best_weighing
-from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.inference.several_links import narrowed
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.rounds import Plan
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
+from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ports_of
 
 SEEDS = range(20)
 
@@ -27,6 +28,11 @@ def said_of(bench, switch: str) -> AlertEvent:
     proof = bench.verdict(switch)
     assert isinstance(proof, Proof)
     return Events(bench.evidence).of(proof, Aim(DOWN, 0), bench.now)
+
+
+def port_to(bench, switch: str, peer: str) -> int:
+    graph = bench.site.graph
+    return next(port for port in ports_of(graph, bench.number[switch]) if graph.peer[port] == bench.number[peer])
 
 
 def test_one_class_or_size_is_not_named_because_a_few_other_probes_happened_to_get_through(new_bench) -> None:
@@ -140,7 +146,7 @@ def test_across_is_not_said_of_a_switch_that_also_loses_on_the_way_up(bench, los
     bench.probe(routes)
     rows = bench.rows_near("leaf-1-1")
     weighing = best_weighing(bench.evidence.known, leaf, rows[rows["seen_at"] == 5])
-    assert extent_of(bench.evidence, weighing).is_across == is_across
+    assert (Findings(bench.evidence, weighing.fault, bench.now).fields()["direction"] == "across") == is_across
 
 
 def test_a_switch_that_was_shown_to_pass_small_packets_is_not_first_alerted_as_down(bench) -> None:
@@ -167,14 +173,16 @@ def test_lone_replies_below_a_policed_mirror_show_no_direction(bench, limit: flo
 
 
 def test_east_west_probes_alone_show_no_direction_on_a_link(bench) -> None:
-    bench.drop("tor-1-1", 0.005, behind="leaf-*")
-    bench.probe(bench.loopbacks("tor-1-*"))
-    proof, events = bench.verdict("tor-1-1"), Events(bench.evidence)
-    port = proof.rows[-1]["path"][proof.hops[-1]]["ports"][LEAVING]
-    proof.fault["slot"], proof.fault["port"] = BY_PORT + LEAVING, port
-    assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "up"
-    proof.extent.lost[[BOUNCE, ACROSS]] = proof.extent.lost[[ACROSS, BOUNCE]]
-    assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"
+    ways = bench.loopbacks("tor-1-1", "leaf-1-1")
+    across = [[*way[:4], "leaf-1-1", tor, *way[4:]] for way in ways for tor in ("tor-1-1", "tor-1-2")]
+    bench.drop("leaf-1-1", 0.01, behind="tor-1-1", ahead="tor-*")
+    bench.probe(across + bench.loopbacks("tor-1-*"))
+    fitted = best_weighing(bench.evidence.known, bench.number["leaf-1-1"], bench.rows_near("leaf-1-1")).fault
+    link = narrowed(bench.evidence.known, fitted, port_to(bench, "leaf-1-1", "tor-1-1"), ENTERING)
+    assert Findings(bench.evidence, link, bench.now).fields()["direction"] == "any"
+    bench.drop("leaf-1-1", 0.01, behind="tor-1-1", ahead="spine-*")
+    bench.probe(ways)
+    assert Findings(bench.evidence, link, bench.now).fields()["direction"] == "up"
 
 
 def test_a_tor_that_drops_all_on_and_off_is_not_told_by_a_few_stray_replies(bench) -> None:
@@ -243,14 +251,14 @@ def test_a_drop_inside_a_switch_is_proved_for_its_link_while_the_far_end_has_no_
 
 
 def test_the_rate_leaves_out_the_losses_that_are_as_likely_the_hosts(bench) -> None:
-    """Two in three of the weighing's losses are made such, as when hosts drop probes under a mirror with gaps."""
+    """Two in three of the losses are made such, as when hosts drop probes under a mirror with gaps."""
     bench.drop("tor-1-1", 0.004, behind="leaf-*", eats_copy=True)
     bench.probe(bench.to_hosts("tor-1-*"), 4)
-    weighing = best_weighing(bench.evidence.known, bench.number["tor-1-1"], bench.rows_near("tor-1-1"))
-    for number in range(len(weighing.rows)):
+    fault, logged = bench.verdict("tor-1-1").fault, bench.evidence.log.since(0)
+    for number in range(len(logged)):
         if number % 3:
-            weighing.rows["path"]["weights"][number, weighing.hops[number], HOST], weighing.shares[number] = 1, 0.5
-    assert extent_of(bench.evidence, weighing).worst["rate"] == pytest.approx(weighing.fault["rate"] / 2, rel=0.2)
+            logged["path"]["weights"][number, logged["seen_at"][number] + 1, HOST] = 1
+    assert Findings(bench.evidence, fault, bench.now).rate.loss.estimate == pytest.approx(fault["rate"] / 3, rel=0.2)
 
 
 def test_late_news_of_old_probes_does_not_make_a_switch_seem_silent(bench) -> None:
@@ -329,17 +337,21 @@ def test_large_packets_are_taken_back_if_small_ones_are_lost_as_often_though_few
             bench.drop("tor-1-1", loss, behind="leaf-*")
             bench.send(routes, 5, 2, large=large)
     said = said_of(bench, "tor-1-1").model_copy(update={"large_packets": True})
-    assert Events(bench.evidence).belies(bench.verdict("tor-1-1"), said) == is_belied
+    assert Findings(bench.evidence, bench.verdict("tor-1-1").fault, bench.now).belies(said) == is_belied
 
 
 def test_a_few_losses_to_background_on_the_way_down_give_an_east_west_fault_no_direction(bench) -> None:
-    bench.drop("leaf-1-1", 0.002, ahead="tor-*")
-    bench.probe(bench.loopbacks("leaf-1-*"))
-    proof, events = bench.verdict("leaf-1-1"), Events(bench.evidence)
-    proof.fault["slot"], proof.fault["probed"] = BY_SIDE + LEAVING, 30_000
-    assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "down"
-    proof.extent.lost[DOWN] *= 2 / proof.extent.lost[DOWN].sum() + 1e-6
-    assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"
+    routes = [[*way[:4], "leaf-1-1", f"tor-1-{n}", *way[4:]] for way in bench.loopbacks("leaf-1-1") for n in range(4)]
+    bench.drop("leaf-1-1", 0.002, behind="tor-*", ahead="tor-*")
+    bench.drop("leaf-1-1", 1.5e-4, behind="spine-*")
+    bench.probe(routes)
+    assert (bench.evidence.log.since(0)["seen_at"] == 3).sum() >= 2
+    fault = best_weighing(bench.evidence.known, bench.number["leaf-1-1"], bench.rows_near("leaf-1-1")).fault
+    fault["slot"], fault["place"] = BY_SIDE + LEAVING, bench.evidence.places.first[fault["node"]] + SIDE + 2 + LOWER
+    assert Findings(bench.evidence, fault, bench.now).fields()["direction"] != "down"
+    bench.drop("leaf-1-1", 0.002, behind="spine-*")
+    bench.probe(routes)
+    assert Findings(bench.evidence, fault, bench.now).fields()["direction"] == "down"
 
 
 def test_small_probes_that_were_lost_and_got_no_row_do_not_count_as_spared(bench, monkeypatch) -> None:

@@ -2,10 +2,12 @@
 
 import math
 from collections.abc import Sequence
+from itertools import groupby
 
 from hopsight.base.controls import Change, Rule
 from hopsight.base.records import AlertEvent, Evidence, Part
 
+_VERDICTS = {"loses": "", "spared": " (spared)", "open": " (too few to tell)"}
 _DIRECTIONS = {
     "down": " going down, towards the servers",
     "up": " going up, away from the servers",
@@ -50,6 +52,18 @@ def describe_part(part: Part) -> str:
         part.large_packets and "mainly large packets",
     )
     return ", ".join([f"{harm}{_DIRECTIONS[part.direction]}", *(detail for detail in details if detail)])
+
+
+def describe_arms(part: Part) -> list[str]:
+    """A line for each comparison, such as "by link: 12 of 12,000 lost on this link; 0 of 36,000 on the others"."""
+    lines = []
+    for comparison, arms in groupby(part.arms, lambda arm: arm.compares):
+        counts: list[str] = []
+        for arm in arms:
+            verdict = "" if comparison == "rate" else _VERDICTS[arm.verdict]
+            counts.append(f"{arm.lost:,} of {arm.of:,} {'' if counts else 'lost '}{arm.probes}{verdict}")
+        lines.append(f"by {'kind of probe' if comparison == 'rate' else comparison}: {'; '.join(counts)}")
+    return lines
 
 
 def _describe_link(part: Part) -> str:

@@ -124,6 +124,19 @@ class Either(BaseModel):
     causes: list[Cause]
 
 
+Comparison = Literal["rate", "link", "chip", "class", "size", "direction"]
+
+
+class Arm(BaseModel):
+    """One row of an alert's table: marked probes of one kind that crossed the faulty part, or went beside it."""
+
+    compares: Comparison  # arms with the same value differ in that respect; those of the `rate` have no verdict
+    probes: str  # which ones, in words
+    lost: int
+    of: int  # those whose loss would have been seen
+    verdict: Literal["loses", "spared", "open"] = "open"
+
+
 class Part(BaseModel):
     """What is wrong with one part of a switch: a link, a line chip or, with neither, the whole switch."""
 
@@ -140,6 +153,7 @@ class Part(BaseModel):
     congestion_ruled_out: bool = False  # the probes that got through beside the lost ones met no queue
     direction: Literal["down", "up", "across", "any"] = "any"
     loss: Loss | None = None
+    arms: list[Arm] = []  # the table from which its rate and details were read
     paged_loss: float | None = None  # about the lowest estimate since this part last paged; growth is measured from it
     evidence: list[Evidence] = []
     ruled_out: list[str] = []

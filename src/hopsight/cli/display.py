@@ -14,6 +14,7 @@ from hopsight.api.counters import TIMES
 from hopsight.api.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
 from hopsight.api.wording import (
     STALE,
+    describe_arms,
     describe_congestion,
     describe_event,
     describe_harm,
@@ -159,6 +160,8 @@ def show_evidence(event: AlertEvent) -> None:
 def _show_probes(event: Part) -> None:
     if (loss := event.loss) and event.claims_loss:
         say(f"  {loss.lost} of {loss.of} marked probes; the true rate is from {loss.low:.3%} to {loss.high:.3%}")
+    for line in describe_arms(event):
+        say(f"  {line}")
     for possible in event.either.causes if event.either else ():
         say(f"  not ruled out: {possible.text} ({', '.join(possible.switches)})")
     for probe in event.evidence[:EVIDENCE_SHOWN]:

@@ -184,6 +184,7 @@ def warm_up_localizer() -> None:
     watch.advance(1.0)
     probed_by(watch.evidence.places, np.zeros(1, FAULT)[0])
     warm_up_controls(watch.evidence)
+    watch.evidence.passages.of(TOR, 0.0)
     watch.evidence.flows.is_black_hole(watch.evidence.known.faults[TOR], False, 1.0)
     watch.dispatcher.orders([], 1.0)
     warm_up_sightings(watch)

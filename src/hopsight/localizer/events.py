@@ -29,21 +29,18 @@ from hopsight.localizer.evidence.places import (
     WAY,
 )
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.experiment.findings import DETAILS, Findings
 from hopsight.localizer.inference import either
 from hopsight.localizer.inference.beside import loses_alone
 from hopsight.localizer.inference.elsewhere import ports_of_part
-from hopsight.localizer.inference.neighbours import could_lose, hidden_links
-from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
-from hopsight.localizer.inference.undercount import Undercount
 from hopsight.localizer.naming import Naming
 from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import (
     ACTIVE_S,
-    BACKGROUND,
-    CLEAR_ODDS,
     GROSS_LOSS,
     LEAST_EVENTS,
     LOUD,
@@ -68,7 +65,7 @@ OLD_WAYS = {
     1 << DOWN | 1 << ACROSS: (BY_SIDE + LEAVING, LOWER),
     1 << ACROSS: (BY_WAY, LOWER),
 }
-WIDEST = {"direction": "any", "traffic_class": None, "large_packets": False}
+WIDEST = dict(DETAILS.values())
 
 
 def direction_for(kind: Kind, direction: str) -> str:
@@ -88,12 +85,14 @@ class Events:
         self._evidence, self._site, self._edge = evidence, evidence.site, edge or Edge(evidence.site)
         self._dscps = [traffic.dscp for traffic in self._site.probing.classes.values()]
         self.naming = Naming(self._site)
+        self._read: tuple[tuple, Findings] | None = None
         self.port_of, self.servers_of = self.naming.port_of, self.naming.servers_of
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, fault, node = self._site, proof.fault, int(proof.fault["node"])
-        routed = self._by_routed_probes(proof, now)
-        worst, listed, hops = routed or (proof.extent.worst, *self._listed(proof, now))
+        routed, findings = self._by_routed_probes(proof, now), self.findings(proof, now)
+        counted, listed, hops = routed or (fault, *self._listed(proof, now))
+        loss = Loss.measured(counted["events"], counted["events"] / counted["rate"])
         event = AlertEvent(
             switch=site.name_of(node),
             seq=0,
@@ -101,32 +100,36 @@ class Events:
             kind=self.kind(proof, proof.lost_at - silent_s, now),
             severity="critical" if proof.is_critical else "warning",
             at=time.time(),
-            traffic_class=None if proof.extent.traffic == ANY else list(site.probing.classes)[proof.extent.traffic],
-            large_packets=proof.extent.spares_small,
             congestion_ruled_out=bool(fault["pattern"] != QUEUE) and not either.is_like_a_full_queue(fault),
-            loss=(Undercount() if routed else proof.extent.undercount).loss_of(worst),
+            loss=findings.rate.loss.model_copy() if findings.rate and not routed else loss,
             evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
-            either=either.of_proof(self._evidence, fault, listed, hops, now) or self._link_or_switch(proof, now),
+            either=either.of_proof(self._evidence, fault, listed, hops, now) or self._link_or_switch(fault, findings),
+            **(WIDEST if routed else findings.fields()),
             **self._signature(fault, aim),
             **self.naming.of_link(node, int(fault["port"])),
         )
         if event.loss and self._may_be_dead(proof):
             event.loss.high = 1.0  # its count may have begun before it stopped
-        direction = self._direction(proof, is_link=bool(event.peer and not event.may_be_whole_switch))
-        event.direction = direction_for(event.kind, direction)  # type: ignore[assignment]
-        event.chip = self.chip_of(proof) if fault["precise"] > 2 * PRECISE_ODDS else None
+        event.direction = direction_for(event.kind, event.direction)  # type: ignore[assignment]
+        is_chip = np.isinf(fault["precise"]) or (fault["precise"] > PRECISE_ODDS and findings.of["chip"].shown)
+        event.chip = self.chip_of(proof) if is_chip else None
         return event
 
-    def _link_or_switch(self, proof: Proof, now: float) -> Either | None:
-        """A link is named alone only once another has been spared. To name just its switch would not be saying less,
-        since the fault may be at the far end. Links behind lossy neighbours have a test of their own."""
-        fault, port = proof.fault, int(proof.fault["port"])
-        if port == NONE or proof.extent.spares_other_links or np.isinf(fault["precise"]):
+    def findings(self, proof: Proof, now: float) -> Findings:
+        """Its fault's table, which one pass may ask for several times."""
+        key = proof.fault.tobytes(), now
+        if not self._read or self._read[0] != key:
+            self._read = key, Findings(self._evidence, proof.fault, now)
+        return self._read[1]
+
+    def _link_or_switch(self, fault: np.void, findings: Findings) -> Either | None:
+        """A link is named alone only once the others have been spared. To name just its switch would not be saying
+        less, since the fault may be at the far end. A host's port and a dead link have had other controls."""
+        graph, port = self._site.graph, int(fault["port"])
+        if port == NONE or graph.far_port[port] == NONE or findings.of["link"].shown or np.isinf(fault["precise"]):
             return None
-        if hidden_links(self._evidence, fault, now):
-            return None
-        return causes.link_or_switch(self._site, int(fault["node"]), self._site.graph.peer[port])
+        return causes.link_or_switch(self._site, int(fault["node"]), graph.peer[port])
 
     def lost_probes(self, rows: np.ndarray) -> list[LostProbe]:
         nowhere = np.zeros(1, FAULT)[0]
@@ -247,9 +250,12 @@ class Events:
         return chip == self.chip_of(proof) or bool(is_vague and is_on.all(axis=0).any())
 
     def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
-        """For two faults that are not both links. The alert may leave out neither."""
-        whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self.naming.servers_below(node)}
-        return event.model_copy(update=WIDEST | whole)
+        """For a fault beside another, unless both are shown to be links. The alert may leave out neither."""
+        whole: dict = dict.fromkeys(("peer", "interface", "chip")) | {"bundle": [], "peer_interfaces": []}
+        whole["servers_affected"] = self.naming.servers_below(node)
+        arms = [arm for arm in event.arms if arm.compares == "rate"]
+        either = None if event.may_be_whole_switch else event.either
+        return event.model_copy(update=WIDEST | whole | {"arms": arms, "either": either})
 
     def cost_of_link(self, fault: np.void, now: float) -> float:
         """The share of all that crosses that side of its switch which it takes, if it is on a link and goes on."""
@@ -364,16 +370,6 @@ class Events:
             causes.append(f"Policers of IP-in-IP: they fit {worse}")
         return [*causes, "Background loss: this is far more than a sound switch loses"]
 
-    def belies(self, proof: Proof, said: AlertEvent) -> bool:
-        """Whether it lost probes of a direction, class or size that the alert says are spared."""
-        lost, classes = proof.extent.lost, [*self._site.probing.classes]
-        spared = {"down": [UP], "up": [DOWN], "across": [DOWN, UP], "any": []}[said.direction]
-        by_class = lost[:, [said.traffic_class not in (None, name) for name in classes]].sum()
-        hits_small = proof.extent.hits_small or lost[..., 0].sum() > lost[..., LARGE].sum()
-        small = lost[..., 0].sum() * (said.large_packets and hits_small)
-        hits_others = said.traffic_class and proof.extent.hits_other_classes
-        return bool(hits_others or max(lost[spared].sum(), by_class, small) >= LEAST_EVENTS)
-
     def keeps_to_link(self, proof: Proof, said: AlertEvent) -> bool:
         """Whether none of a wider fault's surest losses is off the link that the alert names. While that link gets
         most of the probes, a wider fault fits them as well, and shows nothing of the other links. Nor does a loss on
@@ -388,25 +384,6 @@ class Events:
             return False
         return bool(is_on.mean() > 0.5) or loses_alone(self._evidence, link, proof.at)
 
-    def _direction(self, proof: Proof, is_link: bool) -> str:
-        """One way through it is named only if the ways that share a side with it were probed as much. Loopbacks
-        that turn back at it come from above and leave upwards, so they show a direction only for a link that is
-        named alone."""
-        fault, way = proof.fault, int(proof.rows[-1]["path"][proof.hops[-1]]["way"])
-        if fault["slot"] & ~1 == BY_WHOLE_CHIP:
-            return "any"
-        if fault["slot"] >= BY_SIDE:
-            stage = fault["slot"] & 1
-            is_down = (way & 1 if stage else way >> 1) == stage
-            # East-west probes alone show none: what goes up or down over the same link may be spared.
-            ways = [DOWN if is_down else UP, *[BOUNCE] * is_link]
-            lost = float(proof.extent.lost[ways].sum())
-            is_shown = lost >= LEAST_EVENTS / 2 and proof.extent.is_one_way
-            is_shown = is_shown and odds_against(lost, BACKGROUND * max(fault["probed"], 1), lost) > CLEAR_ODDS
-            return "any" if not is_shown else "down" if is_down else "up"
-        is_told_apart = (proof.extent.is_across or way != ACROSS) and not proof.has_few_losses
-        return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"
-
     def kind(self, proof: Proof, silent_since: float, now: float) -> Kind:
         """A switch is down if it has passed and copied nothing since then."""
         evidence, fault, node = self._evidence, proof.fault, int(proof.fault["node"])
@@ -416,7 +393,8 @@ class Events:
             return "corruption"
         is_reached = evidence.links.is_still_reached(node, now)
         is_reached |= node in evidence.starved.tors and bool(evidence.mirrors.is_heard(now, node))
-        is_reached |= proof.extent.spares_small and silent_since >= proof.lost_at  # small ones passed amid its losses
+        if silent_since >= proof.lost_at and fault["mode"] == EATEN:
+            is_reached |= bool(self.findings(proof, now).of["size"].shown)  # small ones passed amid its losses
         if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY) and not is_reached:
             passed_at = self._passed_at(node)
             if fault["rate"] > 0.5 and passed_at < silent_since:
@@ -429,10 +407,10 @@ class Events:
         arrived = proof.rows["loss"]["arrived"]
         is_telling = np.where(is_pinned, (arrived >= LEAST_EVENTS) | (fault["pattern"] == OUTAGE), arrived > 1)
         is_unlike = np.count_nonzero(flags & np.where(is_pinned, WHOLE_RUN, SCATTERED) * is_telling) > 1
-        is_unlike |= proof.takes_all_flows or proof.extent.takes_all_flows
+        is_unlike |= proof.takes_all_flows or proof.shape.takes_all_flows
         by_runs, by_flows = fault["pattern"] != RANDOM, fault["pattern"] == FLOWS
         is_black_hole = evidence.flows.is_black_hole(fault, by_runs, now, by_flows, bool(is_unlike))
-        is_black_hole &= not proof.extent.splits_flows
+        is_black_hole &= not proof.shape.splits_flows
         # One that goes with size reads high or low by the sizes that were last sent, and its kind must not follow.
         return "blackhole" if is_black_hole and (evidence.flows.loudest(node) > 0.5 or not is_unlike) else "loss"
 

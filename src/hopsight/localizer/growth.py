@@ -5,7 +5,7 @@ An alert *grows* when one of its parts is not covered by anything that the alert
 - `scope`: another link, another chip, the whole switch after a part of it, or traffic that was said to be spared;
 - `severity`: a warning becomes critical;
 - `kind`: it becomes a black hole, corruption or a dead switch, or a fault after congestion;
-- `loss`: it loses ten times the lowest estimate since it last paged, and the two intervals are well apart.
+- `loss`: the same arms lose ten times the lowest estimate since it last paged, and the two intervals are well apart.
 
 What merely puts an alert right is no growth: a rate near its interval, the whole switch where that was listed as a
 cause, or a better name for the same loss.
@@ -20,6 +20,7 @@ from typing import get_args
 
 from hopsight.base.records import AlertEvent, Growth, Part
 from hopsight.localizer.evidence.flows import NEARLY_ALL
+from hopsight.localizer.experiment.repeats import AGREEING, change_in_loss
 from hopsight.localizer.tuning import QUIET_S, WIDE_MARGIN
 
 LOSS_GROWTH = 10  # chosen: an estimate may be out by a factor of 4, so a smaller rise may be only a correction
@@ -90,7 +91,7 @@ class Pages:
             growths = [_growth(old, part, is_new, is_belied, aliases) for old in rivals]
             found.append(max(growths, key=GRAVEST_FIRST.index, default="scope"))
             covering = [old for old, growth in zip(rivals, growths, strict=True) if not growth]
-            lowest = max((_paged_loss(old) for old in covering if old.place == place), default=1.0)
+            lowest = max((_paged_loss(old, part) for old in covering if old.place == place), default=1.0)
             parts.append(part.model_copy(update={"paged_loss": min(lowest, _told_loss(part))}))
         if said and (said.severity, event.severity) == ("warning", "critical"):
             found.append("severity")
@@ -100,8 +101,10 @@ class Pages:
         return event.model_copy(update=numbers)
 
 
-def _paged_loss(part: Part) -> float:
-    return part.paged_loss or part.share_lost
+def _paged_loss(old: Part, new: Part) -> float:
+    """As it would have read, had it been measured with the probes of `new`."""
+    correction = new.share_lost / max(old.share_lost * change_in_loss(old, new), 1e-12)
+    return (old.paged_loss or old.share_lost) * (correction if old.share_lost and new.share_lost else 1)
 
 
 def _told_loss(part: Part) -> float:
@@ -119,17 +122,18 @@ def _growth(old: Part, new: Part, is_new: bool, is_belied: bool, aliases: list[s
     is_graver_kind = new.kind not in (old.kind, "loss", "congestion") and old.kind != "down" and not is_renamed
     if is_graver_kind or old.kind == "congestion" != new.kind:
         return "kind"
-    factor = NARROWING_GROWTH if old.width > new.width else LOSS_GROWTH
-    has_risen = new.share_lost >= factor * _paged_loss(old) > 0
+    # A link that listed its switch as a cause may become that, but only for the same loss.
+    factor = NARROWING_GROWTH if old.width > new.width else LOSS_GROWTH if old.width == new.width else AGREEING
+    has_risen = new.share_lost >= factor * _paged_loss(old, new) > 0
     return "loss" if has_risen and _is_rise_shown(old, new) else None
 
 
 def _is_rise_shown(old: Part, new: Part) -> bool:
     """Two rates from a few losses, or a few outages, may be ten times apart by chance. The interval of the rate that
     was paged is taken to have been as wide as the last. A far greater rise pages however rough the two are."""
-    if not (old.loss and new.loss) or new.share_lost >= WIDE_MARGIN * LOSS_GROWTH * _paged_loss(old):
+    if not (old.loss and new.loss) or new.share_lost >= WIDE_MARGIN * LOSS_GROWTH * _paged_loss(old, new):
         return True
-    return new.loss.low > INTERVAL_GAP * old.loss.high * _paged_loss(old) / _told_loss(old)
+    return new.loss.low > INTERVAL_GAP * old.loss.high * _paged_loss(old, new) / _told_loss(old)
 
 
 def _is_renamed(old: Part, new: Part, is_new: bool, aliases: list[str]) -> bool:

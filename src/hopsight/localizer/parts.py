@@ -73,7 +73,8 @@ class Parts:
         return len(said.parts) > len(self._others(trial, said, now)) + 1
 
     def joined(self, trial: Trial, event: AlertEvent, said: AlertEvent | None, now: float) -> AlertEvent:
-        """An event about the trial's fault, with the alert's other parts added, and all that is to be followed."""
+        """An event about the trial's fault, with the alert's other parts added, and all that is to be followed.
+        Several lossy links, beside which none has been spared, are told as their switch."""
         event = event.model_copy(update=self.to_store(trial, now))
         if not event.peer:  # whether it names a chip is settled only now
             event = event.model_copy(update={"servers_affected": self._events.servers_of(trial.node, [event])})
@@ -85,7 +86,10 @@ class Parts:
                 and self._is_to_be_listed(trial, link)
                 and all(self._events.port_of(trial.node, p) != link.port for p in parts)
             ):
-                parts.append(Part(**self._events.of(link.proof, link.aim, link.proof.at).part_fields()))
+                part = Part(**self._events.of(link.proof, link.aim, now).part_fields())
+                parts += [part] * (not part.may_be_whole_switch)
+        if len(parts) > 1 and all(part.may_be_whole_switch for part in parts):
+            return self._events.of_whole_switch(event, trial.node).model_copy(update={"parts": []})
         if len(parts) == 1:
             return event.model_copy(update={"parts": []})
         parts.sort(key=lambda part: self._gravity(trial, part, parts, now), reverse=True)
@@ -110,8 +114,7 @@ class Parts:
 
     def _is_to_be_listed(self, trial: Trial, link: Followed) -> bool:
         """Whether it is a bad link beside a quieter fault of the whole switch."""
-        is_alone = bool(link.widens_alert and link.proof and link.proof.extent.spares_other_links)
-        return is_alone and bool(self._events.cost_of_link(link.fault, trial.weighed_at))
+        return link.widens_alert and bool(self._events.cost_of_link(link.fault, trial.weighed_at))
 
     def _others(self, trial: Trial, said: AlertEvent, now: float) -> list[Part]:
         ports = {port for port, link in trial.links.items() if not (link.is_over(now) or _is_explained(link, trial))}

@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from added_details import without_added_details
 
 from hopsight.base.records import AlertEvent, Wait
 from hopsight.localizer.inference.proof import check
@@ -20,6 +21,11 @@ def told(duration: float, *events: dict, until: float = math.inf, **more: object
     simulation = Simulation(Scenario.model_validate(fields | {"events": events} | more))
     simulation.run(until=until)
     return [(at - ZERO, event) for at, event in simulation.ledger.alerts]
+
+
+def news_in(alerts: list[tuple[float, AlertEvent]]) -> list[tuple[float, AlertEvent]]:
+    news = without_added_details([event for _, event in alerts])
+    return [(at, event) for at, event in alerts if event in news]
 
 
 def told_during(duration: float, *events: dict, **more: object) -> list[tuple[float, AlertEvent]]:
@@ -53,14 +59,14 @@ def test_the_neighbour_of_a_switch_in_maintenance_is_not_named_for_their_link() 
         {"at": 0, "for": 6, "kind": "maintenance", "switch": "leaf-0-1"},
         LOSS | {"at": 2, "switch": "leaf-0-1", "peer": "spine-1-0", "rate": 0.01, "eats_mirror": True},
     )
-    [(at, event)] = alerts
+    [(at, event)] = news_in(alerts)
     assert at > 6 and {event.switch, event.peer} == {"leaf-0-1", "spine-1-0"}
 
 
 def test_a_fault_that_outlasts_maintenance_is_alerted_at_once() -> None:
     work = {"at": 0, "for": 12, "kind": "maintenance", "switch": "leaf-1-1"}
     alerts = told(16, work, LOSS | {"at": 2, "rate": 0.001, "direction": "down"})
-    assert [(event.switch, 12 < at < 16) for at, event in alerts] == [("leaf-1-1", True)]
+    assert [(event.switch, 12 < at < 16) for at, event in news_in(alerts)] == [("leaf-1-1", True)]
 
 
 @pytest.mark.parametrize(
@@ -85,7 +91,7 @@ def test_one_that_ends_with_it_is_not(fault: dict) -> None:
 )
 def test_no_all_clear_is_given_for_a_part_that_no_probe_crosses(fault: dict, drained: dict) -> None:
     alerts = told_during(40, LOSS | fault, {"at": 3, "switch": "leaf-1-1"} | drained)
-    assert [event.state for _, event in alerts] == ["firing"]
+    assert [event.state for _, event in news_in(alerts)] == ["firing"]
 
 
 @pytest.mark.parametrize("kind", ["switch_off", "switch_down"])

@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 import pytest
+from added_details import without_added_details
 
 from hopsight.api.web.views import ladders_of
 from hopsight.api.wording import describe_fault, describe_place
@@ -26,7 +27,7 @@ def told(duration: float, *events: dict, **fabric: object) -> list[AlertEvent]:
     fields = {"duration": duration, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
     simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
     assert not findings_of(simulation.run()).problems
-    return [event for _, event in simulation.ledger.alerts if event.state != "acknowledged"]
+    return without_added_details([event for _, event in simulation.ledger.alerts if event.state != "acknowledged"])
 
 
 def peers(event: AlertEvent) -> set[str | None]:

@@ -1,5 +1,7 @@
 """A switch has one alert. One for a port or a chip must not hide a fault elsewhere in the switch."""
 
+from added_details import without_added_details
+
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import ZERO, Simulation
 
@@ -25,7 +27,8 @@ def parts_named(
     simulation.run()
     told = [(at - ZERO, event) for at, event in simulation.ledger.alerts if event.switch == events[0]["switch"]]
     assert all(event.state != "resolved" for _, event in told)
-    return [(at, event.peer or event.chip) for at, event in told]
+    news = without_added_details([event for _, event in told])
+    return [(at, event.peer or event.chip) for at, event in told if event in news]
 
 
 def test_a_ports_alert_names_the_whole_switch_for_as_long_as_its_rack_loses_too() -> None:

@@ -33,6 +33,9 @@ class Message(NamedTuple):
     def of(cls, event: AlertEvent, generation: int) -> "Message":
         """Its `webhook-id` is a hash of all this, so an event must read the same in every release that may send it."""
         fields = event.model_dump(mode="json", exclude=UNSENT | {"parts": {"__all__": UNSENT}})
+        for part in (fields, *fields["parts"]):
+            if not part["arms"]:  # as in an event that was stored before alerts had any
+                del part["arms"]
         data = {"summary": describe_event(event), **fields, "generation": generation}
         return cls(f"alert.{event.state}", event.at, data)
 

@@ -19,6 +19,7 @@ from hopsight.localizer.evidence.members import Members
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.nearly_dead import NearlyDead
 from hopsight.localizer.evidence.other_ways import put_on_partners
+from hopsight.localizer.evidence.passages import Passages
 from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, PROBES, SIDE, WAY, add_crossings, build_places
 from hopsight.localizer.evidence.pods import Pods
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
@@ -58,6 +59,7 @@ class Evidence:
         self._started_at = now
         self.known = Known.of(site, self.places, self.links, self.mirrors.shares)
         self.flows, self.history = Flows(self.known), History(self.places, self.mirrors.tallies)
+        self.passages = Passages(self.places, self.mirrors)
         # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
         self.short_of_tor = LossLog(ROWS_KEPT // 32)
         self.unweighed = LossLog(ROWS_KEPT // 32)  # marked losses that may lie far beyond their last copies
@@ -100,6 +102,7 @@ class Evidence:
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by, are_policed = self.mirrors.shares, sent_at + look.seconds, self.policers.limit_any_mirror
+        self.passages.add(look.crossings, sent_by, now)
         losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
         losses = self.members.name(self.full_size.name(losses, now), now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by, are_policed)

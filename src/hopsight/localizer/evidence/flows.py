@@ -42,6 +42,7 @@ class _Tally:
     known_at: float = math.inf  # its fault
     survived_since: float = 0.0
     survived_in_a_row: float = 0.0  # since the last that died
+    killed_since: float = -math.inf  # no repeat has got through it, in whole or in part, since then
     died_at: float = math.inf
     survived_at: float = -math.inf
     died: float = 0.0
@@ -142,6 +143,9 @@ class Flows:
         tally.unlike += 1 if is_unlike else -1
         tally.links.update(links.tolist())
         tally.moments.update((times // MOMENT_S).astype(int).tolist())
+        tally.killed_since = until if passed or halved else tally.killed_since
+        if rate < LOUD and sum(moment * MOMENT_S > tally.killed_since for moment in tally.moments) >= 2 * LEAST_EVENTS:
+            tally.halved = tally.thinned = 0.0  # those were of random loss that has since given way to a black hole
         if len(links) and not tally.halved and not tally.is_black_hole:  # it may be one, so more repeats are sought
             tally.asks_until = max(tally.asks_until, now + ACTIVE_S)
         far_ends = self._known.places.graph.peer[[link for link in tally.links if link != NONE]]

@@ -6,7 +6,7 @@ from collections import deque
 import numpy as np
 
 from hopsight.cluster.messages import CUT, FOR_LARGE
-from hopsight.localizer.evidence.places import PROBES, WAY, Places
+from hopsight.localizer.evidence.places import WAY, Places
 from hopsight.topology.graph import WAYS
 
 REVIEWS_KEPT = 64  # derived: about the 10 s in which an alert is due
@@ -30,16 +30,6 @@ class History:
         crossed the switch by way, cell and unit. Both times must lie in its present count."""
         (began, before, _), (_, after, _) = self._following(node, first), self._following(node, last)
         return began, (after - before).clip(0)
-
-    def probes_so_far(self, node: int, cells: list[bool]) -> tuple[np.ndarray, np.ndarray]:
-        """The time of each review in its present count, and the probes of those cells that had crossed it by then."""
-        found = [
-            (at, counts[np.searchsorted(nodes, node)][:, cells, PROBES].sum())
-            for at, nodes, counts, _ in self._reviews
-            if at > self.counted_since[node] and node in nodes
-        ]
-        times, probed = np.reshape(np.array(found, float), (-1, 2)).T
-        return times, probed
 
     def cut_between(self, node: int, first: float, last: float) -> float:
         """In the same time: the runs that passed the switch, and whose last two probes its mirror did not copy."""

@@ -7,11 +7,11 @@ import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
-from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, PROBES
+from hopsight.localizer.experiment.table import shared_stage
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.several_links import narrowed, ports_beside, shows_loss
-from hopsight.localizer.inference.undercount import is_placed_at
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LEAST_EVENTS, PRECISE_ODDS, RIVAL_ODDS, WIDE_MARGIN
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import NONE, ports_of, side_of
@@ -63,9 +63,10 @@ def loses_alone(evidence: Evidence, fault: np.void, now: float) -> bool:
     )
 
 
-def shared_stage(fault: np.void) -> int:
-    """The stage whose link leads to a neighbour that could leave the same copies as the fault."""
-    return ENTERING if fault["mode"] == EATEN else LEAVING
+def is_placed_at(fault: np.void, rows: np.ndarray) -> np.ndarray:
+    """For each row: whether its copies end just where the fault would end them."""
+    hops = np.minimum(rows["seen_at"] + (fault["mode"] == EATEN), rows["hops"] - 1)
+    return np.asarray(rows["path"]["node"][np.arange(len(rows)), hops] == fault["node"])
 
 
 def keeps_to_one_neighbour(evidence: Evidence, fault: np.void, now: float) -> bool:

@@ -20,7 +20,6 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import SHOWN, take
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.ended import may_be_of_ended_fault
-from hopsight.localizer.inference.extent import Extent, extent_of
 from hopsight.localizer.inference.link_faults import doubt_about_link, is_on_dead_links, widened
 from hopsight.localizer.inference.listing import surest
 from hopsight.localizer.inference.located import are_recent, for_neighbours, is_placed
@@ -47,6 +46,7 @@ from hopsight.localizer.inference.policed import (
     is_padded,
     may_be_policed,
 )
+from hopsight.localizer.inference.shapes import Shape, shape_of
 from hopsight.localizer.inference.shared_outages import shares_outages_with_far_end
 from hopsight.localizer.inference.stopped import (
     died_while_off,
@@ -87,10 +87,9 @@ class Proof:
     at: float
     lost_at: float  # of the latest of its losses
     sent_by: float  # several of them were sent about then, or later
-    extent: Extent
+    shape: Shape
     has_damage: bool  # it has changed some probes, even if those are not among `rows`
     takes_all_flows: bool  # in the moments in which it takes any, which a black hole does not
-    has_few_losses: bool = False  # marked ones, since the shadows did the rest. They may all be on one way by chance
 
     @property
     def is_critical(self) -> bool:
@@ -187,8 +186,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         now,
         float(times[-1]),
         float(np.sort(rows["sent_by"][weighing.shares > 0.5])[1 - LEAST_EVENTS]),
-        extent_of(evidence, weighing),
+        shape_of(weighing),
         bool(weighing.shares @ (rows["loss"]["flags"] & CORRUPTED > 0) > 0.5),
         spares_no_flow(weighing),
-        is_sighted and events < 2 * LEAST_EVENTS,
     )

@@ -4,13 +4,12 @@ import numpy as np
 
 from hopsight.cluster.messages import SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, LEAVING
+from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference.controls import routed_lost_at
-from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.link_faults import is_on_dead_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.rivals import is_on_link
@@ -83,9 +82,11 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     # What hosts drop seems lost on the link whenever their ToR's copies go missing.
     missing = evidence.mirrors.shares[last["node"][at_tor], 0, ANY_COPY] ** np.minimum(losses["together"][at_tor], 2)
     routed = sum(routed_lost_at(graph, port, logged, rows["at"][0]) for port in ports.tolist())
-    extent = extent_of(evidence, weighing)
     is_by_chance = routed < LEAST_EVENTS / 2 + WIDE_MARGIN * (losses["events"][at_tor] @ missing)
-    return bool(is_by_chance and extent.traffic == ANY and not extent.spares_small)
+    if not is_by_chance:
+        return False
+    found = Findings(evidence, fault, float(logged["at"][-1])).of  # no shut link spares a class or a size
+    return not (found["class"].shown or found["size"].shown)
 
 
 def is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:

@@ -14,8 +14,8 @@ from hopsight.localizer.inference.several_links import ports_beside
 from hopsight.localizer.search.aim import Aim
 from hopsight.localizer.search.followed import CHANGE, Followed
 from hopsight.localizer.search.retest import is_met, is_out_of_use, large_missed
-from hopsight.localizer.search.trial import Trial
-from hopsight.localizer.tuning import ACTIVE_S, CLEAR_ODDS, LEAST_EVENTS, SILENT_S, SURE
+from hopsight.localizer.search.trial import Stage, Trial
+from hopsight.localizer.tuning import ACTIVE_S, CLEAR_ODDS, SILENT_S, SURE
 from hopsight.topology.graph import NONE
 
 
@@ -36,22 +36,14 @@ def put_first(evidence: Evidence, trial: Trial, proof: Proof, aim: Aim, now: flo
     trial.faults = [first, *(followed for followed in trial.faults if followed not in same)]
     if is_news or first is not old or trial.needs_proof:
         first.placed_at, first.had_company = now, False
-    first.takes_small = (_takes_small(proof) or (first.takes_small and not is_news)) and not new["sort"] & LARGE
-    first.fault, first.aim, first.proof, first.took_several_links = new, aim, proof, _takes_several_links(proof)
+    first.takes_small = (proof.shape.takes_small or (first.takes_small and not is_news)) and not new["sort"] & LARGE
+    first.fault, first.aim, first.proof, first.took_several_links = new, aim, proof, proof.shape.takes_several_links
     first.weigh()
     for followed in trial.faults:
         if not followed.is_apart:  # these losses may have hidden its own
             followed.spell.start_again()
             followed.clean = 0.0
     return first
-
-
-def _takes_small(proof: Proof) -> bool:
-    return bool(proof.extent.lost[..., 0].sum() >= LEAST_EVENTS / 2)
-
-
-def _takes_several_links(proof: Proof) -> bool:
-    return proof.extent.takes_several_links
 
 
 def list_as_part(trial: Trial, followed: Followed, now: float) -> None:
@@ -68,6 +60,8 @@ def turn_to_what_goes_on(trial: Trial, now: float) -> bool:
         return False
     if are_two_links(first.fault, other.fault) and not other.widens_alert:
         list_as_part(trial, first, now)
+    if other.widens_alert:
+        trial.move(Stage.proved, now)  # the alert narrows only on a proof, which needs controls
     other.weigh()
     trial.faults = [other, *(followed for followed in trial.faults if followed is not other)]
     trial.aim, trial.lost_at, trial.proof = other.aim, now - other.spell.seconds, None

@@ -10,14 +10,13 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING, PROBES
-from hopsight.localizer.inference.beside import keeps_to_one_neighbour
+from hopsight.localizer.inference.beside import is_placed_at, keeps_to_one_neighbour
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
-from hopsight.localizer.inference.undercount import is_placed_at
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.retest import only_port

@@ -59,6 +59,7 @@ from hopsight.topology.routes import DETOUR_VISITS, ROUTED_HOME
 TURNS = 4  # chosen: the neediest streams are served first, in so many groups
 MOST_REPEATS = 4  # chosen: of a trial's latest lost flows, those that are sent again
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
+ARMS_SHARE = 1 / 8  # chosen: of the marked probes, for all experiments together. New pages come first
 NEAR_PAGE_SHARE = 0.8  # chosen: of what is then left there, for the suspects that have lost marked probes
 NEW_PAGE_RATE = 1.5 * FULL_RATE  # measured: for a trial that is likely to page; more would come after its proof
 MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
@@ -109,6 +110,8 @@ class Dispatcher:
             others = [stream for each in urgent.values() for stream in each]
             self._give(first, NEAR_PAGE_SHARE, NEAR_PAGE_SHARE * self._left, others)
         self._give_by_need(urgent, fade)
+        arms = [stream for trial in self._trials.values() for stream in streams.of_experiment(trial, now)]
+        self._give(arms, STEADY_SHARE, min(self._left / 2, ARMS_SHARE * site.rates.marked))
         self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
         rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
         self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))

@@ -87,6 +87,11 @@ class Streams:
         run = SHORT_RUN if self._trials.sighted[trial.node].unit == RUNS else RUN
         return self.through(trial.node, trial.sighted, FULL_RATE / SEARCH_STEP, run)
 
+    def of_experiment(self, trial: Trial, now: float) -> list[Stream]:
+        """Its arms all have runs of one length, so that an outage or a policer would treat them alike."""
+        run = SHORT_RUN if trial.fault is not None and trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
+        return [self.aimed(trial.node, aim, rate, run) for aim, rate in trial.arms if now < trial.arms_until]
+
     def of_overdue(self, now: float) -> list[Stream]:
         """More for each mended fault whose usual share, as at a policer, will not resolve its alert in time."""
         faults = [(trial, followed) for trial in self._trials.values() for followed in trial.faults]

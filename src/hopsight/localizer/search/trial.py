@@ -65,6 +65,8 @@ class Trial:
     was_recounted: bool = False  # it has seemed clear once, against the signs
     aimed_until: float = -math.inf  # its aim is not the screen's to change
     surest: tuple[int, float] = (NONE, 0.0)  # a lead's place, and the most that it has surely lost: see `has_fallen`
+    arms: list[tuple[Aim, float]] = field(default_factory=list)  # of its alert's experiment, with their probes a second
+    arms_until: float = -math.inf
     # Since its counts began
     began_at: float = 0.0
     first_row: int = 0

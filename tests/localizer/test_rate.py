@@ -1,10 +1,9 @@
-"""An alert's interval holds the true loss, though a proof weighs only some of the probes that the fault took."""
+"""An alert's rate sets losses against the very probes that suffered them, and its interval holds the true loss."""
 
 import pytest
 
 from hopsight.base.records import Loss
 from hopsight.localizer.events import Events
-from hopsight.localizer.recount import allowing_for
 from hopsight.localizer.search.trial import Aim
 from hopsight.topology.graph import DOWN
 
@@ -50,10 +49,13 @@ def test_also_when_the_fault_is_very_young_and_a_stray_loss_came_long_before(ben
     assert loss.low < 0.001 < loss.high < 0.003
 
 
-def test_a_lower_rate_that_may_be_chance_keeps_the_rate_of_both_counts_in_its_interval():
-    first, second = Loss.measured(15, 11_000), Loss.measured(9, 17_700)
-    told = allowing_for(first, second)
-    assert second.high < 0.001 < told.high < first.high and told.estimate == second.estimate
+def test_a_lower_rate_that_may_be_chance_keeps_the_rate_of_both_counts_in_its_interval(bench):
+    for rate, seconds in ((0.0014, 1), (0.0005, 1.5)):
+        bench.drops.clear()
+        bench.drop(SPINE, rate, behind="border-*")
+        bench.probe(bench.loopbacks("spine-0-*"), seconds)
+    loss = told(bench, SPINE)
+    assert loss.low < 0.00086 < loss.high < 0.0014 * 1.2
 
 
 def test_it_is_no_wider_than_chance_makes_it_where_every_loss_was_weighed(bench):
@@ -87,8 +89,7 @@ def test_losses_that_are_told_late_and_by_themselves_are_no_sudden_rise(bench):
     bench.watch.read("analyzer-0", look._replace(losses=look.losses[:0]), bench.now)
     bench._waiting, bench.waits_s = [(due_at, look._replace(crossings=look.crossings[:0]))], 0.0
     bench.probe(routes, seconds=0.625, rate=1000)
-    proof = bench.verdict(SPINE)
-    assert proof.extent.undercount.likely < 1.5 and told(bench, SPINE).estimate < 0.004
+    assert told(bench, SPINE).estimate < 0.0015
     assert told(bench, SPINE).high < 0.005
 
 

@@ -1,0 +1,69 @@
+# An alert's rate and details come from one table
+
+After a page, hopsight sends a fixed set of arms: probes that differ from the lost ones in one respect each.
+The rate, direction, class and size, and whether a link or chip is named alone, are read from their counts, which the alert keeps.
+This replaced some twenty rules that corrected a best fit. The price is one more update for many alerts, and details that come a few seconds later.
+
+## The problem
+
+A proof is a best fit to the losses of a count that the search began and aimed as it saw fit. Its rate and details were then corrected by
+`extent`, `undercount` and `recount`, one rule for each failing seed. Thirteen open bugs were of two kinds:
+a rate divided losses by other probes than those that suffered them, or a detail was the best fit and had never been tested.
+
+## Options
+
+| option | for | against |
+| --- | --- | --- |
+| Unmarked arms, counted by the prober, as shadows are | no copies, so policed mirrors do not matter | nothing says where one was lost. In a small fabric with several faults, most paths cross two |
+| Tagged marked arms, counted by the analyzers, as in [the small decider](small-decider.md) | each arm has exactly its own probes | new messages, and changes to the prober and the analyzers. It could not use the trial's probes, so a first page would have no table |
+| **Marked probes as they are counted today, kept by when they were sent** | only the localizer changes. Every marked probe is in some arm, so the first page has a table too | a probe is counted at each of its two ports apart, so a set that depends on both cannot be formed |
+| No rate on the first page | simplest | a fault that ends soon after its page would never get one, which the checks of precision forbid |
+
+## What was built
+
+- `evidence/passages.py` logs the crossings of tried switches, each with the share whose loss the mirrors would have placed there.
+- `experiment/table.py` sorts those, and the losses whose copies end at the switch, by moment, place, way, class, kind of probe and size.
+  A port is left out, with its probes and its losses, if another known fault, a shut link or a silent mirror is beyond it.
+- `experiment/rate.py` splits the moments where the rate changed, keeps the latest steady spell, and leaves out the kinds of probe that plainly lose less.
+- `experiment/findings.py` compares two arms only in the cells in which both had probes, given how many both lost there. The odds are for a tenth of the loss against the same.
+  The bar is e^7, or e^5 for down against up. A likelihood ratio passes e^7 by chance once in 1,000, however often it is looked at.
+- `experiment/experiments.py` asks for an arm only while its comparison is open, for 9 s at most: 20 losses a second each, from 240 to 2,000 probes.
+- `experiment/repeats.py` compares two measurements arm by arm, for growth and for a fall.
+
+An update is written only if it changes a detail or the rate. So the stored table is the one behind the last claim, and not always the finished one.
+A rise, and the taking back of a detail, still need two proofs, since a neighbour's new fault adds to the table too.
+
+## The deleted rules, and what covers each
+
+| rule | its case | now |
+| --- | --- | --- |
+| `extent._since_onset`, `undercount._since_onset` | a count began before its fault | the latest steady spell |
+| `Recount._drop_steps_before_fall`, `if_below`, `Alerting._may_have_ended`, `_tell_lower_rate` | a fault's end passed for a fall | the same; and a fall is measured only by probes sent since the last rate |
+| `Recount.is_as_before` | fewer large probes passed for a fall | arms are compared with themselves |
+| `allowing_for`, `is_borne_out` | a second, lower count by chance | the table pools all of the steady spell |
+| `extent._at_its_worst`, `_of_routed` | bit errors; loopbacks on a bundle's sound member | kinds of probe that lose less are left out |
+| `extent._less_hosts`, `_within_runs` | losses that may be a host's | they are counted apart, unless hosts that drop everything could not make as many |
+| `undercount`: ends of runs, unplaced losses, a large fleet's factor | losses that a proof does not weigh | both logs are read, and probes count by the share of copies that arrive |
+| `undercount._count_outages` | one outage is many losses | the effective size of the sample |
+| `extent`: `is_spared`, `_chances`, `_lost_besides`, `_is_alike` | class and size | the comparison, over all of the switch's losses and not the weighing's |
+| `extent`: `is_across`, `_is_one_way`, `_lost_unseen`, `_may_be_one_neighbours`; `Events._direction`; `Proof.has_few_losses` | direction | the comparison. A probe on its way up counts as spared only if it is small, and the loss is not one that would have taken it on its way down |
+| `extent._hits_other_classes`, `Events.belies` | a second fault in the spared class | that arm loses more than a sound switch, on more than one link |
+| `Extent.spares_other_links`, `Alerting._are_other_links_hidden`, the exemption for hidden links | a link named alone | the comparison with the other links. An alert for a switch is never narrowed to a link that has not passed it |
+| `Alerting._may_name_class`, "link alone" | details after the page | the experiment's update |
+| `Alerting._tell_mended`, the link's rate in `of_whole_switch` | a dead link read as mild | the link is a part, with its own rate |
+
+Four small rules were kept, since fixed tests need them: turned-back loopbacks, lone replies below a policed mirror, damaged probes, and the baseline's losses in another class.
+
+**Not replaced:** `own_links`, `several_links`, `counted_links`, the rest of `beside`, and `search/other_links`. They choose *which* link or chip a proof is of,
+and that fault also explains the neighbours' losses. The table only decides whether the alert may say so. To delete them, the proof would have to be of the switch alone,
+with `evidence/known.py` taking its place from the table.
+
+## What failed on the way
+
+- **The experiment found its own loss.** With a leaf that polices IP-in-IP, a link that lost 0.4% read 45%: 20 of 43 loopbacks, which were the kind of probe that lost most.
+  What a policer may have cut is now no loss of a random fault. For outages the routed probes alone give the rate.
+- A rise within one moment was taken for late news, so a border that corrupted 95% was first paged for 0.004%, from three strays. It now counts if it has most of the losses, and its interval reaches 100%.
+- Weighing each row as one sample hid a fall from 5% to 0.2%: the few rows of the loud spell stood for thousands of probes. Their sum is exact, so it now counts for more.
+- Under a budget of 150 probes a NIC, the arms of one page made another fault late. No arms are sent if the budget is less than one suspect needs, and such a site gets few details.
+- Without IP-in-IP, a 10% black hole for replies fell to 0.6%, as only some of its runs are placed. No fall is told there.
+- The reshuffled probes showed an older fault: four halved repeats, from a spell of random loss, kept a black hole that followed from being named. They are now forgotten after deaths in eight moments with no survivor.

@@ -1,0 +1,1 @@
+"""What an alert says of a proved fault beyond its switch: probes that differ in one respect, and how each fared."""

@@ -1,0 +1,221 @@
+"""What a fault's table shows it to spare: other links, other chips, other classes, small packets or one direction.
+
+Each comparison is of two arms that differ in that one respect, and only within the moments in which both were probed.
+It is a likelihood ratio, so it may be looked at as often as one likes.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from hopsight.base.records import Arm, Comparison, Part
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING
+from hopsight.localizer.experiment.rate import Rate, rate_of
+from hopsight.localizer.experiment.table import (
+    BACK,
+    CLASS,
+    ELSEWHERE,
+    EVENTS,
+    HERE,
+    LOST,
+    ONE_WAY,
+    PLACE,
+    PROBES,
+    RUNS,
+    SAME_CHIP,
+    SIZE,
+    UNSURE,
+    WAY,
+    table_of,
+)
+from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
+from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, LEAST_EVENTS, RIVAL_ODDS, WIDE_MARGIN
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, UPPER, ports_of, side_of
+
+SPARED_SHARE = (
+    0.1  # derived: an arm that loses less than this share of another's is spared; so bit errors spare small probes
+)
+SPARED_ODDS = 7.0  # chosen: an arm that loses as much is called spared once in 1,000
+ONE_WAY_ODDS = 5.0  # chosen: the same for down against up, where the loss that is told is there in any case
+ALIKE_ODDS = -3.0  # chosen: one that is spared is taken to lose as much once in 20, which only leaves a detail out
+MOST_RATIO = 4.0  # chosen: one arm's probes count as at most so many times another's, so that it takes six losses
+# The field that each comparison fills in, and what that says unless an arm has been spared.
+DETAILS: dict[Comparison, tuple[str, Any]] = {
+    "class": ("traffic_class", None),
+    "size": ("large_packets", False),
+    "direction": ("direction", "any"),
+}
+
+
+class Finding(NamedTuple):
+    shown: Any  # the detail, if the other arms were spared
+    arms: list[Arm]
+
+    @property
+    def is_open(self) -> bool:
+        """Whether more probes could still show a detail."""
+        return bool(self.arms) and not self.shown and sum(arm.verdict == "loses" for arm in self.arms) < 2
+
+
+class Findings:
+    def __init__(self, evidence: Evidence, fault: np.void, now: float) -> None:
+        self._graph, self._classes, self._fault = evidence.site.graph, [*evidence.site.probing.classes], fault
+        self._flows, self._first_place = evidence.flows, int(evidence.places.first[fault["node"]])
+        self._whole = table_of(evidence, fault, now)
+        self.has_other_ports = self._whole.has_other_ports
+        self.rate = self.rate_since(-math.inf)
+        self._table = self._whole.since(self.rate.since) if self.rate else self._whole
+        self._here = self._table.counts[:, :, HERE]
+        self.of: dict[Comparison, Finding] = {
+            "link": self._link(),
+            "chip": self._chip(),
+            "class": self._class(),
+            "size": self._size(),
+            "direction": self._direction(),
+        }
+
+    def rate_since(self, moment: float) -> Rate | None:
+        return rate_of(self._whole.since(moment), self._first_place, self._classes)
+
+    def fields(self, said: Part | None = None) -> dict[str, Any]:
+        """Those of a `Part`. What was `said` of the same place stands, with its arms, until this table belies it; and a
+        detail that has been taken back is not given again."""
+        found: dict[str, Any] = {"arms": [*self.rate.arms] if self.rate else []}
+        for comparison, finding in self.of.items():
+            before = [arm for arm in said.arms if arm.compares == comparison] if said else []
+            if comparison not in DETAILS:
+                was_spared = any(arm.verdict == "spared" for arm in before)
+                found["arms"] += before if was_spared and not finding.shown else finding.arms
+                continue
+            name, widest = DETAILS[comparison]
+            value, arms = finding.shown or widest, finding.arms
+            if said and getattr(said, name) != widest and self._belies(comparison, said):
+                value, arms = widest, [arm.model_copy(update={"verdict": "loses"}) for arm in arms if arm.lost]
+            elif said and (getattr(said, name) != widest or (before and not Finding(None, before).is_open)):
+                value, arms = getattr(said, name), arms if value == getattr(said, name) else before
+            found |= {name: value, "arms": found["arms"] + arms}
+        return found
+
+    def belies(self, said: Part) -> bool:
+        """Whether it loses probes of a direction, class or size that the alert says are spared."""
+        return any(getattr(said, name) != widest and self._belies(it, said) for it, (name, widest) in DETAILS.items())
+
+    def _belies(self, comparison: Comparison, said: Part) -> bool:
+        if comparison == "size":
+            small, large = (self._here.take(size, SIZE) for size in range(2))
+            return bool(small[EVENTS].sum() >= LEAST_EVENTS and _odds_of_sparing(large, small) < -SPARED_ODDS)
+        if comparison == "class":
+            axis, spared = CLASS, [at for at, name in enumerate(self._classes) if name != said.traffic_class]
+        elif self._fault["slot"] >= BY_CHIP and self._fault["slot"] & ~1 != BY_WHOLE_CHIP:
+            other = self._ways()[UP if said.direction == "down" else DOWN]
+            return _loses(other[ONE_WAY].sum(), other[PROBES].sum(), RIVAL_ODDS)
+        else:
+            axis, spared = WAY, {"down": [UP], "up": [DOWN], "across": [DOWN, UP]}[said.direction]
+        losses = self._table.losses
+        losses = losses[(losses["cell"][:, PLACE] == HERE) & np.isin(losses["cell"][:, axis], spared)]
+        by_neighbour = np.bincount(losses["neighbour"] + 1, losses["events"], 2)[1:]
+        # On one link, they may be the far end's.
+        events = losses["events"].sum() - by_neighbour.max() * (self._fault["port"] == NONE)
+        return _loses(events, self._here.take(spared, axis)[PROBES].sum(), RIVAL_ODDS)
+
+    def _link(self) -> Finding:
+        """Against the other links of its chip; or if it has none on that side, against the rest of the side."""
+        graph, port = self._graph, int(self._fault["port"])
+        side = ports_of(graph, graph.owner[port], side_of(graph, port)) if port != NONE else range(0)
+        if len(side) < 2:
+            return Finding(port != NONE, [])
+        has_mates = np.count_nonzero(graph.chip[side] == graph.chip[port]) > 1
+        others = "the chip's other links" if has_mates and len({*graph.chip[side]}) > 1 else "the other links"
+        arms = self._here, self._table.counts[:, :, SAME_CHIP if has_mates else ELSEWHERE]
+        return _compare("link", ["on this link", f"on {others}"], arms, [True, None], may_lose=True)
+
+    def _chip(self) -> Finding:
+        if not BY_CHIP <= self._fault["slot"] < BY_PORT:
+            return Finding(None, [])
+        arms = self._here, self._table.counts[:, :, ELSEWHERE]
+        return _compare("chip", ["on this chip", "on the other chips"], arms, [True, None], may_lose=True)
+
+    def _class(self) -> Finding:
+        arms = [self._here.take(traffic, CLASS) for traffic in range(len(self._classes))]
+        names = [f"in the {name} class" for name in self._classes]
+        found = _compare("class", names, arms, self._classes) if len(arms) > 1 else Finding(None, [])
+        if found.shown:  # the baseline sends far more probes of the other classes
+            since = self._table.losses["sent_by"].min()
+            lost = self._flows.lost_through(int(self._fault["node"]), since)["loss"]["traffic"]
+            others = np.count_nonzero(lost != self._classes.index(found.shown))
+            if others >= max(LEAST_EVENTS / 2, (len(lost) - others) / WIDE_MARGIN):
+                return Finding(None, [arm.model_copy(update={"verdict": "open"}) for arm in found.arms])
+        return found
+
+    def _size(self) -> Finding:
+        arms = [self._here.take(size, SIZE) for size in (1, 0)]
+        return _compare("size", ["among large probes", "among small probes"], arms, [True, None], may_lose=True)
+
+    def _ways(self) -> dict[int, np.ndarray]:
+        """The arms by way. A loopback that turns back at the switch shows none, except on one link."""
+        counts, fault = self._table.counts, self._fault
+        ways = {way: counts[:, :, HERE, way] + counts[:, :, BACK, way] for way in (DOWN, UP, ACROSS)}
+        if fault["port"] != NONE and side_of(self._graph, int(fault["port"])) == UPPER:
+            entering, leaving = (HERE, BACK) if fault["slot"] & 1 == ENTERING else (BACK, HERE)
+            ways[DOWN] += counts[:, :, entering, BOUNCE]
+            ways[UP] += counts[:, :, leaving, BOUNCE]
+        return ways
+
+    def _direction(self) -> Finding:
+        """A probe that goes up through a switch has just gone down through it, and has shrunk since. So it shows that
+        the way up is spared only if it is small, and only against loss that would not have taken it the first time."""
+        ways, pattern = self._ways(), self._fault["pattern"]
+        for arm in ways.values():
+            arm[UNSURE], arm[EVENTS] = arm[UNSURE] + arm[EVENTS] - arm[ONE_WAY], arm[ONE_WAY]
+        if self._fault["slot"] >= BY_CHIP:
+            for arm in ways.values():
+                arm[UNSURE] = 0  # those that turned back are no more one way's than the other's
+        is_fair = np.array([[pattern != OUTAGE, 0], [pattern not in (OUTAGE, FLOWS), 0]])  # by LOOPED and SIZE
+        if ways[UP][EVENTS].sum() < ways[DOWN][EVENTS].sum() + ways[ACROSS][EVENTS].sum() / 2:
+            ways[UP][[PROBES, RUNS]] *= is_fair
+        found = _compare("direction", ["going down", "going up"], [ways[DOWN], ways[UP]], ["down", "up"], ONE_WAY_ODDS)
+        if found.shown or self._fault["slot"] >= BY_CHIP or not ways[ACROSS][EVENTS].any():
+            return found
+        names, arms = ["going east-west", "going down", "going up"], [ways[way] for way in (ACROSS, DOWN, UP)]
+        across = _compare("direction", names, arms, ["across", None, None])
+        return across if across.shown or (found.is_open and across.is_open) else found
+
+
+def _compare(
+    comparison: Comparison,
+    names: list[str],
+    arms: Sequence[np.ndarray],
+    details: Sequence[Any],
+    least_odds: float = SPARED_ODDS,
+    may_lose: bool = False,
+) -> Finding:
+    """The arm with the most losses against each of the others. Its detail is shown if all of those were spared. Unless
+    they `may_lose`, far less is not enough: they must lose no more than a sound switch."""
+    worst, found = int(np.argmax([arm[EVENTS].sum() for arm in arms])), list[Arm]()
+    for at, (name, arm) in enumerate(zip(names, arms, strict=True)):
+        odds, lost, probed = _odds_of_sparing(arms[worst], arm), arm[LOST].sum(), arm[PROBES].sum()
+        loses = at == worst or odds < ALIKE_ODDS or (not may_lose and _loses(arm[EVENTS].sum(), probed, CLEAR_ODDS))
+        verdict = "loses" if loses and lost else "spared" if odds > least_odds else "open"
+        found.append(
+            Arm(compares=comparison, probes=name, lost=round(lost), of=round(max(probed, lost)), verdict=verdict)
+        )
+    is_shown = sum(arm.verdict == "spared" for arm in found) == len(found) - 1
+    return Finding(details[worst] if is_shown else None, found)
+
+
+def _odds_of_sparing(hit: np.ndarray, other: np.ndarray) -> float:
+    """That the other arm loses SPARED_SHARE as often, against just as often; given how many both lost in each cell."""
+    ratio = (other[[PROBES, RUNS]] / hit[[PROBES, RUNS]].clip(1e-9)).min(axis=0)
+    lost = (other[EVENTS] + other[UNSURE]) * (hit[PROBES] > 0)
+    ratio = ratio.clip(max=MOST_RATIO) * (hit[PROBES] > 0)
+    odds = (hit[EVENTS] + lost) * np.log((1 + ratio) / (1 + SPARED_SHARE * ratio)) + lost * math.log(SPARED_SHARE)
+    return float(odds.sum())
+
+
+def _loses(events: float, probed: float, odds: float) -> bool:
+    """More than a sound switch."""
+    return bool(events >= LEAST_EVENTS - 1 and odds_against(events / max(probed, events), BACKGROUND, events) > odds)

@@ -1,0 +1,125 @@
+"""A fault's rate, read from its table: the share that it takes now, of the probes that it takes most of."""
+
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.base.records import Arm, Loss
+from hopsight.cluster.messages import SORTS
+from hopsight.localizer.evidence.known import is_hit
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, WAY, side_at
+from hopsight.localizer.experiment.table import EVENTS, HERE, LOST, MOMENT, PLACE, PROBES, Table
+from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.inference.patterns import RANDOM
+from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, LEAST_EVENTS, RIVAL_ODDS, SMALL_SHARE
+from hopsight.topology.graph import WAYS
+
+
+class Rate(NamedTuple):
+    loss: Loss
+    arms: list[Arm]  # the same probes, and the others at its place, by class, size and whether they were loopbacks
+    samples: float  # it is as precise as a count of so many single losses
+    since: float  # it has been steady since then
+    lost_at: np.ndarray  # when the probes of each of its losses since then were sent
+
+
+def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
+    """None if the table has too few of its losses. `first_place` is its switch's."""
+    counts, losses = table.counts[:, :, HERE], table.losses[table.losses["cell"][:, PLACE] == HERE]
+    is_taken = _supposed(table, first_place)
+    on_its_ways = is_taken.any(axis=(1, 2, 3), keepdims=True)
+    routed = on_its_ways & (np.arange(2) == 0)[:, None]
+    if losses["is_cut"].any() and (counts[EVENTS] * routed).sum() >= LEAST_EVENTS:
+        is_taken = np.broadcast_to(routed, is_taken.shape)  # a policer may have taken some of the loopbacks
+    if (counts[EVENTS] * is_taken).sum() < LEAST_EVENTS - 1.5:
+        return None
+    lost, probed = counts[[LOST, PROBES]] * is_taken
+    # The rows of heavy random loss are a sample, but their sum is not.
+    weight = max(_samples(losses, is_taken) / lost.sum(), SMALL_SHARE * (table.fault["pattern"] == RANDOM))
+    moments = _steady_moments(lost, probed, weight)
+    losses = losses[(moments.start <= losses["cell"][:, MOMENT]) & (losses["cell"][:, MOMENT] < moments.stop)]
+    lost, probed = counts[[LOST, PROBES], moments].sum(axis=1)
+    probed = np.maximum(probed, lost)  # a run that no copy showed is not counted as having come
+    is_taken = _without_milder(lost, probed, is_taken, _samples(losses, is_taken))
+    if not (samples := _samples(losses, is_taken)):
+        return None
+    loss = Loss.measured(samples, samples * probed[is_taken].sum() / lost[is_taken].sum())
+    loss.lost, loss.of = round(lost[is_taken].sum()), round(probed[is_taken].sum())
+    if len(np.unique(losses["cell"][:, MOMENT])) == 1:
+        loss.high = 1.0  # it may have begun at the very end of that moment
+    lost, probed = ((each * is_taken.any(axis=(1, 2, 3), keepdims=True)).sum(axis=0) for each in (lost, probed))
+    arms = [
+        Arm(compares="rate", probes=_name(classes, *cell), lost=round(lost[cell]), of=round(probed[cell]))
+        for cell in product(range(len(classes)), range(2), range(2))
+        if round(probed[cell])
+    ]
+    return Rate(loss, arms, samples, table.times[moments.start], losses["sent_by"])
+
+
+def _name(classes: list[str], traffic: int, is_looped: int, is_large: int) -> str:
+    size, kind = "large" if is_large else "small", "loopbacks" if is_looped else "routed probes"
+    return f"among {size} {kind} in the {classes[traffic]} class"
+
+
+def _supposed(table: Table, first_place: int) -> np.ndarray:
+    """By way, class, whether pinned and whether large: the probes that its proof supposes it to take."""
+    fault, ways = table.fault, np.arange(WAYS)
+    stage, offset, is_on_way = int(fault["slot"]) & 1, int(fault["place"]) - first_place, np.full(WAYS, True)
+    if fault["slot"] == BY_WAY:
+        is_on_way = ways == offset - WAY
+    elif BY_SIDE <= fault["slot"] < BY_CHIP:
+        is_on_way = side_at.py_func(ways, stage) == offset - SIDE - 2 * stage
+    cells = [is_hit.py_func(fault, cell) for cell in range(table.counts.shape[-3] * SORTS)]
+    return np.asarray(is_on_way[:, None, None, None] & np.reshape(cells, (-1, 2, 2)))
+
+
+def _samples(losses: np.ndarray, is_taken: np.ndarray) -> float:
+    """The effective size of the sample: one outage counts as one, and a few large losses outweigh many small ones."""
+    losses = losses[is_taken[tuple(losses["cell"][:, PLACE + 1 :].T)]]
+    lost = np.bincount(np.unique(losses["burst"], return_inverse=True)[1], losses["probes"])
+    return float(lost.sum() ** 2 / (lost @ lost)) if len(lost) else 0.0
+
+
+def _odds_of_two_rates(lost: np.ndarray, probed: np.ndarray, all_lost: float, all_probed: float) -> np.ndarray:
+    """That a part has a rate of its own, and the rest another, against one rate for all."""
+    odds = np.zeros(np.shape(lost))
+    for own, of in ((lost, probed), (all_lost - lost, all_probed - probed)):
+        odds += own * np.log(np.maximum(own, 1e-9) / all_lost / np.maximum(of / all_probed, 1e-9))
+    return odds
+
+
+def _steady_moments(lost: np.ndarray, probed: np.ndarray, weight: float) -> slice:
+    """The latest in which it lost probes at one rate, found by splitting wherever that has plainly halved or doubled.
+    Each kind of probe is compared with itself, so a change in the mix is no change. A lost probe has that `weight`."""
+    lost, probed = (each.reshape(len(each), -1) for each in (lost, np.maximum(probed, lost)))
+    moments = slice(0, len(lost))
+    while moments.stop - moments.start > 1:
+        rates = lost[moments].sum(axis=0) / probed[moments].sum(axis=0).clip(1e-9)
+        so_far, expected = lost[moments].sum(axis=1).cumsum(), (probed[moments] @ rates).cumsum()
+        odds = weight * _odds_of_two_rates(so_far[:-1], expected[:-1], so_far[-1], expected[-1])
+        # Every fault begins and ends, so that takes less to believe than any other change.
+        odds -= np.where((so_far[:-1] == 0) | (so_far[:-1] == so_far[-1]), CLEAR_ODDS, RIVAL_ODDS)
+        before, after = so_far[:-1] * (expected[-1] - expected[:-1]), (so_far[-1] - so_far[:-1]) * expected[:-1]
+        odds[np.maximum(before, after) < 2 * np.minimum(before, after)] = -np.inf
+        if odds[best := int(odds.argmax())] < 0:
+            break
+        later = slice(moments.start + best + 1, moments.stop)
+        if after[best] < before[best]:  # what follows a fall may be strays after its end
+            rate, events = lost[later].sum() / max(probed[later].sum(), 1e-9), int(np.count_nonzero(lost[later]))
+            goes_on = events > LEAST_EVENTS and odds_against(rate, BACKGROUND, events) > CLEAR_ODDS
+        else:  # and a few losses in one moment may be late news of another
+            goes_on = bool(np.count_nonzero(lost[later].any(axis=1)) > 1 or 2 * so_far[best] < so_far[-1])
+        moments = later if goes_on else slice(moments.start, later.start)
+    return moments
+
+
+def _without_milder(lost: np.ndarray, probed: np.ndarray, is_taken: np.ndarray, samples: float) -> np.ndarray:
+    """Leaves out each way, class, size and kind of probe that plainly loses less than the rest. A mean over those would
+    follow whichever had been sent last."""
+    for axis in reversed(range(is_taken.ndim * bool(samples))):
+        others = tuple(set(range(is_taken.ndim)) - {axis})
+        own, of = ((each * is_taken).sum(axis=others, keepdims=True) for each in (lost, probed))
+        odds = samples / own.sum() * _odds_of_two_rates(own, of, own.sum(), of.sum())
+        is_taken = is_taken & ~((odds > RIVAL_ODDS / 2) & (own * of.sum() < own.sum() * of))
+    return is_taken

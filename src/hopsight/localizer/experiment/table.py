@@ -1,0 +1,208 @@
+"""A proved fault's table: the marked probes that lately crossed its switch, and those of them that were lost there.
+
+A probe counts only as far as its loss would have been placed at the switch, and a loss only if its probe counts.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.cluster.messages import CORRUPTED, HEALTH_S, HELD, LARGE, PINNED, SILENT_HOST, SLOW_HOST, SORTS, TAIL
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.flows import MOMENT_S
+from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take
+from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING, LEAVING
+from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.inference.neighbours import could_lose
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
+from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, QUIET_S, WIDE_MARGIN
+from hopsight.topology.graph import NONE, UP, UPPER, WAYS, ports_of, side_of
+
+SPAN_S = 2 * ACTIVE_S  # given: the time that a page has to become precise. A quiet fault's count may be longer
+MOMENTS = 80  # derived: into which a table's span is divided; MOMENT_S each
+# Where a probe crossed the switch: at the fault's link or chip, or anywhere if it has neither; the same, but the other
+# way; at another link of that link's chip; or at any other port of that side.
+HERE, BACK, SAME_CHIP, ELSEWHERE, LEFT_OUT = range(5)
+# What is counted. Losses that came together are one of the EVENTS. ONE_WAY are those of them that show in which
+# direction they were lost. UNSURE ones are in no other count: the switch may have lost them, or its hosts.
+PROBES, RUNS, LOST, EVENTS, ONE_WAY, UNSURE = range(COUNTS := 6)
+MOMENT, PLACE, WAY, CLASS, LOOPED, SIZE = range(6)  # the axes of each count
+# `neighbour` is the port at whose far end the same copies could have been left. `is_cut`: as a policer cuts a run.
+ENTRY = np.dtype(
+    [
+        ("cell", "i8", 6),
+        ("sent_by", "f8"),
+        ("probes", "f8"),
+        ("events", "f8"),
+        ("burst", "i8"),
+        ("neighbour", "i8"),
+        ("is_cut", "?"),
+    ]
+)
+
+
+class Table(NamedTuple):
+    fault: np.void
+    counts: np.ndarray  # by count, moment, place, way, class, whether pinned and whether large
+    losses: np.ndarray  # ENTRY: those that are in LOST
+    times: np.ndarray  # at which each moment begins
+    has_other_ports: bool  # with which its link or chip can be compared
+
+    def since(self, moment: float) -> "Table":
+        """Of the probes that were sent from then on."""
+        first = int(np.searchsorted(self.times, moment))
+        losses = self.losses[self.losses["cell"][:, MOMENT] >= first]
+        losses["cell"][:, MOMENT] -= first
+        return self._replace(counts=self.counts[:, first:], losses=losses, times=self.times[first:])
+
+
+def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
+    node, passages = int(fault["node"]), evidence.passages
+    since = min(now - SPAN_S, max(evidence.history.counted_since[node], now - QUIET_S))
+    since = max(since, passages.whole_since, evidence.log.since(0)["at"][0] if evidence.log.first else since)
+    moment_s, crossed = max((now - since) / MOMENTS, MOMENT_S), passages.of(node, since)
+    since = crossed["sent_by"].min(initial=now)  # its trial may have begun since
+    moments = int((now - since) / moment_s) + 1
+    counts = np.zeros((COUNTS, moments, LEFT_OUT + 1, WAYS, evidence.site.classes, 2, 2))
+    stage, place_of, first_port = _places_of_ports(evidence, fault)
+
+    def cells(sent_by: np.ndarray, ports: np.ndarray, at_stage: np.ndarray | int, hops: np.ndarray) -> tuple:
+        is_looped, moment = hops["cell"] & PINNED > 0, ((sent_by - since) / moment_s).astype(int).clip(0, moments - 1)
+        place = place_of[at_stage, is_looped * 1, np.where(ports == NONE, -1, ports - first_port)]
+        return moment, place, hops["way"], hops["cell"] // SORTS, is_looped * 1, hops["cell"] & LARGE
+
+    at = cells(crossed["sent_by"], crossed["port"], np.where(crossed["port"] == NONE, stage, crossed["stage"]), crossed)
+    for count, name in ((PROBES, "probes"), (RUNS, "runs")):
+        _add(counts[count], at, crossed[name] * crossed["in_view"][:, fault["mode"]])
+
+    rows, numbers = _lost_at_switch(evidence, fault, since)
+    hops, losses = rows["path"][np.arange(len(rows)), numbers], rows["loss"]
+    is_sure = (hops["weights"][:, HOST] < 0.5) & (losses["flags"] & SLOW_HOST == 0)
+    is_sure |= WIDE_MARGIN * hops["weights"][:, HOST] < fault["rate"]  # then even hosts that drop all give fewer
+    is_one_way, events = is_sure & _shows_its_way(evidence, fault, rows, numbers), losses["events"]
+    back = cells(rows["sent_by"], hops["ports"][:, 1 - stage], 1 - stage, hops)
+    at = cells(rows["sent_by"], hops["ports"][:, stage], stage, hops)
+    for count, lost in ((LOST, losses["probes"] * is_sure), (EVENTS, events * is_sure), (ONE_WAY, events * is_one_way)):
+        _add(counts[count], at, lost)
+        _add(counts[count], back, lost * (at[PLACE] != HERE))
+    _add(counts[UNSURE], at, events * ~is_sure)
+    # A loud fault's rows are a sample, and each says what share of those that it stands for were of another kind.
+    of_other_size, of_other_class = events * losses["others"].T
+    _add(counts[UNSURE], (*at[:SIZE], 1 - at[SIZE]), of_other_size * at[SIZE])
+    _add(counts[UNSURE], (*at[:CLASS], (at[CLASS] + 1) % evidence.site.classes, *at[LOOPED:]), of_other_class)
+
+    entries = np.zeros(len(rows), ENTRY)
+    entries["cell"], entries["probes"], entries["events"] = np.transpose(at), losses["probes"], events
+    entries["sent_by"], entries["neighbour"] = rows["sent_by"], hops["ports"][:, shared_stage(fault)]
+    entries["burst"] = rows["sent_by"] // MOMENT_S if fault["pattern"] in (OUTAGE, QUEUE) else np.arange(len(rows))
+    is_cut = fits_a_policer(losses) & (losses["flags"] & TAIL > 0) & (fault["pattern"] == OUTAGE)
+    entries["is_cut"] = is_cut | may_be_policers(evidence, rows)
+    entries = entries[is_sure & (at[PLACE] != LEFT_OUT)]
+    return Table(
+        fault,
+        counts[:, :, :LEFT_OUT],
+        entries,
+        since + moment_s * np.arange(moments),
+        bool(np.isin(place_of, (SAME_CHIP, ELSEWHERE)).any()),
+    )
+
+
+def shared_stage(fault: np.void) -> int:
+    """The stage whose link leads to a neighbour that could leave the same copies as the fault."""
+    return ENTERING if fault["mode"] == EATEN else LEAVING
+
+
+def _add(counts: np.ndarray, cells: tuple, values: np.ndarray) -> None:
+    counts += np.bincount(np.ravel_multi_index(cells, counts.shape), values, counts.size).reshape(counts.shape)
+
+
+def _ports_in(evidence: Evidence, fault: np.void, ports: np.ndarray) -> np.ndarray:
+    """For each port: whether it is of the fault's link or chip."""
+    return np.asarray((evidence.places.of_port[ports] == fault["place"] - (fault["slot"] & 1)).any(axis=1))
+
+
+def _other_faults(evidence: Evidence, fault: np.void) -> list[np.void]:
+    """Those that have been proved on other links or chips of its switch."""
+    proved = evidence.known.faults[fault["node"]], *evidence.known.others[fault["node"]]
+    is_narrow = (it for it in proved if it["rate"] and it["slot"] >= BY_CHIP)
+    return [it for it in is_narrow if it["place"] != fault["place"] and not NONE != it["port"] == fault["port"]]
+
+
+def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarray, int]:
+    """The stage by which the table is divided; the place of each port by stage and whether pinned, with that of an
+    unknown port last; and the switch's first port. A port is left out if something else is known to lose probes there:
+    another fault of this switch, a neighbour's, or for loopbacks a link that may be shut."""
+    graph, known, others = evidence.site.graph, evidence.known.faults, _other_faults(evidence, fault)
+    ports, is_wide = np.array(ports_of(graph, int(fault["node"]))), fault["slot"] < BY_CHIP
+    stage = int(others[0]["slot"] & 1 if others else shared_stage(fault)) if is_wide else int(fault["slot"]) & 1
+    place_of = np.full((2, 2, len(ports) + 1), LEFT_OUT)
+    is_own = np.full(len(ports), True) if is_wide else _ports_in(evidence, fault, ports)
+    if is_wide:
+        place_of[stage] = HERE
+    else:
+        own, sides = ports[is_own][0], ports >= graph.sides[2 * fault["node"] + 1]
+        is_beside = (sides == side_of(graph, own)) | (fault["slot"] & ~1 == BY_WHOLE_CHIP)
+        beside = np.where((graph.chip[ports] == graph.chip[own]) & (fault["slot"] >= BY_PORT), SAME_CHIP, ELSEWHERE)
+        place_of[stage, :, :-1] = np.where(is_own, HERE, np.where(is_beside, beside, LEFT_OUT))
+        place_of[1 - stage, :, :-1] = np.where(is_own & (fault["slot"] & ~1 != BY_WHOLE_CHIP), BACK, LEFT_OUT)
+    peers, states = graph.peer[ports], evidence.links.table["state"]
+    theirs = known["rate"][peers.clip(max=len(known) - 1)] * (peers < len(known))
+    is_hidden = theirs > fault["rate"] * (WIDE_MARGIN / 2 if is_wide else 1 / WIDE_MARGIN**2)
+    if fault["mode"] == EATEN:  # nothing would place a loss beyond a mirror that has stopped
+        copied_at, is_switch = evidence.mirrors.copied_at, peers < len(evidence.site.fabric)
+        is_hidden |= is_switch & (copied_at[peers * is_switch] < copied_at[fault["node"]] - 2 * HEALTH_S)
+    for other in others:
+        is_hidden |= _ports_in(evidence, other, ports)
+    is_stopped = np.isin([states[ports], states[graph.far_port[ports]]], (State.blocked, State.shut)).any(axis=0)
+    is_stopped &= graph.far_port[ports] != NONE
+    place_of[stage, 1, :-1][is_stopped] = LEFT_OUT
+    place_of[stage, :, :-1][:, (is_hidden | (is_stopped & ~is_wide)) & (is_wide | ~is_own)] = LEFT_OUT
+    return stage, place_of, int(ports[0])
+
+
+def _lost_at_switch(evidence: Evidence, fault: np.void, since: float) -> tuple[np.ndarray, np.ndarray]:
+    """The losses whose copies end just where such a fault anywhere in the switch would end them, and the hop of each.
+    Those that a full queue, a policer or a far louder fault accounts for are left out."""
+    whole, node, mode = np.array([fault])[0], int(fault["node"]), int(fault["mode"])
+    whole["place"], whole["slot"], whole["traffic"], whole["sort"] = evidence.places.first[node] + ALL, BY_ALL, ANY, 0
+    rows = np.concatenate([_possible(evidence, whole, log, since) for log in (evidence.log, evidence.unweighed)])
+    losses, is_here = rows["loss"], (rows["path"]["node"] == node) & (rows["path"]["weights"][..., mode] > 0.5)
+    numbers = is_here.argmax(axis=1)
+    is_kept = (numbers == rows["seen_at"] + (mode == EATEN)) | (losses["flags"] & CORRUPTED > 0)
+    loudest = max(fault["rate"], evidence.known.faults["rate"][node] * (not _other_faults(evidence, fault)))
+    is_kept &= (losses["flags"] & SILENT_HOST == 0) & (rows["explained"] <= WIDE_MARGIN * loudest)
+    if fault["pattern"] != QUEUE:
+        is_kept &= losses["flags"] & HELD == 0
+    if fault["pattern"] == RANDOM:
+        is_kept &= losses["together"] <= LEAST_EVENTS / 2 + WIDE_MARGIN * fault["rate"] * losses["arrived"]
+    if fault["pattern"] == RANDOM and fault["rate"] < GROSS_LOSS / 2:
+        is_cut = fits_a_policer(losses) & (losses["together"] > 1 + (fault["rate"] > LOUD))  # more than chance takes
+        is_kept &= ~(is_cut | may_be_policers(evidence, rows))
+    return take(rows, is_kept), numbers[is_kept]
+
+
+def _possible(evidence: Evidence, fault: np.void, log: LossLog, since: float) -> np.ndarray:
+    rows = log.since(0)
+    rows = rows[np.searchsorted(rows["at"], since) :]
+    return take(rows, could_lose(evidence.places, fault, rows) & (rows["sent_by"] >= since))
+
+
+def _shows_its_way(evidence: Evidence, fault: np.void, rows: np.ndarray, numbers: np.ndarray) -> np.ndarray:
+    """Not so a damaged probe that passed the switch twice between two copies. Nor, on one link, a loopback that was to
+    go over that and straight back: it leaves the same copies whichever way it was lost. Nor a reply below a policed
+    mirror whose next hop no copy showed, since a fault further up may have taken it."""
+    path, every = rows["path"], np.arange(len(rows))[:, None]
+    visits = (path["node"] == fault["node"]) & (path["weights"][..., fault["mode"]] > 0.5)
+    is_damaged = rows["loss"]["flags"] & CORRUPTED > 0  # where most are, only damage shows where it corrupts
+    is_shown = np.where(is_damaged, visits.sum(axis=1) == 1, 2 * is_damaged.sum() <= len(rows))
+    above = evidence.site.graph.peer[ports_of(evidence.site.graph, int(fault["node"]), UPPER)]
+    if np.isfinite(evidence.policers.limits[COPIES, above]).any():
+        hop, ahead = path[every, np.minimum(numbers[:, None] + np.arange(2), rows["hops"][:, None] - 1)].T
+        is_shown &= (hop["way"] != UP) | (ahead["node"] != NONE)
+    near = path[every, np.minimum(rows["seen_at"][:, None] + np.arange(2), rows["hops"][:, None] - 2)]
+    turns_back = (near["ports"][..., ENTERING] == near["ports"][..., LEAVING]) & (near["ports"][..., LEAVING] != NONE)
+    turns_back &= near["weights"][..., :HOST].max(axis=2) > 0.5
+    return np.asarray(is_shown & ~(turns_back.any(axis=1) & (fault["slot"] >= BY_CHIP)))

@@ -1,0 +1,47 @@
+"""What the losses that are surely a fault's own look like, for naming its kind and for following it."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.cluster.messages import LARGE, SCATTERED, WHOLE_RUN
+from hopsight.localizer.experiment.table import shared_stage
+from hopsight.localizer.inference.patterns import OUTAGE
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import GROSS_LOSS, LEAST_EVENTS, SURE, TINY_SHARE
+from hopsight.topology.graph import NONE
+
+
+class Shape(NamedTuple):
+    takes_small: bool
+    takes_several_links: bool  # of those whose far ends could have lost the same probes
+    splits_flows: bool  # it takes some probes of a flow and spares later ones, which no black hole does
+    takes_all_flows: bool  # of a run of loopbacks, mostly. Each has its own, so no black hole does
+
+
+def shape_of(weighing: Weighing) -> Shape:
+    fault, sure = weighing.fault, np.flatnonzero(weighing.shares > SURE)
+    losses, hops = weighing.rows["loss"][sure], weighing.rows["path"][sure, weighing.hops[sure]]
+    ports, on_port = np.unique(hops["ports"][:, shared_stage(fault)], return_counts=True)
+    return Shape(
+        bool(losses["events"] @ (hops["cell"] & LARGE == 0) >= LEAST_EVENTS / 2),
+        bool(np.count_nonzero(on_port[ports != NONE] > 1) > 1),
+        _splits_flows(losses),
+        _takes_all_flows(fault, losses),
+    )
+
+
+def _splits_flows(losses: np.ndarray) -> bool:
+    """Beyond what background does. Only a routed run is one flow, and one that was sprayed has `arrived` 1."""
+    losses = losses[(losses["nic"] != NONE) & (losses["arrived"] > 1)]
+    is_split = losses["flags"] & SCATTERED > 0
+    return bool(is_split.sum() >= LEAST_EVENTS and losses["probes"] @ is_split > TINY_SHARE * losses["probes"].sum())
+
+
+def _takes_all_flows(fault: np.void, losses: np.ndarray) -> bool:
+    """A short run may be lost whole by chance, unless the fault takes runs whole as a rule. Heavy loss is told by
+    its repeats alone."""
+    if fault["rate"] > GROSS_LOSS / 2:
+        return False
+    runs = losses[(losses["nic"] == NONE) & (losses["arrived"] >= (2 if fault["pattern"] == OUTAGE else LEAST_EVENTS))]
+    return bool(np.count_nonzero(runs["flags"] & WHOLE_RUN) > max(1, len(runs) / 2))
