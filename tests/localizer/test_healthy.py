@@ -5,15 +5,18 @@ import math
 import numpy as np
 import pytest
 
+from hopsight.base.config import Promise
 from hopsight.base.records import Reason
 from hopsight.cluster.messages import LARGE
-from hopsight.localizer.coverage.healthy import SHARPNESS, is_bounded
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.watch import Watch
+from hopsight.plan.rounds import Avoided
+from hopsight.plan.site import Site
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP
 
 LEAF, SPINE, TOR = "leaf-0-0", "spine-0-0", "tor-0-0"
@@ -51,7 +54,7 @@ def first_healthy_s(reasons: list[Reason]) -> float:
 
 def is_cleared(bench, switch: str) -> bool:
     """By the check alone, whatever else its coverage takes."""
-    return bool(is_bounded(bench.watch.bounds.odds()[0])[bench.number[switch]])
+    return bool(bench.watch.bounds.is_bounded(bench.watch.bounds.odds()[0])[bench.number[switch]])
 
 
 # Enough probes
@@ -411,12 +414,41 @@ def test_hosts_are_called_silent_only_on_a_fair_share_of_their_probes(bench, sen
     assert {*bench.evidence.baselines.is_short_of_replies().tolist()} == {is_short}
 
 
-def test_the_promised_loss_passes_a_test_no_more_often_than_the_odds_say():
-    gain = math.log((1 + QUIET_SHARE / 100) / (QUIET_SHARE * 1.01))
-    for expected in np.arange(1, 80, 0.01):
-        most = math.floor(((1 - QUIET_SHARE) * expected - HEALTHY_ODDS / SHARPNESS) / gain)
-        chance = sum(math.exp(-expected) * expected**lost / math.factorial(lost) for lost in range(most + 1))
-        assert chance <= math.exp(-HEALTHY_ODDS)
+@pytest.mark.parametrize("lost", [0, 1, 2, 5])
+def test_the_promised_loss_passes_no_more_often_than_the_promises_chance_of_a_miss(bench, lost):
+    """The probes come in small steps, and it passes as soon as there are enough for that chance."""
+    timeline, sent, chances = Timeline(bench, 4), 0.0, {True: list[float](), False: list[float]()}
+    timeline.routed[0, 0, LARGE] = 0
+    bench.lose_unmarked(bench.to_hosts(TOR), lost, large=True)
+    timeline.run(3)
+    timeline.routed[0, 0, LARGE] = 100 / ROUND_S
+    while sent < 25_000:
+        bench.report_unmarked(timeline.looped, timeline.routed)
+        mean = PROMISED * (sent := sent + 100)
+        chance = sum(math.exp(-mean) * mean**few / math.factorial(few) for few in range(lost + 1))
+        chances[is_cleared(bench, TOR)].append(chance)
+    miss_chance = bench.site.promise.miss_chance
+    assert max(chances[True]) <= miss_chance < 2 * min(chances[False])
+
+
+@pytest.mark.parametrize("loss", [0, 0.0001, 0.0003])
+def test_a_healthy_switchs_floor_is_above_what_it_loses(bench, loss):
+    timeline = Timeline(bench, 8)
+    assert timeline.run(10, lost=(loss * 8 * bench.site.rates.needed, bench.to_hosts(TOR)))[-1] == Reason.watched
+    assert loss < bench.watch.surveyor.report([], [], {}, Avoided(), bench.now).floors[bench.number[TOR]] <= PROMISED
+
+
+@pytest.mark.parametrize("seconds", [5, 20])
+def test_the_probes_that_count_are_those_of_the_promises_time(bench, seconds):
+    """At the rate that this promise needs. A fault that begins is overdue after that time."""
+    promise = Promise(seconds=seconds)
+    bench.site = Site.of(bench.site.fabric, promise, bench.site.probing, b"hand-built")
+    bench.watch = Watch(bench.site, bench.now)
+    timeline = Timeline(bench, 1)
+    assert timeline.run(seconds)[-1] == Reason.watched
+    timeline.routed[0], timeline.looped[bench.number[TOR]] = 0, 0
+    timeline.run(seconds - 1)
+    assert not bench.watch.bounds.odds()[1][0, bench.number[TOR]].any()
 
 
 def test_a_fault_that_is_proved_takes_back_the_losses_that_came_after_the_first_few_thousand(bench):

@@ -10,8 +10,7 @@ import pytest
 from hopsight.base.records import Reason
 from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE
-from hopsight.localizer.coverage.healthy import is_bounded
-from hopsight.plan.rates import BUSY_KEPT_SHARE
+from hopsight.plan.rates import KEPT_SHARE
 from hopsight.plan.rounds import BOOST, NICS, RACKS, SEGMENT, SWITCHES, Avoided, Plan, segment
 from hopsight.prober.boosts import Boosts, crossings_of
 from hopsight.topology.graph import BOUNCE, UPPER, ports_of
@@ -33,7 +32,7 @@ def timeline(bench, seconds: float, is_looped: bool, lost_in_round) -> tuple[lis
         sent["runs"] = sent["runs"] * ROUND_S
         bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, sent)), bench.now)
         bench.lose_unmarked(routes, lost_in_round(number, rate * ROUND_S + sent["runs"].sum()), large=True)
-        passed.append(bool(is_bounded(bench.watch.bounds.odds()[0])[bench.number[TOR]]))
+        passed.append(bool(bench.watch.bounds.is_bounded(bench.watch.bounds.odds()[0])[bench.number[TOR]]))
         added += sent["runs"].sum()
     return passed, added
 
@@ -68,7 +67,7 @@ def test_loopbacks_count_as_far_as_their_loss_would_be_followed_up_and_less_if_a
 
 
 def at_lean_pace(bench, seconds: float) -> Iterator[int]:
-    fabric, rate = bench.site.fabric, BUSY_KEPT_SHARE * bench.site.rates.needed
+    fabric, rate = bench.site.fabric, KEPT_SHARE * bench.site.rates.needed
     looped, routed = bench.unmarked(0), np.zeros((len(fabric) - fabric.first_tor, bench.site.classes, 2))
     looped[fabric.first_tor :, BOUNCE, :, LARGE] = routed[..., LARGE] = rate
     for number, _ in enumerate(bench.rounds(seconds)):
@@ -77,7 +76,7 @@ def at_lean_pace(bench, seconds: float) -> Iterator[int]:
 
 
 def passes(bench) -> bool:
-    return bool(is_bounded(bench.watch.bounds.odds()[0])[bench.number[TOR]])
+    return bool(bench.watch.bounds.is_bounded(bench.watch.bounds.odds()[0])[bench.number[TOR]])
 
 
 def test_at_the_lean_pace_a_fleet_that_loses_nothing_is_healthy_with_no_top_up_and_no_marked_watch(new_bench):
@@ -161,5 +160,5 @@ def test_racks_that_lost_nothing_get_no_top_up_because_most_others_were_boosted(
 def test_a_tor_passes_only_on_so_many_probes_that_the_promised_loss_would_have_taken_one(new_bench):
     bench = new_bench(**BUSY)
     list(at_lean_pace(bench, 11))
-    promise, probes = bench.site.promise, 10 * BUSY_KEPT_SHARE * bench.site.rates.needed
+    promise, probes = bench.site.promise, 10 * KEPT_SHARE * bench.site.rates.needed
     assert not passes(bench) or (1 - promise.loss) ** probes <= promise.miss_chance, "it passes on too few"

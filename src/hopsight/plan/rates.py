@@ -16,6 +16,7 @@ FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
 MARKED_PER_SWITCH, LEAST_MARKED = 32, 250_000  # measured: the fleet's follow-up, a second (journal/suspects-at-size.md)
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
+BUSY_BOOST_SHARE = 0.28  # measured: of a busy baseline; the boosts and top-ups that background loss takes, and a fifth
 SAVED_UNDER_BUDGET_S = 0.5  # chosen: of its steady rate, what follow-up may save up for the start of a fault
 
 # A marked probe that is large, or a loopback, costs the analyzers several times as much as another.
@@ -32,10 +33,11 @@ LARGE_COST = 4.0  # measured: for a large probe, against a small one
 BUSY_RATE = 400_000  # measured: from so many promised probes a second, fewer system calls are worth a coarser spread
 HEADROOM_SHARE = 0.68  # measured: of `max_rate`; headroom is bought only up to here, so a prober has time in hand
 LOOPBACK_HEADROOM = 1.4  # chosen: at most, since switches may police loopbacks; a busy prober has none at the ToRs
-KEPT_LARGE_SHARE = 0.75  # derived: a switch is healthy with two thirds of its large probes, and some hosts are off
+RACK_HEADROOM = 1.5  # derived: as much of it is large, so that `healthy` has room for two losses; not from a busy prober
 LEAST_LARGE_SHARE = 0.25  # chosen: with so many, bit errors at a ToR still drop one in 3 s on average
-BUSY_KEPT_SHARE = 0.7  # derived: the same from a busy prober, whose top-ups make up for those hosts
-LEAST_BUSY_SHARE = 0.67  # measured: with fewer, a slow second leaves its ToRs `partial`
+# Derived. The needed rate brings the promise's probes in 7.6 s, and `healthy` counts the large ones of at least 8 s.
+KEPT_SHARE = 0.96
+LEAST_BUSY_SHARE = 0.92  # derived: with fewer, a slow second leaves a busy prober's ToRs `partial`
 
 
 @dataclass(frozen=True)
@@ -152,15 +154,19 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     easy = min(spare - least_follow_up, HEADROOM_SHARE * probing.max_rate * probers)
     faster_share = min(1.0, max(0.0, easy - share * promised) / max(faster, 1.0))
     left = spare - share * promised - faster_share * faster
-    follow_up = min(left, (2 * marked + FOLLOW_UP_SHARE * (promised + faster)) / steady)
+    for_boosts = (BUSY_BOOST_SHARE if is_busy else FOLLOW_UP_SHARE) * (promised + faster)
+    follow_up = min(left, (2 * marked + for_boosts) / steady)
     small_zigzags = share * small_zigzags + faster_share * (most_zigzags - small_zigzags)
+    headroom = faster_share * (probing.headroom - 1) * needed
+    room -= share * (large * (racks + all_home) + large_zigzags.sum() + short_zigzags.sum())
+    large_headroom = max(0.0, min(headroom, (RACK_HEADROOM - 1) * needed, room / racks)) * (not is_busy)
     return Rates(
         needed=needed,
         census=census,
         large_census=min(LARGE_CENSUS_SHARE * census, MOST_LARGE_CENSUS * probers / nics),
         mirror_tests=mirror_tests,
-        large=share * large,
-        small=share * (needed - large) + faster_share * (probing.headroom - 1) * needed,
+        large=share * large + large_headroom,
+        small=share * (needed - large) + headroom - large_headroom,
         zigzags=list(zip(small_zigzags.tolist(), (share * large_zigzags).tolist(), strict=True)),
         short_zigzags=(share * short_zigzags).tolist(),
         follow_up=follow_up,
@@ -188,8 +194,8 @@ def shares_routed_home(rates: Rates) -> np.ndarray:
 def lean_pace(rates: Rates) -> float:
     """The least pace at which `kept_at` leaves enough for switches to read healthy."""
     if rates.is_busy:
-        return min(1.0, BUSY_KEPT_SHARE * rates.needed / (rates.small + rates.large + 1e-9))
-    least = min(rates.needed, rates.small + rates.large) + (LARGE_COST - 1) * KEPT_LARGE_SHARE * rates.large
+        return min(1.0, KEPT_SHARE * rates.needed / (rates.small + rates.large + 1e-9))
+    least = min(rates.needed, rates.small + rates.large) + (LARGE_COST - 1) * KEPT_SHARE * min(rates.needed, rates.large)
     return min(1.0, least / (rates.small + LARGE_COST * rates.large + 1e-9))
 
 
@@ -206,7 +212,7 @@ def short_zigzags_kept(large_share: float) -> float:
     """In a large fleet that keeps that share of its large probes: how much of the same share of its short zigzags.
     Each costs as much as three probes to a rack, and no test for `healthy` lacks them. So most go before ToRs turn
     `partial` (journal/even-sending.md)."""
-    return float(np.interp(large_share, (LEAST_BUSY_SHARE, BUSY_KEPT_SHARE), (LEAST_LARGE_SHARE, 1)))
+    return float(np.interp(large_share, (KEPT_SHARE, 1), (LEAST_LARGE_SHARE, 1)))
 
 
 def shed(small: float, large: float, needed: float, pace: float) -> tuple[float, float]:

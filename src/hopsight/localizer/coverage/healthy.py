@@ -1,7 +1,7 @@
 """The one check before `healthy`: the last few seconds' probes must bound the switch's loss under the promise's.
 
-Each switch has three tests for each class, which between them meet any fault that is due. Each test is the likelihood
-ratio of the promised loss against a fifth of it. A lost probe counts against every switch that may have lost it, less
+Each switch has three tests for each class, which between them meet any fault of the whole switch that is due. Each is a
+count of probes and of losses, which must be one that the promised loss gives only with its `miss_chance`. A lost probe counts against every switch that may have lost it, less
 what a proved fault explains. Only probes whose path is certain count: loopbacks, and at a ToR those to its own hosts.
 Only large ones do, since what drops small packets drops those too; but a reply is always small.
 
@@ -16,6 +16,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, kernel, signed
 from hopsight.cluster.messages import LARGE, SLOW_HOST, SORTS, UNMARKED, WHOLE_RUN
+from hopsight.localizer.coverage.loss_limit import LOSS_COST, LossLimit
 from hopsight.localizer.coverage.unheard import WAITED_PERIODS, UnheardLosses, counted_hops, is_counted_at
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
@@ -34,6 +35,7 @@ from hopsight.localizer.tuning import (
     RECENT_S,
     SILENT_S,
     SMALL_SHARE,
+    VIEW_AGE_S,
     WINDOW_S,
 )
 from hopsight.plan.rates import shares_routed_home
@@ -43,9 +45,10 @@ from hopsight.topology.routes import ROUTED_HOME
 RECENT_PERIODS = 4  # chosen: the latest periods, which show what is going on now
 DISPUTED_SHARE = 1 - 1 / 3  # chosen: of the odds that no loss would give, what losses must take away
 PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
-# Derived from Poisson's tail: a likelihood ratio is cautious. With its odds scaled by this, the promised loss still
-# passes a test with a chance under exp(-HEALTHY_ODDS), however many probes there are.
-SHARPNESS = 1.2
+LONGEST_WINDOW_S = 60.0  # chosen, for memory: under a slower promise, marked probes must make up for the baseline's
+# Derived: scaled by this, a probe that is answered takes the promised loss off the odds, and one that is lost adds
+# LOSS_COST. With no loss, the odds are then the logarithm of the chance that the promised loss would have dropped none.
+SHARPNESS = 1 / (1 - QUIET_SHARE)
 NEWEST = np.arange(2)  # the ages of the periods in which a loss may not have had its boost yet
 MOST_REVISED = 4000 * REVISED  # rows; a switch that dies loses most of these in the second before it is known
 # The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
@@ -56,12 +59,14 @@ class LossBounds:
     def __init__(self, evidence: Evidence, now: float) -> None:
         site, self._evidence, self._period = evidence.site, evidence, int(now / RECENT_S)
         self._rates = site.promise.loss, site.promise.loss * QUIET_SHARE
-        self.odds_of_a_loss = -SHARPNESS * math.log(QUIET_SHARE)  # that nothing explains
+        self.limit = LossLimit(site.promise.miss_chance)
+        self.window_s = min(site.promise.seconds - VIEW_AGE_S, LONGEST_WINDOW_S)
+        self._periods = periods = int(self.window_s / RECENT_S)
         shares = shares_routed_home(site.rates)[site.graph.level]
         self._stands_for = np.where(site.is_bundled_upwards, 1 / shares, 1)  # an unmarked one that is routed home
         # By period, whether marked, node, way and class. A marked run counts as one probe, since an outage takes it
         # whole.
-        self._gains, self._probes = np.zeros((2, PERIODS, 2, site.nodes, WAYS, site.classes), np.float32)
+        self._gains, self._probes = np.zeros((2, periods, 2, site.nodes, WAYS, site.classes), np.float32)
         self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
         self._kept, self.unheard = 0, UnheardLosses(site)
         # For each period in which a policer of IP-in-IP was first met: the gains that it may have caused further up.
@@ -71,10 +76,12 @@ class LossBounds:
         self.unheard.add_heard(rows)
         self._allow_for_copies(rows := shortened(rows, is_steady))
         self._allow_for_dead(rows)
-        _add_gains(rows, self._stands_for, *self._rates, 1.0, self._gains[self._period % PERIODS])
+        # News of a loss comes later than the count of its probes. Filed by that, it would stay in the window without them.
+        period = self._period - int(len(rows) and rows["sent_by"][0] < self._period * RECENT_S)
+        _add_gains(rows, self._stands_for, *self._rates, 1.0, self._gains[period % self._periods])
         if len(rows := _unsettled(rows)) and self._kept < MOST_REVISED:
             self._kept += len(rows)
-            self._rows.setdefault(self._period, []).append(rows)
+            self._rows.setdefault(period, []).append(rows)
 
     def _allow_for_copies(self, rows: np.ndarray) -> None:
         """A probe that was last seen far above its rack reached the ToR only if the copies between went missing; and
@@ -128,15 +135,15 @@ class LossBounds:
         for period, parts in self._rows.items():
             if len(parts) > 1:
                 parts[:] = [np.concatenate([rows.view(np.uint8) for rows in parts]).view(parts[0].dtype)]
-            _add_gains(parts[0], self._stands_for, *self._rates, -1.0, self._gains[period % PERIODS])
+            _add_gains(parts[0], self._stands_for, *self._rates, -1.0, self._gains[period % self._periods])
             explain(self._evidence.known, parts[0])
             self._allow_for_dead(parts[0])
-            _add_gains(parts[0], self._stands_for, *self._rates, 1.0, self._gains[period % PERIODS])
+            _add_gains(parts[0], self._stands_for, *self._rates, 1.0, self._gains[period % self._periods])
             parts[0] = _unsettled(parts[0])
 
     def add_probes(self, unmarked: np.ndarray, marked: np.ndarray, now: float) -> None:
         """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
-        probes, fabric = self._probes[self._period % PERIODS], self._evidence.site.fabric
+        probes, fabric = self._probes[self._period % self._periods], self._evidence.site.fabric
         probes[0] += self._telling(unmarked)
         looped, is_bundled = marked[..., 1, LARGE, RUNS].copy(), self._evidence.site.is_bundled_upwards
         for way in (BOUNCE, UP):
@@ -144,8 +151,8 @@ class LossBounds:
         probes[1] += looped
         _add_runs_to_hosts(marked, self._evidence.baselines.telling, fabric.first_tor, probes[1])
         self._add_unheard()
-        for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
-            self._gains[period % PERIODS] = self._probes[period % PERIODS] = 0
+        for period in range(self._period + 1, min(int(now / RECENT_S), self._period + self._periods) + 1):
+            self._gains[period % self._periods] = self._probes[period % self._periods] = 0
         self._period = int(now / RECENT_S)
         self._rows = {period: parts for period, parts in self._rows.items() if period > self._period - REVISED}
         self._kept = sum(len(rows) for parts in self._rows.values() for rows in parts)
@@ -156,7 +163,7 @@ class LossBounds:
         where = np.nonzero(overdue)
         gains = np.moveaxis(self._gains[:, 0], 0, -1)[where].sum(axis=1) - math.log(QUIET_SHARE)
         each = (gains / (self.unheard.heard[where] + 1)).clip(0, -math.log(QUIET_SHARE))
-        self._gains[(self._period - WAITED_PERIODS) % PERIODS, 0][where] += overdue[where] * each
+        self._gains[(self._period - WAITED_PERIODS) % self._periods, 0][where] += overdue[where] * each
 
     def _telling(self, unmarked: np.ndarray) -> np.ndarray:
         """Of `Baselines.counts`, by node, way and class: the large probes, and the replies."""
@@ -168,7 +175,7 @@ class LossBounds:
         """Until its limit is known it takes the baseline's loopbacks too, and each counts against its whole route. A
         trial of its neighbour overruns it, but none of a switch further up."""
         fabric, met_at = self._evidence.site.fabric, self._evidence.policers.met_at[LOOPBACKS]
-        self._policed = {at: gains for at, gains in self._policed.items() if at > self._period - PERIODS}
+        self._policed = {at: gains for at, gains in self._policed.items() if at > self._period - self._periods}
         now = self._period * RECENT_S
         if now - met_at.max() > SILENT_S / 2:
             return
@@ -185,42 +192,51 @@ class LossBounds:
             if lost >= LEAST_EVENTS:
                 self._policed[period] = gains[0, :above].copy()
 
-    def odds(self) -> tuple[np.ndarray, np.ndarray]:
-        """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been
-        lost."""
-        clean = (self._rates[1] - self._rates[0]) * self._probes.sum(axis=0)
+    def odds(self, is_whole: bool = False) -> tuple[np.ndarray, np.ndarray]:
+        """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been lost.
+        Only a fault that is older than the window is overdue. So unless it `is_whole`, the window may end before one
+        new loss, whose boost is under way."""
+        each = self._rates[1] - self._rates[0]
+        clean = each * self._probes.sum(axis=0)
+        clean[0] += (just_sent := each * self._telling(self._evidence.baselines.counts))  # their losses already count
         self._note_policers()
         by_way = clean + self._gains.sum(axis=0)
         odds, clean = self._by_test(np.stack([by_way, clean]))
         if self._policed:  # a second test, without those losses and with no credit for any probe of their periods
             for period, policed in self._policed.items():
-                where = period % PERIODS, 0, slice(len(policed))
-                credit = (self._rates[1] - self._rates[0]) * self._probes[where]
-                by_way[where[1:]] -= credit + np.minimum(policed, self._gains[where])
+                where = period % self._periods, 0, slice(len(policed))
+                by_way[where[1:]] -= each * self._probes[where] + np.minimum(policed, self._gains[where])
             odds[0] = np.minimum(odds[0], self._by_test(by_way[0]) + math.log(2))
-        elif self._evidence.site.rates.is_busy:  # the window may end before one new loss, whose boost is under way
-            just_sent = self._just_sent()
-            clean[0] += just_sent
-            odds[0] += just_sent - self.excused()
+        losses = odds - clean
+        odds += (surcharge := self.limit.surcharge(losses / LOSS_COST))
+        if not (is_whole or self._policed):
+            newest = (self._period - NEWEST) % self._periods
+            new_losses = self._by_test(self._gains[newest, 0].sum(axis=0))
+            new_odds = self._by_test(each * self._probes[newest, 0].sum(axis=0) + just_sent) + new_losses
+            new_odds += surcharge[0] - self.limit.surcharge((losses[0] - new_losses) / LOSS_COST)
+            odds[0] -= new_odds.clip(0, LOSS_COST + self.limit.surcharge(1))
         return odds, clean
 
-    def _just_sent(self) -> np.ndarray:
-        """The odds from the unmarked probes of the present period, whose losses already count."""
-        return self._by_test((self._rates[1] - self._rates[0]) * self._telling(self._evidence.baselines.counts))
+    def is_bounded(self, odds: np.ndarray) -> np.ndarray:
+        """For each switch."""
+        return best_of(odds).max(axis=(1, 2)) <= -self.limit.clean
 
-    def excused(self) -> np.ndarray:
-        """By switch, class and test: the odds that are left out for now, by ending the window before a new loss."""
-        return np.asarray((self._unmarked_odds(NEWEST) + self._just_sent()).clip(0, self.odds_of_a_loss))
+    def floors(self, odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
+        """For each switch, the upper confidence limit of its loss in the worst of its tests. It is at most the promised
+        loss just where the switch `is_bounded`."""
+        odds, clean = (np.stack([*each, each.sum(axis=0)]) for each in (odds, clean))
+        shares = ((self.limit.clean + odds - clean) / (1e-9 - clean)).min(axis=0).max(axis=(1, 2))
+        return np.asarray((self._rates[0] * shares).clip(max=1))
 
     def _unmarked_odds(self, ages: np.ndarray) -> np.ndarray:
         """By switch, class and test, from the periods of those ages."""
-        periods = (self._period - ages) % PERIODS
+        periods = (self._period - ages) % self._periods
         each = (self._rates[1] - self._rates[0]) * self._probes[periods, 0] + self._gains[periods, 0]
         return self._by_test(each.sum(axis=0))
 
     def expiring(self) -> np.ndarray:
         """By switch, class and test: the odds from unmarked probes that will leave the window in the next second."""
-        return self._unmarked_odds(PERIODS - 1 - NEWEST)
+        return self._unmarked_odds(self._periods - 1 - NEWEST)
 
     def losing_tops(self, odds: np.ndarray) -> np.ndarray:
         """The top switches whose marked probes keep speaking for the promised loss. Unmarked ones can miss outages,
@@ -232,7 +248,7 @@ class LossBounds:
 
     def outlook(self) -> np.ndarray:
         """By switch, class and test: the odds from unmarked probes, if a whole window were like its last part."""
-        return PERIODS / RECENT_PERIODS * self._unmarked_odds(1 + np.arange(RECENT_PERIODS))
+        return self._periods / RECENT_PERIODS * self._unmarked_odds(1 + np.arange(RECENT_PERIODS))
 
     def _by_test(self, odds: np.ndarray) -> np.ndarray:
         """Its last three axes are node, way and class."""
@@ -249,11 +265,6 @@ def _unsettled(rows: np.ndarray) -> np.ndarray:
 def best_of(odds: np.ndarray) -> np.ndarray:
     """Either kind of probe may clear a test, or both together."""
     return np.minimum(odds.min(axis=0), odds.sum(axis=0))
-
-
-def is_bounded(odds: np.ndarray) -> np.ndarray:
-    """For each switch."""
-    return best_of(odds).max(axis=(1, 2)) <= -HEALTHY_ODDS
 
 
 def is_disputed(odds: np.ndarray, clean: np.ndarray) -> np.ndarray:

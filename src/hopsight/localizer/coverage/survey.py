@@ -9,7 +9,7 @@ from hopsight.base.caches import cached_method
 from hopsight.base.records import OVERLAID, Coverage, Reason, Suspect, Tally, Wait
 from hopsight.cluster.messages import Baseline, MirrorHealth
 from hopsight.localizer.coverage.captures import Captures
-from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
+from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_disputed
 from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.notices.notices import Notices
 from hopsight.localizer.coverage.traffic import Traffic
@@ -130,12 +130,10 @@ class Surveyor:
         reasons[(now - self._damaged_at[: len(reasons)] < ACTIVE_S) & (reasons == Reason.watched)] = Reason.masked
         losing = np.array([site.fabric.number[it.switch] for it in notices if it.kind == "last_hop_loss"], int)
         reasons[losing[reasons[losing] == Reason.watched]] = Reason.last_hop_loss  # it may be that port's
-        floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
+        floors = self._bounds.floors(odds, clean)
         return Coverage(
             reasons,
-            np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(
-                np.float32
-            ),
+            np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors).astype(np.float32),
             notices,
             port_floors=port_floors,
             unfound_s=self.notices.unfound_s(now),
@@ -212,7 +210,7 @@ class Surveyor:
         is_handed_over: np.ndarray | bool = False,
     ) -> np.ndarray:
         evidence, trials, fabric, graph = self._evidence, self._trials, self._site.fabric, self._site.graph
-        is_heard = evidence.mirrors.is_heard(now)
+        is_heard, is_bounded = evidence.mirrors.is_heard(now), self._bounds.is_bounded
         self._silent_at[~is_heard & (now - self._started_at > SILENT_S)] = now
         self._unwatched_at[
             [*np.flatnonzero(~evidence.baselines.is_probed[: len(fabric)] & ~is_bounded(clean)).tolist(), *maintenance]
@@ -291,7 +289,7 @@ class Surveyor:
         """The ToRs whose unmarked probes speak for the promised loss, where large ones leave no copies. Marked ones
         are then no better placed, and so cannot overrule them: the two must pass together."""
         first = self._site.fabric.first_tor
-        is_open = (odds[0, first:] > HEALTHY_ODDS / 2) & (odds[:, first:].sum(axis=0) > -HEALTHY_ODDS)
+        is_open = (odds[0, first:] > HEALTHY_ODDS / 2) & (odds[:, first:].sum(axis=0) > -self._bounds.limit.clean)
         return first + np.flatnonzero(is_open.any(axis=(1, 2)) & self._evidence.links.lacks_large_copies())
 
     def _off(self, now: float) -> list[int]:
@@ -332,17 +330,18 @@ class Surveyor:
 
     def _choose_watched(self, odds: np.ndarray, clean: np.ndarray, reasons: np.ndarray, now: float) -> None:
         """Once begun, a watch goes on until its test has odds to spare. Those that will pass soonest come first."""
-        ripe = min((now - self._started_at - 1) / WINDOW_S, 1)
-        best, needed = best_of(odds), HEALTHY_ODDS * max(ripe, 0)
+        ripe = min(max((now - self._started_at - 1) / self._bounds.window_s, 0), 1)
+        best, needed, spare = best_of(odds), self._bounds.limit.clean * ripe, HEALTHY_ODDS * ripe
+        near, ample = -needed - spare / 2, -needed - spare
         # A watch needs a head start, and the more so where the usual test has lost a probe to background.
         usual = min(float(np.median(odds[0] - clean[0])), HEALTHY_ODDS / 3)
-        is_slipping = odds[0] > np.maximum(-1.5 * needed - usual, clean[0] + HEALTHY_ODDS * 2 / 3 - 3 * usual)
-        is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed)
+        is_slipping = odds[0] > np.maximum(near - usual, clean[0] + HEALTHY_ODDS * 2 / 3 - 3 * usual)
+        is_wanted = ((odds[0] > -needed) | is_slipping) & (best > ample)
         if not self._captures.are_swamped(now):  # then every mirror seems lossy, and more copies would keep it so
             is_wanted |= (reasons == Reason.mirror_lossy)[:, None, None]
         # Beside a loud fault unmarked probes earn little, and what they earned before will soon be out of date.
         if (self._evidence.known.faults["rate"][: self._site.fabric.first_tor] > LOUD).any():
-            is_wanted |= (self._bounds.outlook() > -1.5 * needed) & (odds[1] > -2 * needed)
+            is_wanted |= (self._bounds.outlook() > near) & (odds[1] > ample)
         # Stalled hosts answer seconds late, so their ToR's watch cannot wait until its old odds have faded.
         is_wanted[self._evidence.stalled_tors(now), :, 0] = True
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
@@ -354,7 +353,7 @@ class Surveyor:
         # One that a loss or two would fail is listed again, to take what rate is spare, if marked probes are
         # clearing it.
         is_urgent = (
-            (best > -1.5 * needed)
+            (best > near)
             & (odds[1] < clean[1] / WIDE_MARGIN + HEALTHY_ODDS / 2)
             & np.isin(reasons, CURABLE)[:, None, None]
         )

@@ -9,16 +9,16 @@ import math
 import numpy as np
 
 from hopsight.base.records import Reason
-from hopsight.localizer.coverage.healthy import SHARPNESS
+from hopsight.localizer.coverage.loss_limit import LOSS_COST, LossLimit
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.upper_hosts import KEPT_S
 from hopsight.localizer.inference.odds import odds_against
-from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RIVAL_ODDS, WINDOW_S
+from hopsight.localizer.tuning import QUIET_SHARE, RIVAL_ODDS, WINDOW_S
 
 
 class UpperHostTest:
     def __init__(self, evidence: Evidence) -> None:
-        self._evidence = evidence
+        self._evidence, self._limit = evidence, LossLimit(evidence.site.promise.miss_chance)
         # For each such switch: when a fault was last known on the way to its hosts.
         self._fault_at = dict.fromkeys(evidence.upper_hosts.switches, -math.inf)
 
@@ -32,13 +32,13 @@ class UpperHostTest:
             if reasons[node] != Reason.watched:
                 continue
             answered, lost, gaps = self._evidence.upper_hosts.since(node, now - KEPT_S)
-            clean = SHARPNESS * (harmless - promised) * answered
-            if (clean - SHARPNESS * math.log(QUIET_SHARE) * (lost + gaps)).max() <= -HEALTHY_ODDS:
+            spare = promised * answered - self._limit.clean
+            if (spare >= LOSS_COST * (lost + gaps) + self._limit.surcharge(lost + gaps)).all():
                 continue
             odds = max(map(odds_against, lost / (answered + lost + 1), [harmless] * site.classes, lost))
             if odds > RIVAL_ODDS and now - self._fault_at[node] > WINDOW_S:
                 reasons[node] = Reason.last_hop_loss
-            elif clean.max() <= -HEALTHY_ODDS:
+            elif spare.min() >= 0:
                 reasons[node] = Reason.loss_not_located
             else:
                 reasons[node] = Reason.too_few_probes if answered.all() else Reason.hosts_not_answering

@@ -8,21 +8,22 @@ baseline's, spread as evenly, which count in the same test, with their losses: i
 import numpy as np
 
 from hopsight.localizer.coverage.healthy import LossBounds, best_of
+from hopsight.localizer.coverage.loss_limit import LOSS_COST
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import LOSSY_SHARE
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
-from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, WATCH_RATE, WINDOW_S
+from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.rounds import BOOST, RACKS, SEGMENT, SWITCHES, segment
 
-MARGIN = 0.5  # derived: in odds, what one period's probes earn; a test that has just had a loss must do without those
-MOST_SHARE = 0.12  # measured: of the baseline's large probes to racks (journal/top-ups.md)
+MARGIN = 1.0  # derived: in odds, about what two periods' probes earn; a test with a new loss must do without those
+MOST_SHARE = 0.2  # measured: of the baseline's large probes to racks (journal/earned-healthy.md)
 LEAST_TELLING = 0.75  # chosen: of a rack's probes, the share whose loss must be told from a slow or silent host
 # Derived: so many tests have had no boost, even with a fault at a border. The median one has, and by its measure all
 # the rest would be topped up just when probes are shortest (journal/full-machine.md).
 UNBOOSTED_SHARE = 0.25
 KINDS = np.array(
     [
-        segment(kind, 0, WATCH_RATE, purpose=BOOST, marked=False, large=True, visits=visits)
+        segment(kind, 0, 0, purpose=BOOST, marked=False, large=True, visits=visits)
         for kind, visits in ((RACKS, 0), (SWITCHES, 1))
     ],
     SEGMENT,
@@ -34,7 +35,7 @@ class TopUps:
         self._site, self._evidence, self._bounds, self._started_at = evidence.site, evidence, bounds, now
         self._tors = slice(self._site.fabric.first_tor, len(self._site.fabric))
         racks = np.count_nonzero(self._site.scope.owned[self._tors])
-        self._most = int(MOST_SHARE * racks * self._site.classes * self._site.rates.large / WATCH_RATE)
+        self._most = MOST_SHARE * racks * self._site.classes * self._site.rates.large  # probes a second
         self._period, self._streams = 0, KINDS[:0]
         self._is_covered = np.zeros(self._site.nodes, bool)  # by unmarked probes, so that it needs no marked watch
 
@@ -49,22 +50,23 @@ class TopUps:
         return [each for each in watched if not self._is_covered[each[0]]]
 
     def _choose(self, now: float) -> np.ndarray:
-        """By the odds as they will be in a second. The tests nearest to the bar come first, and one that speaks for the
-        promised loss is left to the search. None gets more to spare than the baseline gives."""
-        (odds, clean), expiring = (each[:, self._tors] for each in self._bounds.odds()), self._bounds.expiring()
-        is_own, expiring = self._site.scope.owned[self._tors], expiring[self._tors]
+        """Each gets in one period what it will lack in a second. The tests nearest to the bar come first, and one that
+        speaks for the promised loss is left to the search. None gets more to spare than the baseline gives."""
+        odds, clean = (each[:, self._tors] for each in self._bounds.odds(is_whole=True))
+        is_own, expiring = self._site.scope.owned[self._tors], self._bounds.expiring()[self._tors]
         odds[0] += np.median(expiring[is_own], axis=0) - expiring
-        odds[0, ..., :2] += self._bounds.excused()[self._tors, :, :2]  # a rack's boost is told of before its loss
         usual = np.quantile(-_by_kind(clean[0, is_own]), UNBOOSTED_SHARE, axis=(1, 2), keepdims=True)
-        odds = _by_kind(best_of(odds))
-        spare = (usual - self._bounds.odds_of_a_loss / 2 - HEALTHY_ODDS).clip(MARGIN, self._bounds.odds_of_a_loss)
-        ripe = min((now - self._started_at) / WINDOW_S, 1)
-        needed = np.minimum(HEALTHY_ODDS * (2 * ripe - 1) + spare, usual - MARGIN / 2) * (usual > HEALTHY_ODDS * ripe)
+        odds, bar = _by_kind(best_of(odds)), self._bounds.limit.clean
+        ripe = min((now - self._started_at) / self._bounds.window_s, 1)
+        needed = np.minimum(bar * (2 * ripe - 1) + MARGIN, usual - MARGIN / 2) * (usual > bar * ripe)
         self._note_covered(are_possible := self._are_possible())
         wanted = np.flatnonzero((-needed < odds) & (odds < 0) & are_possible[..., None])
-        wanted = wanted[np.argsort(abs(odds.ravel()[wanted] + HEALTHY_ODDS), kind="stable")[: self._most]]
+        wanted = wanted[np.argsort(abs(odds.ravel()[wanted] + bar), kind="stable")]
+        rates = (odds + needed).ravel()[wanted].clip(MARGIN, LOSS_COST + MARGIN) / (self._site.promise.loss * RECENT_S)
+        wanted = wanted[np.cumsum(rates) <= self._most]
         is_looped, racks, traffic = np.unravel_index(wanted, odds.shape)
         streams = KINDS.take(is_looped)
+        streams["runs"] = rates[: len(wanted)]
         streams["first"], streams["traffic"] = racks + is_looped * self._tors.start, traffic
         streams["routed_home"] = is_looped & self._site.is_bundled_upwards[self._tors][racks]
         return streams
