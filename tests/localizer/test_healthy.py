@@ -1,6 +1,8 @@
 """What `healthy` takes. Each test is a timeline of what one prober and one analyzer report: see conftest.py."""
 
 import math
+import re
+from random import Random
 
 import numpy as np
 import pytest
@@ -15,9 +17,11 @@ from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.localizer.watch import Watch
-from hopsight.plan.rounds import Avoided
+from hopsight.plan.rounds import SWITCHES, Avoided, Plan
 from hopsight.plan.site import Site
+from hopsight.prober.baseline import BaselinePlanner
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP
+from hopsight.wire.probe import IP_BYTES, MTU
 
 LEAF, SPINE, TOR = "leaf-0-0", "spine-0-0", "tor-0-0"
 ROUND_S, PROMISED = 0.125, 0.001
@@ -321,6 +325,20 @@ def test_a_mirror_that_goes_on_missing_most_copies_of_either_size_stays_lossy(be
     assert {*mirror_reasons(bench, *missing)[1:]} == {Reason.mirror_lossy}
 
 
+def test_a_mirror_that_drops_small_copies_in_bursts_is_not_healthy_between_them(bench):
+    timeline, reasons = Timeline(bench, 4.1), []
+    timeline.run(5, LEAF)
+    for look in range(32):
+        bench.missing[LEAF] = 0
+        for _ in bench.rounds(RECENT_S):
+            bench.report_unmarked(timeline.looped, timeline.routed)
+            bench.send(bench.loopbacks(LEAF), 8, 2, large=True)
+        bench.missing[LEAF] = 0.999 * (look % 4 < 3)
+        bench.send(bench.loopbacks(LEAF), 8, 2)
+        reasons.append(bench.reason(LEAF))
+    assert {*reasons[16:]} == {Reason.mirror_lossy}
+
+
 def reason_after_a_look(timeline: Timeline, missing: float) -> Reason:
     bench = timeline.bench
     for _ in bench.rounds(RECENT_S):
@@ -486,8 +504,22 @@ def test_what_a_policer_takes_when_it_is_first_met_counts_against_no_spine_but_h
     assert not is_cleared(bench, LEAF) and not is_cleared(bench, TOR)
 
 
-def test_a_link_that_by_chance_loses_half_of_what_is_due_has_an_end_that_is_not_healthy(bench):
-    """Of the nine losses that the least due rate gives in a window, as few as four come once in fifteen."""
-    timeline = Timeline(bench)
-    timeline.run(12, lost=(4 / WINDOW_S, bench.loopbacks(LEAF, TOR)))
-    assert {bench.reason(LEAF), bench.reason(TOR)} != {Reason.watched}, "both ends read healthy"
+@pytest.mark.parametrize("lost", [0, 4, 18])
+def test_a_link_whose_ends_are_healthy_loses_less_than_the_view_says_it_may(bench, lost):
+    """Too few probes cross one link to bound it under what is due: of the nine losses that the least due rate gives in
+    a window, as few as four come once in fifteen. So the view claims less."""
+    timeline, uplinks = Timeline(bench), 2
+    timeline.run(12, lost=(lost / WINDOW_S, bench.loopbacks(LEAF, TOR)))
+    view, tor = bench.watch.surveyor.report([], [], {}, Avoided(), bench.now), bench.number[TOR]
+    on_link = lost / (WINDOW_S * timeline.looped[tor, BOUNCE, 0, LARGE] / uplinks)
+    assert any("one link" in text and "floor times that switch's uplinks" in text for text in view.untested)
+    assert on_link < view.floors[tor] * uplinks and (view.reasons[tor] == Reason.watched) == (lost < 18)
+
+
+def test_the_view_claims_nothing_of_loss_that_spares_the_loopbacks_which_count_as_large(bench):
+    plan = Plan(0, BaselinePlanner(bench.site, Random(0)).segments(0, 1, Avoided(), 1.0))
+    is_counted = (plan.segments["kind"] == SWITCHES) & (plan.segments["large"] > 0)
+    hops = plan.probes(bench.site.routing, np.cumsum(plan.counts)[is_counted] - 1)["hops"]
+    untested = " ".join(bench.watch.surveyor.report([], [], {}, Avoided(), bench.now).untested)
+    [size] = re.findall(r"spares packets of ([\d,]+) bytes", untested)
+    assert int(size.replace(",", "")) <= MTU - IP_BYTES * int(hops.max())

@@ -40,6 +40,8 @@ from hopsight.localizer.tuning import (
 from hopsight.plan.rounds import Avoided, join
 from hopsight.prober.losses import SENT
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of
+from hopsight.topology.routes import MAX_HOPS
+from hopsight.wire.probe import IP_BYTES, MTU
 
 URGENT_WEIGHT = 3  # chosen: further turns for a watch that is urgent
 OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
@@ -65,7 +67,7 @@ class Surveyor:
         self._unwatched_at, self._lossy_at = self._silent_at.copy(), self._silent_at.copy()
         self._was_lossy = np.zeros(self._site.nodes, bool)  # in the last view
         self._were_off: set[int] = set()  # likewise
-        self._overrun_at = self._silent_at.copy()
+        self._overrun_at, self._relapsed_at = self._silent_at.copy(), self._silent_at.copy()
         self._damaged_at = self._silent_at.copy()  # when most probes last got to it damaged
         self._captures, self._upper_hosts = Captures(), UpperHostTest(evidence)
         self._with_unreached_chips = cached_method(self._find_unreached_chips, 1)
@@ -73,6 +75,7 @@ class Surveyor:
         self.spells = InheritedSpells(self._site.fabric, trials, now)
         self.far_ends: list[int] = []  # of lossy links that no alert names
         self.traffic, self._alerted = Traffic(evidence), list[int]()  # the second as in the last view
+        self._avoided = Avoided()  # likewise
         self.notices = Notices(evidence, trials, self.traffic.routed_at, now)
         self.lossy_links, self.uneven_links = LossyLinks(evidence, now), UnevenLinks(evidence)
         self.uneven_twins = UnevenTwins(evidence)
@@ -106,7 +109,7 @@ class Surveyor:
     ) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
         self.spells.review(alerted, now)
-        self._alerted = alerted
+        self._alerted, self._avoided = alerted, avoided
         odds[0, self._with_unreached_chips(avoided.spared)] = np.inf
         if any(trial.is_corrupting for trial in trials.values()):
             self._damaged_at[reached_damaged(self._evidence, now)] = now
@@ -115,6 +118,9 @@ class Surveyor:
         self._choose_watched(odds, clean, reasons, now)
         # A mirror's loss may be that of a single look, whose copies were held up on their way. So it takes two views.
         is_shown = is_lossy & (self._was_lossy | (now - self._lossy_at <= SILENT_S))
+        # One gap is forgotten as soon as the mirror has mended. One that keeps having gaps is judged by its share.
+        self._relapsed_at[is_lossy & ~self._was_lossy & (now - self._lossy_at < WINDOW_S)] = now
+        is_shown |= may_be_lossy & (now - self._relapsed_at < WINDOW_S)
         if (is_shown != may_be_lossy).any():
             reasons = self._reasons(odds, clean, is_shown, alerted, maintenance, now)
         self._lossy_at[is_lossy], self._was_lossy = now, is_lossy
@@ -174,6 +180,12 @@ class Surveyor:
         graph = self._site.graph
         peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
         return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
+
+    def _above_avoided(self, faulty: list[int]) -> list[int]:
+        """Loopbacks go round a switch that drops many of them, so none crosses its uppers on the way from it."""
+        graph, switches = self._site.graph, len(self._site.fabric)
+        avoided = [node for node in faulty if node in self._avoided.switches]
+        return [peer for node in avoided for peer in graph.peer[ports_of(graph, node, UPPER)] if peer < switches]
 
     def _find_unreached_chips(self, spared: tuple[int, ...]) -> list[int]:
         """The switches with a line chip that the baseline may seldom cross, since it goes round those neighbours."""
@@ -249,7 +261,7 @@ class Surveyor:
             (Reason.loss_not_located, is_doubted),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
             (Reason.loss_not_located, [*beside, *self.far_ends, *evidence.full_size.in_doubt(now)]),
-            (Reason.masked, self._with_chips_beside(loud)),
+            (Reason.masked, [*self._with_chips_beside(loud), *self._above_avoided(loud)]),
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),
             (Reason.hosts_not_answering, np.flatnonzero(is_short & unbounded)),
@@ -366,7 +378,8 @@ class Surveyor:
         untested = [
             "traffic between the hosts of one rack",
             "large packets as they enter a ToR from a host, since a reset is small",
-            "loss on the way up that spares packets of 1,400 bytes, or of 1,260 as they leave a ToR: loopbacks shrink",
+            f"loss between switches that spares packets of {MTU - IP_BYTES * MAX_HOPS:,} bytes, since loopbacks shrink",
+            "loss on one link that is under its lower switch's floor times that switch's uplinks, or if that has none",
             "the ports of hosts that are off, and links that are shut",
             f"classes of traffic other than {', '.join(self._site.probing.classes)}",
         ]
