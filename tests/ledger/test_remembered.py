@@ -84,7 +84,7 @@ def listed(*items: object) -> bytes:
 
 
 def test_the_last_release_kept_it_in_its_view(stores):
-    reasons = bytes([Reason.out_of_service, Reason.maintenance, Reason.watched, Reason.mirror_silent])
+    reasons = bytes([Reason.unreachable, Reason.maintenance, Reason.watched, Reason.mirror_silent])
     mirrored, floors = bytes([1, 0, 1, 0]), bytes(16)
     view = listed(reasons, floors, [], {}, {}, (0, 0), 7, 0, 0.0, {}, [], [], mirrored, [], [], {}, ["in work"])
     names = listed(7, ["off 1", "in work 2", "sound 3", "unheard 4"])

@@ -285,7 +285,7 @@ def test_a_switch_is_called_off_only_if_the_mirrors_above_would_show_probes_dyin
         bench.send(bench.loopbacks("tor-1-1"), 100, run=2)
         bench.send([route for route in bench.to_hosts("tor-1-1") if not (is_off and spine in route)], 100, run=2)
         found |= noticed(bench)
-    assert (("out_of_service", spine) in found) == (is_off and missing < 0.75)
+    assert (("unreachable", spine) in found) == (is_off and missing < 0.75)
 
 
 def test_a_notice_outlives_a_gap_in_its_evidence_and_ends_at_once_when_it_is_refuted(bench) -> None:
@@ -328,7 +328,7 @@ def test_probes_that_are_too_large_to_copy_do_not_make_a_dead_switch_seem_off(be
         bench.send(bench.loopbacks("tor-1-1"), 100, run=2)
         bench.send(routes, 100, run=2)
         found |= noticed(bench)
-    assert (("out_of_service", spine) in found) == is_off
+    assert (("unreachable", spine) in found) == is_off
 
 
 @pytest.mark.parametrize("is_leaf_dead", [False, True])

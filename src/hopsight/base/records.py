@@ -6,7 +6,7 @@ from enum import Enum, IntEnum
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
-from pydantic import BaseModel, computed_field
+from pydantic import BaseModel, computed_field, field_validator
 
 # A probe ID is (epoch, batch number, index), and fits a signed 64-bit integer. A batch's ID is that of its first probe.
 # An epoch lasts some minutes, so that there is one for each second until 2085: see ledger/epochs.py. Once they all
@@ -312,7 +312,7 @@ class Reason(IntEnum):
     loss_not_located = 9
     blind = 10
     maintenance = 11
-    out_of_service = 12
+    unreachable = 12
     congested = 13
     masked = 14
     hosts_not_probed = 15
@@ -344,7 +344,7 @@ _REASONS = {
     Reason.loss_not_located: ("partial", "probes vanish near it, and the evidence names no switch"),
     Reason.blind: ("unobserved", "hopsight cannot reach its ledger, has no fresh analysis, or hears nothing back"),
     Reason.maintenance: ("unobserved", "it is in maintenance, so its loss raises no alert"),
-    Reason.out_of_service: ("unobserved", "all of its links towards the probers are shut"),
+    Reason.unreachable: ("unobserved", "no probe gets to it: it may be off, cut off or, with no host below it, dead"),
     Reason.congested: ("partial", "its full queues drop enough to hide a fault"),
     Reason.masked: ("partial", "a neighbour's fault or missing mirror would hide a fault of its own"),
     Reason.hosts_not_probed: ("partial", "some of its hosts are not probed, as their bonds join no plain pair of ToRs"),
@@ -361,6 +361,7 @@ CUT_OFF = "no reply reaches it, so the others probe its racks; check its links" 
 PORT_MEMORY_S = 30.0  # chosen: the counts of each host's port fade over this long
 
 
+STORED_UNREACHABLE = "out_of_service"  # that kind of notice in the views and timelines of earlier releases
 OWN_TROUBLE = "pages may be held back: "  # how a `blind` notice begins if its localizer does hear the probes
 
 
@@ -378,7 +379,7 @@ class Notice(BaseModel):
         "unobserved_loss",
         "ambiguous_loss",
         "link_shut",
-        "out_of_service",
+        "unreachable",
         "maintenance",
         "decap_limited",
         "prober_loss",
@@ -387,13 +388,18 @@ class Notice(BaseModel):
     switch: str  # the prober's name for `prober_loss`, and empty for `blind`
     text: str
     since: float | None = None  # when it began, by the wall clock of the localizer that first gave it
-    peer: str | None = None  # the far end of a shut link, or the host that has moved
+    peer: str | None = None  # the far end of a link that it is about, or the host that has moved
     ports: dict[str, str] = {}  # if it is about single hosts: the address of each such NIC, and its host
+
+    @field_validator("kind", mode="before")
+    @classmethod
+    def _renamed(cls, kind: object) -> object:
+        return "unreachable" if kind == STORED_UNREACHABLE else kind
 
     @property
     def subject(self) -> tuple[str, str, str]:
-        """The same for as long as it lasts. A switch has a notice for each shut link, and each host that has moved."""
-        return self.kind, self.switch, self.text * (self.kind in ("link_shut", "host_moved"))
+        """The same for as long as it lasts. A switch has a notice for each such link, and each host that has moved."""
+        return self.kind, self.switch, self.text * (self.kind in ("link_shut", "host_moved") or bool(self.peer))
 
 
 class Suspect(BaseModel):

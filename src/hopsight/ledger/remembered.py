@@ -129,7 +129,7 @@ def _from_old_view(view: Sequence[Message], listing: Sequence[Message]) -> list[
     if topology != coverage.topology or len(listed) != len(coverage.mirrored):
         return []
     names, addresses = zip(*(entry.rsplit(" ", 1) for entry in listed), strict=True)
-    is_off = (coverage.reasons == Reason.out_of_service) | np.isin(names, codec.off_in_old_view(view[0].value))
+    is_off = (coverage.reasons == Reason.unreachable) | np.isin(names, codec.off_in_old_view(view[0].value))
     is_healthy = coverage.reasons == Reason.watched  # so its hosts were answering
     facts = Fact.mirrored.value * coverage.mirrored | Fact.off.value * is_off | Fact.reached.value * is_healthy
     any_rack = np.tile(np.array([0, 2**32 - 1], np.uint32), (len(names), 1))

@@ -18,7 +18,7 @@ HOSTS_LOSE = ("host_off", "host_down", "host_stall", "host_policer", "host_firew
 NOTICE_OF = {
     "host_off": "hosts_off",
     "link_down": "link_shut",
-    "switch_off": "out_of_service",
+    "switch_off": "unreachable",
     "maintenance": "maintenance",
     "decap_limit": "decap_limited",
 }
@@ -91,6 +91,7 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     near = layout.around(episode.switches) if beside else ()
     notices = {(kind, end) for kind in own for end in (episode.ends if spec.kind == "link_down" else episode.switches)}
     notices |= {(kind, switch) for kind in beside for switch in near}
+    notices |= {("unreachable", switch) for switch in _cut_off_by(record, episode)}
     if episode in record.faults and is_total(episode):
         notices |= {("ambiguous_loss", twin) for twin in _twins_that_are_off(record, episode)}
     if spec.kind == "congestion" and spec.queue_ms >= LONG_QUEUE_MS:
@@ -114,6 +115,23 @@ def _plainly_true(record: Record, episode: Episode[Any]) -> set[Notice]:
         "ambiguous_loss": record.layout.number if kind != "congestion" else (),
     }
     return {(told, at) for told, at in _made_true(record, episode) if told not in only_at or at in only_at[told]}
+
+
+def _cut_off_by(record: Record, episode: Episode[Any]) -> set[str]:
+    """Besides one that is off: a switch whose last uplink it shuts; and what it keeps every loopback from passing, if
+    no host is below that. A link counts as its upper end."""
+    layout, spec = record.layout, episode.spec
+    stops_all = spec.kind == "link_down" or (episode in record.faults and is_total(episode))
+    if not stops_all and not (spec.kind == "decap_limit" and spec.per_second == 0):
+        return set()
+    if len(ends := sorted(episode.ends & layout.number.keys(), key=layout.number.__getitem__)) != 2 or not episode.peer:
+        return set(filter(layout.is_hostless, episode.switches))
+    upper, lower = ends
+    meanwhile = [e for e in record.of_kind("link_down", "switch_off") if e.start < episode.end and episode.start < e.end]
+    gone = {end for e in meanwhile if e.spec.kind == "switch_off" or lower in e.ends for end in e.ends} | {upper}
+    is_last = all(near in gone for near in layout.neighbours(lower) if layout.number[near] < layout.number[lower])
+    is_hostless = layout.is_hostless(lower)
+    return {*[upper] * is_hostless, *[lower] * (is_last and (is_hostless or spec.kind == "link_down"))}
 
 
 def _where_it_dropped(record: Record, episode: Episode[Any]) -> list[str]:
@@ -166,11 +184,13 @@ def _owed_for(record: Record, episode: Episode[Any]) -> Iterator[set[Notice]]:
     elif record.scenario.probe_budget:
         return  # the rest take more probes than the base load
     elif spec.kind == "switch_off":
-        yield {("out_of_service", spec.switch), ("maintenance", spec.switch)}
+        yield {("unreachable", spec.switch), ("maintenance", spec.switch)}
     elif spec.kind == "link_down" and is_in_view(*episode.ends):
-        yield {("link_shut", end) for end in episode.ends}
+        kind = "unreachable" if any(map(record.layout.is_hostless, episode.ends)) else "link_shut"
+        yield {(kind, end) for end in episode.ends}
     elif spec.kind == "decap_limit" and spec.per_second == 0:
-        yield from ({("decap_limited", switch)} for switch in sorted(episode.switches) if is_in_view(switch))
+        for switch in filter(is_in_view, sorted(episode.switches)):
+            yield {("unreachable" if record.layout.is_hostless(switch) else "decap_limited", switch)}
     elif spec.kind == "prober_loss" and spec.rate >= CRITICAL_RATE and record.scenario.cluster.probers > 1:
         yield {("prober_loss", spec.prober)}
 

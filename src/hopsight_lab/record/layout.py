@@ -25,6 +25,7 @@ class Layout:
         self.unmirrored = frozenset(name for glob in shape.unmirrored for name in shape.matching(glob))
         self.never_healthy = frozenset(shape.never_healthy if isinstance(shape, FabricFile) else ())
         self.only_switch_of = shape.only_switch_of if isinstance(shape, FabricFile) else {}
+        self._empty_racks = shape.empty_racks if isinstance(shape, FabricFile) else set()
         self._partners = shape.partners if isinstance(shape, FabricFile) else {}
         self.smallest_rack_nics = shape.smallest_rack_nics
         self._below: dict[str, frozenset[str]] = {}
@@ -52,6 +53,12 @@ class Layout:
                 self._at_or_below[lower] = lower.union(*set(map(self.below, lower)))
             self._below[switch] = self._at_or_below[lower]
         return self._below[switch]
+
+    def is_hostless(self, switch: str) -> bool:
+        """Whether it is one of `switches`, and every rack at or below it is empty."""
+        if not self._empty_racks or switch not in self.number:
+            return False
+        return {near for near in (switch, *self.below(switch)) if self.tier_of(near) == "tor"} <= self._empty_racks
 
     def is_on_host_port(self, event: Event) -> bool:
         return self.tier_of(getattr(event, "peer", None) or "") == "host"

@@ -137,7 +137,7 @@ def test_it_also_waits_until_a_part_that_was_out_would_be_seen_to_be_back(scene)
 
 def test_a_leaf_that_seems_off_is_in_use_if_its_racks_answer_and_have_no_other(scene):
     for leaf in ("leaf-0-0", "leaf-0-1"):
-        scene.notice("out_of_service", leaf)
+        scene.notice("unreachable", leaf)
         scene.ages_s[leaf] = np.inf
     assert check(scene, "leaf-0-0").verdict == "unsafe"
 

@@ -96,14 +96,14 @@ def test_a_leaf_that_no_probe_reaches_may_still_be_a_racks_way_out(scene_of):
     scene = scene_of("probers-in-racks.yaml")
     scene.notice("link_shut", "leaf1-2", "tor1-2")
     for switch in ("leaf1-1", "tor1-2"):
-        scene.notice("out_of_service", switch)
+        scene.notice("unreachable", switch)
         scene.ages_s[switch] = np.inf
         assert {check(scene, part).verdict for part in ("leaf1-1", "leaf1-1:tor1-2", "tor1-2")} == {"unsafe"}
 
 
 @pytest.mark.parametrize("switch", ["border-0", "leaf-0-0", "tor-0-0"])
 def test_a_switch_that_is_off_below_the_probers_may_be_drained(scene, switch):
-    scene.notice("out_of_service", switch)
+    scene.notice("unreachable", switch)
     scene.ages_s[switch] = np.inf
     assert check(scene, switch).verdict == "safe"
 

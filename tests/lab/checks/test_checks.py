@@ -506,7 +506,7 @@ def test_heavy_congestion_may_get_a_warning():
         ("host_off", {"host": "host-0-0-1"}, ("hosts_off", SOUND)),
         ("link_down", {"switch": SOUND, "peer": "leaf-0-0"}, ("link_shut", SOUND)),
         ("link_down", {"switch": SOUND, "peer": "leaf-0-0"}, ("link_shut", "leaf-0-0")),
-        ("switch_off", {"switch": "leaf-0-0"}, ("out_of_service", "leaf-0-0")),
+        ("switch_off", {"switch": "leaf-0-0"}, ("unreachable", "leaf-0-0")),
         ("maintenance", {"switch": "leaf-0-0"}, ("maintenance", "leaf-0-0")),
         ("decap_limit", {"switch": SOUND, "per_second": 0}, ("decap_limited", SOUND)),
         ("prober_loss", {"prober": "prober-1", "rate": 0.001}, ("prober_loss", "prober-1")),

@@ -128,4 +128,4 @@ def test_a_tor_that_dies_while_all_of_its_pod_drop_large_packets_is_paged() -> N
 
 def test_their_tors_are_not_called_out_of_service() -> None:
     record = run(14, *each(LEAVES, ALL_GOING_DOWN | {"at": 4, "stage": "egress", "eats_mirror": True}), seed=9200003)
-    assert "out_of_service" not in {kind for reading in record.coverage for kind, _ in reading.notices}
+    assert "unreachable" not in {kind for reading in record.coverage for kind, _ in reading.notices}

@@ -30,7 +30,7 @@ def paged(record: Record) -> set[str]:
 def test_it_is_still_known_to_be_off_and_only_its_twin_is_paged(at: float) -> None:
     record = run(GOES_OFF, dies(TWIN, at), RESTART)
     assert paged(record) == {TWIN}
-    assert all(("out_of_service", OFF) in reading.notices for reading in record.coverage[13:17])
+    assert all(("unreachable", OFF) in reading.notices for reading in record.coverage[13:17])
 
 
 @pytest.mark.parametrize("others", [pytest.param([], id="alone"), pytest.param([TWIN], id="beside its dead twin")])
@@ -59,7 +59,7 @@ def test_it_is_known_to_be_off_though_it_is_in_maintenance_and_its_twin_that_die
 def test_it_is_still_known_to_be_off_if_its_maintenance_ends_in_the_gap() -> None:
     record = run(IN_WORK | {"for": 8.5}, GOES_OFF, dies(TWIN, 5), RESTART)
     assert paged(record) == {TWIN}
-    assert all(("out_of_service", OFF) in reading.notices for reading in record.coverage[13:17])
+    assert all(("unreachable", OFF) in reading.notices for reading in record.coverage[13:17])
 
 
 def test_one_that_comes_back_dead_as_its_maintenance_ends_in_the_gap_is_paged() -> None:

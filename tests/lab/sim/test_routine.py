@@ -12,7 +12,7 @@ SWAPPED = {"kind": "hosts_swapped", "name": "host-0-1-2", "other": "host-1-0-5"}
 # What happens, and every notice that is then due.
 ROUTINE = {
     "a shut link": ({"kind": "link_down", "switch": "leaf-0-1", "peer": "spine-1-0"}, {("link_shut", "spine-1-0")}),
-    "a switch off": ({"kind": "switch_off", "switch": "leaf-1-0"}, {("out_of_service", "leaf-1-0")}),
+    "a switch off": ({"kind": "switch_off", "switch": "leaf-1-0"}, {("unreachable", "leaf-1-0")}),
     "hosts off": ({"kind": "host_off", "rack": "tor-0-1", "share": 0.2}, {("hosts_off", "tor-0-1")}),
     "no decap": (
         {"kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0, "burst": 1},

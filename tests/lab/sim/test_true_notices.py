@@ -57,7 +57,7 @@ def test_a_dead_spine_is_not_called_off_below_borders_that_end_no_ip_in_ip() -> 
 def test_nor_is_one_that_is_back_with_no_mirror_and_no_ip_in_ip() -> None:
     events = [{"at": 0, "for": 8, "kind": "switch_off"}, {"at": 7, "kind": "mirror_off"}, NO_IP_IN_IP | {"at": 7}]
     readings = simulation(18, *(event | {"switch": "spine-0-0"} for event in events)).run().coverage
-    told_at = [reading.seen_at for reading in readings if ("out_of_service", "spine-0-0") in reading.notices]
+    told_at = [reading.seen_at for reading in readings if ("unreachable", "spine-0-0") in reading.notices]
     assert 8 in told_at and max(told_at) <= 8 + 8
 
 

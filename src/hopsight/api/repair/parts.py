@@ -11,12 +11,12 @@ import numpy as np
 from hopsight.api.coverage import Picture
 from hopsight.api.repair.happenings import OUT_OF_SIGHT
 from hopsight.api.repair.wiring import Place, Wiring
-from hopsight.base.records import Reason
+from hopsight.base.records import STORED_UNREACHABLE, Reason
 from hopsight.base.sightings import STOPPED, UNCOPIED, WENT_DOWN, WENT_UP, age_in, ages_of
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.topology.fabric import addresses_of
 
-SHUT = "link_shut", "out_of_service"  # kinds of notice
+SHUT = "link_shut", "unreachable", STORED_UNREACHABLE  # kinds of notice
 LATELY_S = 12.0  # derived: the census crosses a link of a large fleet twice a second, and under a budget a port in 4 s
 QUIET_S = 2.0  # derived: under the 3 s of silence before any notice of an absence. Traffic since then refutes it
 RETURN_S = 4.0  # measured: a switch that is back with no mirror may read as off for so long
@@ -128,7 +128,7 @@ class Parts:
         is_probed = all(end is not None and not self.picture.is_unprobed[end] for end in ends)
         if is_probed and place.peer and (lower := ends[1]) is not None and not self.is_in_sight[lower]:
             # Without its copies, a switch that ends no IP-in-IP looks just as if its links were shut.
-            is_probed = self.picture.own_reasons[lower] == Reason.out_of_service
+            is_probed = self.picture.own_reasons[lower] == Reason.unreachable
         return is_probed and bool(self.is_quiet[self.wiring.positions(place)].all())
 
     @cached_property

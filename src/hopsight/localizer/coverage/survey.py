@@ -273,7 +273,7 @@ class Surveyor:
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~(evidence.baselines.is_probed | is_handed_over)),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
-            (Reason.out_of_service, self._off(now)),
+            (Reason.unreachable, self._off(now)),
         ):
             reasons[which] = reason
         self._own_reasons = reasons[: len(fabric)].copy()

@@ -22,7 +22,7 @@ REASONS = {
         "congested",
         "masked",
     },
-    "unobserved": {"no_mirror_session", "mirror_silent", "not_probed", "maintenance", "out_of_service", "blind"},
+    "unobserved": {"no_mirror_session", "mirror_silent", "not_probed", "maintenance", "unreachable", "blind"},
 }
 
 

@@ -37,6 +37,7 @@ class Finding(NamedTuple):
     peer: int = NONE  # as in `Graph.peer`
     nics: tuple[int, ...] = ()  # if it is about single hosts
     since: float = math.inf  # if its source knows that it began before it was first reported
+    told_as: str = ""  # a kind that claims less, if another cause would give the same measurements
 
 
 class Source(Protocol):
@@ -84,7 +85,7 @@ RULES = {  # the most urgent first
     "last_hop_loss": Rule(gap_s=WINDOW_S, rivals=((Rival.new_loss_above, ACTIVE_S),), is_inherited=True),
     "host_port_silent": Rule(gap_s=STEADY_S, rivals=SILENCE_RIVALS),
     "maintenance": Rule(gap_s=0),
-    "out_of_service": Rule(),
+    "unreachable": Rule(),
     "link_shut": Rule(gap_s=STEADY_S, rivals=((Rival.missing_copies, RECENT_S),)),
     "decap_limited": Rule(gap_s=STEADY_S),
     "host_moved": Rule(gap_s=0),
@@ -187,7 +188,7 @@ class Check:
     def _word(self, spell: Spell) -> Notice:
         site, finding = self._site, spell.finding
         notice = spell.notice = Notice(
-            kind=finding.kind,
+            kind=finding.told_as or finding.kind,
             switch=site.name_of(finding.node) if finding.node != NONE else "",
             text=finding.text,
             peer=site.name_of(finding.peer) if finding.peer != NONE else None,

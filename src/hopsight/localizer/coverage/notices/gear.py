@@ -16,7 +16,7 @@ from hopsight.topology.graph import LOWER, NONE, ports_of
 
 LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests
 NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the smallest packets, and so no loopback
-OUT_OF_SERVICE = "probes are routed round it: it is off, or all of its links towards the probers are shut"
+OFF_OR_CUT_OFF = "probes are routed round it: it is off, or all of its links towards the probers are shut"
 NO_DECAP = "it does not end IP-in-IP, so its east-west traffic is untested"
 NO_DECAP_OR_LOSS = "no loopback leaves it. No host is below it, so it may end no IP-in-IP, or drop everything"
 SHUT = "its link to {} is shut, and routing goes round it"
@@ -31,16 +31,18 @@ class Gear:
         self._site, self._evidence, self._rival_at, self._reasons = evidence.site, evidence, rival_at, reasons
 
     def find(self, now: float) -> Iterator[Finding]:
+        """With no host below a switch, no routed probe tells sound gear from faulty, so it is only `unreachable`."""
         is_hostless = self._evidence.links.is_hostless
         for node in np.flatnonzero(self._reasons == Reason.maintenance).tolist():
             yield Finding("maintenance", node, Reason.maintenance.sentence)
-        for node in np.flatnonzero(self._reasons == Reason.out_of_service).tolist():
-            yield Finding("out_of_service", node, OFF_OR_DEAD if is_hostless[node] else OUT_OF_SERVICE)
+        for node in np.flatnonzero(self._reasons == Reason.unreachable).tolist():
+            yield Finding("unreachable", node, OFF_OR_DEAD if is_hostless[node] else OFF_OR_CUT_OFF)
         for node in self._without_decap(now).tolist():
-            yield Finding("decap_limited", node, NO_DECAP_OR_LOSS if is_hostless[node] else NO_DECAP)
+            text, kind = (NO_DECAP_OR_LOSS, "unreachable") if is_hostless[node] else (NO_DECAP, "")
+            yield Finding("decap_limited", node, text, told_as=kind)
         for upper, lower in self._shut_links(now).T.tolist():
-            text = SHUT_OR_DEAD if is_hostless[lower] else SHUT
-            yield Finding("link_shut", upper, text.format(self._site.name_of(lower)), lower)
+            text, kind = (SHUT_OR_DEAD, "unreachable") if is_hostless[lower] else (SHUT, "")
+            yield Finding("link_shut", upper, text.format(self._site.name_of(lower)), lower, told_as=kind)
 
     def refutes(self, finding: Finding, now: float) -> bool:
         evidence, graph, node = self._evidence, self._site.graph, finding.node
@@ -51,7 +53,8 @@ class Gear:
             is_faulty = self._rival_at[Rival.heavy_loss, [node, finding.peer]].max() == now
             return bool(states.max() != State.shut or is_faulty)
         if finding.kind == "decap_limited":
-            return bool(self._latest(np.array([node]), "passed_at")[0] > now - SILENT_S)
+            is_told_twice = finding.told_as and self._reasons[node] == Reason.unreachable
+            return bool(is_told_twice or self._latest(np.array([node]), "passed_at")[0] > now - SILENT_S)
         return bool(evidence.mirrors.is_heard(now, node)) or self._reasons[node] in (
             Reason.maintenance,
             Reason.alert_open,
