@@ -2,10 +2,11 @@
 
 import numpy as np
 
+from hopsight.base.records import Evidence
 from hopsight.localizer.events import Events
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
-from hopsight.topology.graph import UP
+from hopsight.topology.graph import DOWN, UP
 
 TOR = "tor-1-1"
 
@@ -57,7 +58,7 @@ def test_the_rate_of_outages_leaves_out_what_an_unknown_policer_took(new_bench) 
         assert loss.estimate < 0.023, "the policer's drops are counted"
 
 
-def test_nor_is_one_listed_whose_own_copies_between_were_lost_amid_a_run(bench, monkeypatch) -> None:
+def test_one_whose_own_copies_between_were_lost_is_listed_only_as_where_its_copies_stop(bench, monkeypatch) -> None:
     """The rest of its run is copied, so it leaves just the trace of one that the leaf dropped."""
     trace, strays = bench._trace, set()
 
@@ -74,5 +75,18 @@ def test_nor_is_one_listed_whose_own_copies_between_were_lost_amid_a_run(bench, 
             patch.setattr(bench, "_trace", with_a_stray)
             strays.add(bench._next_id + 3)
             bench.send(bench.loopbacks("leaf-1-1"), 1)
-    listed = bench.verdict("leaf-1-1").rows["loss"]["probe_id"].tolist()
-    assert strays.isdisjoint(listed), "a stray is listed"
+    listed = Events(bench.evidence).of(bench.verdict("leaf-1-1"), Aim(UP, 0), bench.now).evidence
+    assert {(it.last_seen, it.next[:6]) for it in listed if int(it.probe_id) in strays} == {("leaf-1-1", "spine-")}
+    said = " ".join(Evidence.model_json_schema()["description"].split())
+    assert "where its mirror copies stop" in said and "a later switch" in said
+
+
+def test_those_lost_towards_a_neighbour_that_loses_on_its_other_links_too_come_last(new_bench) -> None:
+    """What that spine drops with its copies leaves the same trace as what the border drops on its way there."""
+    for seed in range(5):
+        bench = new_bench(seed=seed)
+        bench.drop("border-1", 0.001, ahead="spine-*")
+        bench.drop("spine-0-0", 0.001, behind="border-*", eats_copy=True)
+        bench.probe(bench.loopbacks("border-*"), seconds=3, rate=48_000)
+        listed = Events(bench.evidence).of(bench.verdict("border-1"), Aim(DOWN, 0), bench.now).evidence
+        assert "spine-0-0" not in {it.next for it in listed}

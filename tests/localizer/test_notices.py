@@ -8,6 +8,7 @@ from hopsight.cluster import messages
 from hopsight.localizer.coverage.notices.ports import PortLoss
 from hopsight.localizer.coverage.notices.probers import Probers
 from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.search.followed import Followed
@@ -202,6 +203,25 @@ def test_a_link_is_not_called_shut_in_the_moment_that_a_dead_switch_returns(benc
     assert (("link_shut", leaf) in noticed(bench)) != was_dead
 
 
+@pytest.mark.parametrize("news", ["its old fault is proved again", "its deaths are doubted", "a loopback crosses it"])
+def test_a_shut_links_notice_ends_only_when_something_crosses_it(bench, news: str) -> None:
+    leaf, graph, fault = "leaf-1-1", bench.site.graph, np.zeros(1, FAULT)[0]
+    [port] = np.flatnonzero((graph.owner == bench.number[leaf]) & (graph.peer == bench.number[TOR]))
+    bench.drop(leaf, 1, ahead=TOR)
+    bench.drop(TOR, 1, ahead=leaf)
+    for _ in bench.rounds(5):
+        bench.send(bench.loopbacks("tor-1-*"), 200, run=2)
+        bench.send([route for route in bench.to_hosts("tor-1-*") if not {leaf, TOR} <= {*route}], 200, run=2)
+    assert ("link_shut", leaf) in noticed(bench)
+    if news == "its old fault is proved again":
+        fault["rate"], fault["port"] = 1, port
+        bench.evidence.known.set(bench.number[leaf], fault)
+    else:
+        bench.evidence.links.table["state"][[port, graph.far_port[port]]] = State.passing
+        bench.evidence.links.table["passed_at"][port] = bench.now * (news == "a loopback crosses it")
+    assert (("link_shut", leaf) in noticed(bench)) == (news != "a loopback crosses it")
+
+
 def test_a_link_that_was_hardly_tried_is_not_called_shut(bench) -> None:
     """It loses all for two moments. In between, a prober that is short of CPU sends no marked loopback over it."""
     leaf, found = "leaf-1-1", set()
@@ -389,6 +409,21 @@ def test_a_stall_that_begins_as_its_probers_pause_ends_is_no_silence(bench, sile
     assert (("hosts_silent", TOR) in found) == is_noticed
 
 
+def test_stalls_between_a_probers_pauses_do_not_add_up_to_a_silence(bench) -> None:
+    """It is awake for half a second in every two. What the host answered meanwhile, it has not heard."""
+    nics, found = np.array([first_nic(bench)], np.int32), set()
+    hosts = np.tile(np.array([[1000, 1000, 0, 0, 0, 0]], np.int32), (16, 1))
+    racks, loopbacks = np.ones((16, 2, 2), np.float32), np.zeros(0, messages.COUNT)
+    awake = messages.Baseline(0.5, 0, racks, loopbacks, hosts, nics[:0], False, {}, nics)
+    for told in [awake, awake._replace(seconds=2, idle_s=1.5)] * 6:
+        for _ in bench.rounds(told.seconds):
+            bench.evidence.mirrors.tallies[bench.number[TOR], messages.DELIVERED] += 1
+            bench.evidence.links.table["passed_at"][bench.site.graph.nic_port[nics]] = bench.now
+        bench.watch.read("prober-0", told, bench.now)
+        found |= noticed(bench)
+    assert not found
+
+
 def with_ambiguous_loss(bench, switch: str) -> int:
     node, lead = bench.number[switch], np.zeros(1, FAULT)[0]
     lead["node"], lead["rate"], lead["events"] = node, 0.01, 100
@@ -403,6 +438,16 @@ def with_ambiguous_loss(bench, switch: str) -> int:
 def test_loss_is_not_called_ambiguous_at_a_switch_that_is_paged_for_it(bench) -> None:
     node = with_ambiguous_loss(bench, "leaf-1-1")
     assert not bench.watch.surveyor.report([node], [], {}, Avoided(), bench.now).notices
+
+
+@pytest.mark.parametrize(("dying", "is_noticed"), [(0, True), (1 / 4, False)])
+def test_nor_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy(
+    bench, dying: float, is_noticed: bool
+) -> None:
+    """Where packets are sprayed, nothing shows that a lost one went on to the dead switch."""
+    with_ambiguous_loss(bench, TOR)
+    bench.evidence.mirrors.shares[..., ANY_COPY], bench.evidence.dying[1] = 0.03, dying
+    assert (("ambiguous_loss", TOR) in noticed(bench)) == is_noticed
 
 
 def test_a_neighbours_fault_that_did_not_explain_ambiguous_loss_does_not_end_its_notice(bench) -> None:

@@ -6,7 +6,7 @@ from enum import Enum, IntEnum
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
-from pydantic import BaseModel, computed_field, field_validator
+from pydantic import BaseModel, Field, computed_field, field_validator
 
 # A probe ID is (epoch, batch number, index), and fits a signed 64-bit integer. A batch's ID is that of its first probe.
 # An epoch lasts some minutes, so that there is one for each second until 2085: see ledger/epochs.py. Once they all
@@ -71,10 +71,13 @@ class Seal:
 
 
 class Evidence(BaseModel):
+    """A lost probe, and its boundary: where its mirror copies stop. The switch on either side of that may have dropped
+    it, or the link between them. So, rarely, may a later switch, if the copies between were lost as well."""
+
     probe_id: str
     leg: Literal["probe", "reply"]
-    last_seen: str | None
-    next: str | None
+    last_seen: str | None = Field(description="the last switch whose copy of it arrived; null if none did")
+    next: str | None = Field(description="the switch whose copy was due next, and did not arrive; null if not known")
     path: list[str | None] = []  # the switches on its flow's way out and back; null where none was seen
     last_point: int = -1  # where it was last seen well: 2h entering hop h of `path`, 2h + 1 leaving it, -1 nowhere
     host: str | None = None  # that it was sent to; null for a loopback

@@ -33,7 +33,9 @@ LARGE_COST = 4.0  # measured: for a large probe, against a small one
 BUSY_RATE = 400_000  # measured: from so many promised probes a second, fewer system calls are worth a coarser spread
 HEADROOM_SHARE = 0.68  # measured: of `max_rate`; headroom is bought only up to here, so a prober has time in hand
 LOOPBACK_HEADROOM = 1.4  # chosen: at most, since switches may police loopbacks; a busy prober has none at the ToRs
-RACK_HEADROOM = 1.5  # derived: as much of it is large, so that `healthy` has room for two losses; not from a busy prober
+RACK_HEADROOM = (
+    1.5  # derived: as much of it is large, so that `healthy` has room for two losses; not from a busy prober
+)
 LEAST_LARGE_SHARE = 0.25  # chosen: with so many, bit errors at a ToR still drop one in 3 s on average
 # Derived. The needed rate brings the promise's probes in 7.6 s, and `healthy` counts the large ones of at least 8 s.
 KEPT_SHARE = 0.96
@@ -195,7 +197,9 @@ def lean_pace(rates: Rates) -> float:
     """The least pace at which `kept_at` leaves enough for switches to read healthy."""
     if rates.is_busy:
         return min(1.0, KEPT_SHARE * rates.needed / (rates.small + rates.large + 1e-9))
-    least = min(rates.needed, rates.small + rates.large) + (LARGE_COST - 1) * KEPT_SHARE * min(rates.needed, rates.large)
+    least = min(rates.needed, rates.small + rates.large) + (LARGE_COST - 1) * KEPT_SHARE * min(
+        rates.needed, rates.large
+    )
     return min(1.0, least / (rates.small + LARGE_COST * rates.large + 1e-9))
 
 

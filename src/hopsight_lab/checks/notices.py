@@ -127,7 +127,9 @@ def _cut_off_by(record: Record, episode: Episode[Any]) -> set[str]:
     if len(ends := sorted(episode.ends & layout.number.keys(), key=layout.number.__getitem__)) != 2 or not episode.peer:
         return set(filter(layout.is_hostless, episode.switches))
     upper, lower = ends
-    meanwhile = [e for e in record.of_kind("link_down", "switch_off") if e.start < episode.end and episode.start < e.end]
+    meanwhile = [
+        e for e in record.of_kind("link_down", "switch_off") if e.start < episode.end and episode.start < e.end
+    ]
     gone = {end for e in meanwhile if e.spec.kind == "switch_off" or lower in e.ends for end in e.ends} | {upper}
     is_last = all(near in gone for near in layout.neighbours(lower) if layout.number[near] < layout.number[lower])
     is_hostless = layout.is_hostless(lower)

@@ -94,6 +94,14 @@ def test_a_pod_is_not_said_to_lack_large_packets_of_one_class_for_a_time_in_whic
     assert_true(simulation(15, stall, off, fabric=FABRIC | {"hosts_per_tor": 40}, **fields))
 
 
+def test_while_every_prober_loses_a_little_the_probers_get_the_notice_and_no_border() -> None:
+    lossy = [
+        {"at": 0, "kind": "prober_loss", "prober": f"prober-{n}", "direction": "down", "rate": 0.002} for n in (0, 1)
+    ]
+    (run := simulation(11, *lossy)).run(until=11)
+    assert run.noticed == {("prober_loss", "prober-0"), ("prober_loss", "prober-1")}
+
+
 def on_sample(name: str, probers: int, *events: dict) -> Simulation:
     fabric = {"file": Path(__file__).parents[3] / "drills" / "topologies" / f"{name}.yaml"}
     return simulation(12, *events, fabric=fabric, cluster={"analyzers": 1, "probers": probers})

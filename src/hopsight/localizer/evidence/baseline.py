@@ -135,7 +135,8 @@ class Baselines:
         runs_each = baseline.hosts[:, SENT] / np.diff(starts).clip(1) / self._site.rates.census_run * is_probing
         spells = Spells(self._unheard_s, self._unheard_at, self._broken_at, self._listed_s, self._listed_at)
         unheard, silent = (nics.astype(np.int64) for nics in (baseline.unheard_nics, baseline.silent_nics))
-        seconds, since = float(baseline.seconds), float(now - baseline.seconds)
+        seconds = float(baseline.seconds - baseline.idle_s)  # a prober's pause is a gap too
+        since = float(now - seconds)
         if is_probing:
             _note_gaps(spells, starts, reported_at, since)
             reported_at[:] = now
@@ -272,7 +273,7 @@ def _note_gaps(spells, starts, reported_at, since):
         if since - last_at <= RECENT_S / 2:
             continue
         for nic in range(starts[rack], starts[rack + 1]):
-            if last_at - spells.unheard_at[nic] <= LONGEST_STALL_S:
+            if last_at - max(spells.unheard_at[nic], spells.broken_at[nic]) <= LONGEST_STALL_S:
                 spells.broken_at[nic] = since
                 if since - last_at > BROKEN_SILENCE_S - LONGEST_STALL_S:
                     spells.unheard_s[nic], spells.unheard_at[nic] = 0, np.inf

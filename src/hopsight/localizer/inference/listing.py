@@ -2,17 +2,27 @@
 
 import numpy as np
 
-from hopsight.cluster.messages import CORRUPTED, TAIL
+from hopsight.cluster.messages import CORRUPTED, TAIL, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.losses import SHOWN
+from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.other_ways import may_be_partners
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.look_alikes import may_be_hosts
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import GROSS_LOSS, LEAST_EVENTS, MOST_LISTED, STRAY_SHAPE, SURE, WIDE_MARGIN
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    BACKGROUND,
+    GROSS_LOSS,
+    LEAST_EVENTS,
+    MOST_LISTED,
+    STRAY_SHAPE,
+    SURE,
+    WIDE_MARGIN,
+)
 from hopsight.topology.fabric import EGRESS_NONE
+from hopsight.topology.graph import NONE
 
 MOMENT_S = 0.125  # chosen: a proof's losses span at least two of these
 
@@ -43,6 +53,7 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
     is_early = rows["at"] < _likely_onset(rows["at"][is_fit])
     doubts += (1 - SURE) * (is_early / 2 + by_known + _way_left(evidence.site.fabric.egress, rows))
     doubts += (1 - SURE) / 2 * _lacks_witness(weighing) * (weighing.fault["pattern"] == RANDOM)  # whole runs have none
+    doubts += 2 * (1 - SURE) * _by_far_end(evidence, weighing)
     best = every[is_fit][np.argsort(doubts[is_fit], kind="stable")]
     best = _spread_in_time(best, rows["sent_by"][best] // MOMENT_S, doubts[best])
     return np.sort(best[:listed])
@@ -62,6 +73,27 @@ def _lacks_witness(weighing: Weighing) -> np.ndarray:
     is_measured = losses["due"] > 0
     beyond = np.minimum(2 * weighing.hops, is_measured.shape[1] - 1)  # the next hop's ingress
     return np.asarray((is_measured.cumsum(axis=1)[every, beyond] == 0) & (losses["flags"] & CORRUPTED == 0))
+
+
+def _by_far_end(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """A probe that vanished on a link may be either end's. For each loss: of all that have lately vanished beside the
+    far end, the share that were on its other links. That speaks for a fault of its own, which is yet to be proved."""
+    node, ends, lately = weighing.fault["node"], _ends_of(weighing.rows), evidence.log.since(0)
+    lately = lately[np.searchsorted(lately["at"], weighing.rows["at"].max() - ACTIVE_S) :]
+    others = _ends_of(lately)[(lately["loss"]["flags"] & UNMARKED == 0) & (lately["explained"] < BACKGROUND)]
+    others = others[(others != NONE).all(axis=1)]
+    beside, elsewhere = (
+        np.bincount(some.ravel(), minlength=evidence.site.nodes)
+        for some in (others, others[(others != node).all(axis=1)])
+    )
+    far_ends = np.where(ends[:, 0] == node, ends[:, 1], ends[:, 0])
+    return np.asarray((elsewhere / (beside + 1))[far_ends] * (ends != NONE).all(axis=1))
+
+
+def _ends_of(rows: np.ndarray) -> np.ndarray:
+    """The hop of each one's last copy and the next; NONE for one that can hardly have lost it."""
+    hops = rows["path"][np.arange(len(rows))[:, None], rows["seen_at"][:, None] + np.arange(2)]
+    return np.where(hops["weights"][..., [SHOWN, EATEN]].max(axis=2) > 0.5, hops["node"], NONE)
 
 
 def _spread_in_time(best: np.ndarray, moments: np.ndarray, doubts: np.ndarray) -> np.ndarray:

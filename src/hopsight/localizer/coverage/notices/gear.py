@@ -45,13 +45,15 @@ class Gear:
             yield Finding("link_shut", upper, text.format(self._site.name_of(lower)), lower, told_as=kind)
 
     def refutes(self, finding: Finding, now: float) -> bool:
+        """A shut link's notice ends when something crosses it, or another fault explains why nothing does."""
         evidence, graph, node = self._evidence, self._site.graph, finding.node
         if finding.kind == "link_shut":
-            ports = np.array(ports_of(graph, node, LOWER))
-            port = ports[graph.peer[ports] == finding.peer][0]
-            states = evidence.links.table["state"][[port, graph.far_port[port]]]
-            is_faulty = self._rival_at[Rival.heavy_loss, [node, finding.peer]].max() == now
-            return bool(states.max() != State.shut or is_faulty)
+            port = next(port for port in ports_of(graph, node, LOWER) if graph.peer[port] == finding.peer)
+            ports, ends = [port, graph.far_port[port]], [node, finding.peer]
+            links, faults = evidence.links.table[ports], evidence.known.faults[ends]
+            has_carried = max(*links["passed_at"], *self._routed_at[ports]) > now - SILENT_S
+            is_failing = (self._rival_at[Rival.heavy_loss, ends] == now) & ~np.isin(faults["port"], ports)
+            return bool(has_carried or State.dead in links["state"] or is_failing.any())
         if finding.kind == "decap_limited":
             is_told_twice = finding.told_as and self._reasons[node] == Reason.unreachable
             return bool(is_told_twice or self._latest(np.array([node]), "passed_at")[0] > now - SILENT_S)

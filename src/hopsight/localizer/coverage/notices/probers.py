@@ -13,14 +13,14 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.lossy_probers import to_stand_down
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S, TINY_SHARE
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, QUIET_SHARE, SILENT_S, TINY_SHARE
 from hopsight.topology.graph import NONE, UPPER, Graph, ports_of
 
 TIMES_THE_OTHERS = 3  # chosen: a prober's losses count only beyond so many times the mean of the others'
 BEYOND_CHANCE = 4  # chosen: losses by way of one border
 WITH_ITS_SWITCH = "probes are lost by its NIC, its cable or {}, which no other prober tests"
 ON_ONE_LINK = "probes are lost only on its link with {}: at its own port, in the cable, or at that switch"
-ON_ALL_LINKS = "probes are lost alike on all its links, likely by its own NIC or machine"
+ON_ALL_LINKS = "probes are lost alike on all its links: likely by its NIC or machine, or else by all their switches"
 
 
 class Probers:
@@ -94,14 +94,14 @@ class Probers:
         return finding.text == CUT_OFF
 
     def _do_all_top_switches_lose(self, now: float) -> bool:
-        """Much, on their links to the probers, and none of them can be told from the probers."""
+        """On their links to the probers, and none of them can be told from the probers."""
         for top in range(len(self._at_top)):
             trial = self._trials.get(top)
             if (
                 trial
                 and trial.fault is None
                 and trial.lead is not None
-                and trial.lead["rate"] > LOUD
+                and trial.lead["rate"] > QUIET_SHARE * self._site.promise.loss
                 and trial.is_doubted
                 and trial.aim.side == UPPER
             ):

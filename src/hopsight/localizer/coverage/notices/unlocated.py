@@ -10,13 +10,14 @@ from hopsight.localizer.coverage.notices.check import Finding
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.pods import Kind, Outage
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.search.room import LEAST_LOOPED
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, QUIET_SHARE, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, QUIET_SHARE, SILENT_S, WIDE_MARGIN
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
 FRESH_S = 2.0  # chosen: a suspect's probes lose many in this time, if its loss goes on
@@ -82,16 +83,23 @@ class Unlocated:
         return bool(self._evidence.known.faults["rate"][near].any() or now - self._alone_at[near].max() < ACTIVE_S)
 
     def _loses_on_links(self, trial: Trial, now: float) -> bool:
-        """Many probes, which several neighbours could have lost instead; but for the probers, if they have a notice."""
+        """Many probes, which several neighbours could have lost instead. If those are the probers, and it is one of
+        several top switches, they get the notice."""
         fabric, lead = self._site.fabric, trial.lead
         if lead is None or trial.rival != NONE or trial.aim.side == NONE or not trial.is_doubted:
             return False
-        if lead["rate"] < QUIET_SHARE * self._site.promise.loss:
-            return False  # missing copies make as much of what hosts, or a heavy fault, lose elsewhere
+        if lead["rate"] < self._by_missing_copies(trial.node):
+            return False
         if self._is_amid_overrun_policers(trial.node, now) or self._loops_through_harsh_policers(trial):
             return False
-        is_told = fabric.level[trial.node] == 0 and now - self._alone_at[len(fabric) :].min() < ACTIVE_S
-        return bool(lead["pattern"] == RANDOM and lead["events"] > ENOUGH / 2 and not is_told)
+        is_of_probers = fabric.level[trial.node] == 0 == fabric.level[1] and trial.aim.side == UPPER
+        return bool(lead["pattern"] == RANDOM and lead["events"] > ENOUGH / 2 and not is_of_probers)
+
+    def _by_missing_copies(self, node: int) -> float:
+        """The loss that it may seem to have, when probes that hosts or dead switches took lack a neighbour's copy."""
+        missing = self._evidence.mirrors.shares[self._neighbours(node, UPPER), :, ANY_COPY]
+        by_dead = WIDE_MARGIN * self._evidence.dying.sum() * missing.max(initial=0) * (self._site.graph.level[node] > 0)
+        return QUIET_SHARE * self._site.promise.loss + float(by_dead)
 
     def _is_amid_overrun_policers(self, node: int, now: float) -> bool:
         """Most of its neighbours on one side have just been cutting runs or copies, as when a loud fault makes suspects
