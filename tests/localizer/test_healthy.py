@@ -170,6 +170,21 @@ def test_a_known_fault_does_not_explain_more_than_it_loses(bench):
     assert Reason.watched not in timeline.run(20, lost=(1.5 * PROMISED * rate, routes))[round(WINDOW_S / RECENT_S) :]
 
 
+@pytest.mark.parametrize("goes_on", [True, False])
+def test_a_known_fault_explains_losses_only_while_it_is_seen_to_go_on(bench, goes_on: bool):
+    """If it has ended, the ToR has lost them."""
+    timeline, leaf, reasons = Timeline(bench, 2), bench.number[LEAF], []
+    timeline.run(10)
+    bench.evidence.known.set(leaf, fault := whole_switch(bench, LEAF, 0.008))
+    bench.watch.trials[leaf] = trial = Trial(
+        leaf, Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now
+    )
+    for _ in range(12):
+        trial.lost_at = bench.now if goes_on else trial.lost_at
+        reasons += timeline.run(RECENT_S, lost=(PROMISED * 2 * bench.site.rates.needed, bench.to_hosts(LEAF, TOR)))
+    assert (reasons[-1] == Reason.watched) == goes_on
+
+
 def test_nor_a_far_louder_loss_on_its_own_paths(bench):
     timeline = Timeline(bench, 4)
     bench.evidence.known.set(bench.number[LEAF], whole_switch(bench, LEAF, PROMISED))

@@ -80,6 +80,7 @@ class Watch:
         baselines.review(now)
         self.surveyor.lossy_links.review(now)
         self.surveyor.uneven_twins.review()
+        self.bounds.note_lapses({node: trial.lost_at for node, trial in self.trials.items()}, now)
         if self._changes != (changes := (self.trials.changes, len(self.evidence.links.troubled))):
             self._changes = changes
             self.bounds.revise()

@@ -11,6 +11,7 @@ that leave that end upwards, only such count.
 """
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
@@ -31,6 +32,7 @@ from hopsight.localizer.tuning import (
     HEALTHY_ODDS,
     KNOWN_MARGIN,
     LEAST_EVENTS,
+    LOUD,
     QUIET_SHARE,
     RECENT_S,
     SILENT_S,
@@ -49,6 +51,7 @@ LONGEST_WINDOW_S = 60.0  # chosen, for memory: under a slower promise, marked pr
 # Derived: scaled by this, a probe that is answered takes the promised loss off the odds, and one that is lost adds
 # LOSS_COST. With no loss, the odds are then the logarithm of the chance that the promised loss would have dropped none.
 SHARPNESS = 1 / (1 - QUIET_SHARE)
+LAPSE_S = SILENT_S - 2 * RECENT_S  # derived: losses can be revised for SILENT_S, less a period at each end
 NEWEST = np.arange(2)  # the ages of the periods in which a loss may not have had its boost yet
 MOST_REVISED = 4000 * REVISED  # rows; a switch that dies loses most of these in the second before it is known
 # The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
@@ -69,6 +72,7 @@ class LossBounds:
         self._gains, self._probes = np.zeros((2, periods, 2, site.nodes, WAYS, site.classes), np.float32)
         self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
         self._kept, self.unheard = 0, UnheardLosses(site)
+        self._lapsed, self._lasting = set[int](), evidence.known  # see `_allow_for_lapsed`; the other known faults
         # For each period in which a policer of IP-in-IP was first met: the gains that it may have caused further up.
         self._policed: dict[int, np.ndarray] = {}
 
@@ -76,6 +80,7 @@ class LossBounds:
         self.unheard.add_heard(rows)
         self._allow_for_copies(rows := shortened(rows, is_steady))
         self._allow_for_dead(rows)
+        self._allow_for_lapsed(rows)
         # News of a loss comes later than the count of its probes. Filed by that, it would stay in the window without them.
         period = self._period - int(len(rows) and rows["sent_by"][0] < self._period * RECENT_S)
         _add_gains(rows, self._stands_for, *self._rates, 1.0, self._gains[period % self._periods])
@@ -131,6 +136,29 @@ class LossBounds:
         back = back[path["node"][back, outward[back] + 2] == NONE]
         rows["explained"][back] = np.maximum(rows["explained"][back], astray[outward[back] - 1])
 
+    def _allow_for_lapsed(self, rows: np.ndarray) -> None:
+        """A proved fault stays known for some seconds after its last loss. If it has ended, what it seems to explain
+        meanwhile is another's. So one that is not seen to go on explains nothing here."""
+        if self._lapsed and len(which := np.flatnonzero(rows["explained"] > 0)):
+            by_all, by_lasting = take(rows, which), take(rows, which)
+            for known, fresh in ((self._evidence.known, by_all), (self._lasting, by_lasting)):
+                fresh["explained"] = 0
+                explain(known, fresh)
+            rows["explained"][which] -= (by_all["explained"] - by_lasting["explained"]).clip(
+                0, rows["explained"][which]
+            )
+
+    def note_lapses(self, lost_at: dict[int, float], now: float) -> None:
+        """Given when each trial last lost a probe. A loud fault that has ended is soon forgotten anyway."""
+        known, before = self._evidence.known, self._lapsed
+        self._lapsed = {n for n, at in lost_at.items() if now - at > LAPSE_S and 0 < known.faults["rate"][n] < LOUD}
+        if self._lapsed:
+            self._lasting = replace(known, **{it: getattr(known, it).copy() for it in ("faults", "others", "beside")})
+            for node in self._lapsed:
+                self._lasting.set(node, None)
+        if self._lapsed != before:
+            self.revise()
+
     def revise(self) -> None:
         for period, parts in self._rows.items():
             if len(parts) > 1:
@@ -138,6 +166,7 @@ class LossBounds:
             _add_gains(parts[0], self._stands_for, *self._rates, -1.0, self._gains[period % self._periods])
             explain(self._evidence.known, parts[0])
             self._allow_for_dead(parts[0])
+            self._allow_for_lapsed(parts[0])
             _add_gains(parts[0], self._stands_for, *self._rates, 1.0, self._gains[period % self._periods])
             parts[0] = _unsettled(parts[0])
 
