@@ -251,3 +251,18 @@ Not yet read by a second person. See [arms.md](arms.md).
 | `test_two_faults::test_a_dead_links_alert_does_not_read_milder_for_a_second_fault` | it demanded the link's rate in the whole switch's part, which is [CLI11](bugs/CLI11.md). Some part must now give it |
 | `test_shown_details::test_only_damaged_probes_show_the_direction_of_corruption` | it probes for 4 s and not 2. Its first step demanded a direction from seven losses, which do not show the other way to be spared |
 | `test_undercount.py`, now `test_rate.py`; six tests of `test_what_is_said`; four of `test_rise_to_critical`; one each of `test_shown_details`, `test_uncopied`, `test_links_beside` and `test_new_topology` | they read or set `Extent`, `Undercount` or `Recount`, which are gone. Each now sends probes, and reads the alert or the table. Losses that may be a host's are left out wholly, where half were kept |
+
+## When `healthy` began to follow the promise's chance of a miss
+
+Not yet read by a second person. [The journal](earned-healthy.md) has the reasons.
+
+| what | change |
+| --- | --- |
+| `test_healthy::test_the_promised_loss_passes_a_test_no_more_often_than_the_odds_say` | it checked the arithmetic of 1 in 400. Its successor sends probes, and demands 1 in 10,000 |
+| `test_healthy::test_a_link_that_by_chance_loses_half_...`, [ALR9](bugs/ALR9.md)'s expected failure | it demanded a bound that the probes cannot give. Its successor has the same case, and demands that the bound which the view states is true |
+| `test_listing::test_nor_is_one_listed_whose_own_copies_...`, [N918](bugs/N918.md)'s expected failure | it demanded a choice between the same bytes. With the same scenario, it demands that the stray is listed just where its copies stop, and that the API says what that means |
+| `test_rates::test_at_the_lean_pace_...` | 96% of the large probes are kept, where 75% were |
+| `test_rates::test_at_the_pace_that_one_machine_has_room_for_...` | it demanded a pace of 40%, at which too few probes are sent. It now demands enough for the promise, in fewer than the 28 million a second that the drill was measured to send |
+| `test_rates::test_a_busy_prober_sheds_its_small_probes_first_...` | it made a busy plan from a small one, which now has more large probes. It names the rates that it had |
+| `test_unheard_losses` | it demanded that a sound ToR reads healthy in over half of the readings, which took readings with 7,400 to 8,300 probes. It now demands that the ToR reads healthy at times, and in no view is given another's unheard losses. That is weaker in the first respect, and stricter in the second |
+| `checks/notices.py`, and tests that named `out_of_service` | the kind is `unreachable`. It is true of a switch that is off or whose last uplink is shut, and of a switch or link with no host below that passes no loopback. There it is also what is owed, in place of `link_shut` and `decap_limited` |

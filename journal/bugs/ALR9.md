@@ -1,8 +1,8 @@
 # ALR9: Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue
 
 - **State:** partly fixed
-- **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_production_seeds.py`
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_production_seeds.py`, `tests/localizer/test_healthy.py::test_a_link_whose_ends_are_healthy_loses_less_than_the_view_says_it_may`
 
 **How it showed.** In `production:61000028` a spine's link lost 0.12%, and in `production:61000033` a spine's chip lost 0.3% beside a dead border. Every mirror was policed.
 Neither was paged, and each read healthy for one or two readings, 11 s after it began.
@@ -18,4 +18,7 @@ So the test was wrong. It now shows that, and puts the same fault on each of the
 
 **Left.** The new test needs about seven losses, so it shows a fault and does not bound one. It is not made where probers are busy, nor for a link between two cells.
 
-A link that by chance loses half of what is due still passes. That is an expected failure in `tests/localizer/test_healthy.py`; see [FULL1](FULL1.md).
+**Closed by a weaker statement.** To bound a link under what is due would take 2.5 times the loopbacks. So the view says what `healthy` does bound: one link may lose its lower switch's floor times that switch's uplinks.
+That floor is now a true upper limit, which it was not while it ignored the losses ([the journal](../earned-healthy.md)).
+
+**What remains** is that a link between that bound and the due rate can be paged late, and both of its ends read healthy meanwhile. The drills' check still counts that.

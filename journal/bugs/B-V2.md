@@ -1,7 +1,7 @@
 # B-V2: A spine that loses only the largest packets on their way up is barely probed, and reads healthy
 
 - **State:** partly fixed: above the ToRs
-- **Kind:** wrong answer
+- **Kind:** late or missed
 - **Test:** `tests/prober/test_rates.py::test_loopbacks_are_made_up_for_what_they_shed_on_their_way`; open: `tests/prober/test_rates.py::test_packets_of_1400_bytes_leave_each_tor_upwards_at_the_needed_rate`
 - **Found by:** a sweep of new seeds
 
@@ -30,3 +30,6 @@ Five such faults at once, on 22 switches, one run each: with free mirrors all we
 
 **Tried for the ToRs.** Short zigzags at their level too, on 38 switches with free mirrors. That doubled the large loopbacks, from 19,390 a second to 38,780, and gained nothing there: with or without them, all 24 such faults of 0.1% were paged in time.
 It was not kept. Under policers, and with busy probers, it was not measured.
+
+**The false `healthy` is closed by a weaker statement.** The view claimed packets of 1,400 bytes above the ToRs, though it counted shrunken loopbacks there, and a full machine sheds the short zigzags.
+It now claims nothing of loss between switches that spares 1,180 bytes, the least that any counted loopback can have (`tests/localizer/test_healthy.py::test_the_view_claims_nothing_of_loss_that_spares_the_loopbacks_which_count_as_large`). The late page at a ToR remains.

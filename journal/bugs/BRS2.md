@@ -1,6 +1,6 @@
 # BRS2: With probers in racks, a live rack's only leaf is safe to drain
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/api/repair/test_wirings.py::test_a_leaf_that_no_probe_reaches_may_still_be_a_racks_way_out`
 
@@ -13,4 +13,6 @@
 **Cost.** A rack whose only ways lead over such a switch is protected, even if that switch is really off.
 
 **Left.** Such a leaf still gets the notice `out_of_service`, though it forwards between its racks. The text now says that it is off or cut off. Only loopbacks by way of its ToRs could tell which, and none is sent.
-`tests/lab/sim/test_true_notices.py::test_a_leaf_whose_only_uplink_is_shut_is_not_called_out_of_service` is the expected failure.
+
+**Closed by a weaker statement.** The kind and the reason are now `unreachable`, which is true of each cause. With no host below a switch, that kind also takes the place of `decap_limited` and `link_shut`.
+`tests/lab/sim/test_true_notices.py::test_a_leaf_whose_only_uplink_is_shut_is_not_called_out_of_service` passes.

@@ -1,7 +1,7 @@
 # FAB10: A spine that drops every full-size packet is never paged, and reads healthy
 
 - **State:** partly fixed
-- **Kind:** wrong answer
+- **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_full_size_packets.py`
 
 **How it showed.** In an independent test on real processes, a spine with an MTU of 1,496 dropped all larger packets with their copies. It had no page and no notice.
@@ -19,3 +19,5 @@ In the simulator such a spine is paged after 2 to 4 s, for loss of 0.2% to 100%.
 A border that drops them with their copies reads `partial`, and is not paged. Nor is a switch with bundles supposed to have such a fault. For one link, see [FAB11](FAB11.md).
 
 **Later.** A spine that loses 0.1% of them no longer reads healthy (`coverage/uneven_twins.py`). Its page is still late.
+
+**`healthy` no longer claims these packets** ([B-V2](B-V2.md)). With 0.1% of them lost at a border or a spine, on four new seeds each, neither read healthy once it was overdue. The spine was paged late or never in three.

@@ -31,3 +31,6 @@ and returns about 11 s after its loss ends. In the test the three ToRs are paged
 As first written, every prober sent those loopbacks for a moment at its start. That moved every simulation's draws and failed twenty pinned tests, until cfa9218c. We had not compared the draws.
 
 **What is left.** It keeps its racks if fewer sound probers than lossy ones would remain, or if some switch is within only some probers' reach. `tests/known_failures/L13.txt` lists a test of the first.
+
+**The false notice is mended.** While every prober lost 0.2%, each border got `ambiguous_loss` and no prober got a notice. The probers now get `prober_loss` from 0.02%, where it took 1%, and its text gives both causes.
+One of several top switches gets no notice for loss on its links to the probers (`tests/lab/sim/test_true_notices.py::test_while_every_prober_loses_a_little_the_probers_get_the_notice_and_no_border`).

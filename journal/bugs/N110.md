@@ -11,3 +11,5 @@
 
 **What was done.** `untested` spoke only of east-west traffic, and now says this too. That is no fix. One would need loopbacks that are
 addressed straight to the ToR, whose paths are not known beforehand. They were not built.
+
+Such a ToR does not read healthy, since one of its tests gets no probes: it was `partial` in every reading of two simulations.

@@ -1,10 +1,9 @@
 # N325: On new seeds, two sound switches are named and two faulty ones read healthy
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day; expected to fail: `tests/lab/sim/test_on_some_seeds.py::test_sound_tors_get_no_notice_for_replies_that_others_of_their_sprayed_pod_lose`
+- **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, `tests/lab/sim/test_on_some_seeds.py::test_sound_tors_get_no_notice_for_replies_that_others_of_their_sprayed_pod_lose` and `tests/localizer/test_notices.py::test_nor_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy`
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated runs has a few wrong answers with new causes, so expect more, above all false `ambiguous_loss` notices.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -81,4 +80,7 @@ The 112 runs from 8200000 are there too, and the 112 from 9100000.
 
 In `whisper:8200002` a warning gave 0.049% for a loss of 0.01%: [TRU15](TRU15.md).
 
-**Still open.** In `production:65000044` two ToRs of a sprayed pod lose replies behind policers, and sound ToRs there get `ambiguous_loss` for up to 10 s. It came on four other draws of four. The expected failure is its first 14 s; those two faults alone, in a smaller fabric, gave none in six runs. Its cause was not traced.
+**The last one.** In `production:65000044` sound ToRs of a sprayed pod got `ambiguous_loss` for up to 10 s. The faulty ToRs there were a wrong guess: the cause was a dead spine.
+It took an eighth of the replies, and those that lacked their leaf's copy seemed lost on a ToR's uplinks, at about 0.7%. In a pod that is not sprayed, the rest of a probe's run shows that it went on to the dead switch.
+
+**Fix.** Loss is called ambiguous only if it is four times what dead switches' losses would give with a copy missing. The cost is no such notice for quiet loss beside a dead switch, nor for 14 s afterwards; the switch still reads `partial`.

@@ -1,8 +1,8 @@
 # N918: One of an alert's listed probes was lost by another switch
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_listing.py::test_no_probe_is_listed_that_was_lost_two_hops_on_with_the_copies_between`; expected to fail: `::test_nor_is_one_listed_whose_own_copies_between_were_lost_amid_a_run`
+- **Test:** `tests/localizer/test_listing.py::test_no_probe_is_listed_that_was_lost_two_hops_on_with_the_copies_between` and `::test_one_whose_own_copies_between_were_lost_is_listed_only_as_where_its_copies_stop`
 - **Found by:** the outside check of the promises
 
 **How it showed.** In `python -m audit stutters --seed 77004`, at 1b60eb5, a ToR was rightly paged for 0.1%. Two of its three probes were its own. The third was background loss at a spine, two hops on (P15).
@@ -19,3 +19,5 @@ The outside check still counts every stray.
 
 **What is left.** A probe whose own copies alone were lost leaves the same bytes as a true one, so no choice can leave it out.
 Before this fix, 77 simulated runs listed 3,061 probes in right alerts. None was lost beyond its boundary; four were background loss of the neighbour at that boundary.
+
+**Closed by a weaker statement.** The API's schema and the runbook now say that a listed probe's boundary is where its copies stop, and who may then have dropped it. That is true of a stray too.

@@ -18,3 +18,5 @@ and losses are weighed as before. The test fails without the fix. The four simul
 So the watch is now chosen as it was before, and only what the view says has changed.
 
 **Cost.** None measured. By reading, a mirror that drops only small copies, in bursts, can read healthy between them.
+
+**That cost is mended.** Only a first gap is forgotten. After a second within 9 s the mirror is judged by its share again (`test_a_mirror_that_drops_small_copies_in_bursts_is_not_healthy_between_them`).

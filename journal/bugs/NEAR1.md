@@ -10,4 +10,7 @@
 **Cause.** The lossy border is proved first, and its fault then explains what the spines lose on their links to it. The rest of each spine's losses lie on its link to the other border.
 That link cannot be named either, since the sound border's other links lose too: they lead to the other lossy spines. The next two seeds page all five.
 
-**Fix.** None tried.
+**Fix.** None tried for the missed pages.
+
+**The wrongly listed probes are mended.** The border's page listed three probes that its spines had dropped with their copies. A probe whose link's far end loses on its other links too is now listed last
+(`tests/localizer/test_listing.py::test_those_lost_towards_a_neighbour_that_loses_on_its_other_links_too_come_last`). It is not left out, since two lossy neighbours would then each wait for the other; the API says that either end may have dropped it ([N918](N918.md)).

@@ -16,3 +16,5 @@
 **Tried.** The whole of `crowded --seed 9971` was simulated at a1d2b46b, with its failing nodes. The drills' checks, which allow more than the audit's, found no false notice. [NOT2](NOT2.md) may have been one cause.
 
 **Since then.** Each kind of notice had a cause that is now mended: [WRG4](WRG4.md), [WRG5](WRG5.md) and [WRG6](WRG6.md). The audits were not run again, so these may not be the causes there. The wrongly listed probe remains.
+
+**Two more causes are mended,** each with a small test: `hosts_silent` across a prober's pauses ([HOUR1](HOUR1.md)), and a listed probe that a lossy neighbour dropped ([NEAR1](NEAR1.md)). Both audits still have to be run again before this is closed.

@@ -1,8 +1,8 @@
 # REA3: While a ToR has an alert, its leaf's east-west loss from that ToR is unseen
 
 - **State:** partly fixed
-- **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_verdicts.py::test_no_switch_passes_while_east_west_probes_go_round_an_alerted_one_below_it`; `tests/lab/sim/test_side_by_side.py::test_a_leaf_does_not_read_healthy_while_it_drops_what_an_alerted_tor_sends_east_west`
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_side_by_side.py::test_nor_if_it_loses_far_less`, and the tests before it
 
 **How it showed.** In an independent test on real processes, a leaf dropped 5% of what an alerted ToR sent east-west. It had no alert, read healthy, and passed `verify`.
 
@@ -14,4 +14,6 @@
 A ToR whose fault is shown to spare loopbacks is no longer gone round at all, nor does its alert hold back its leaf's. So beside a ToR that loses 2% at its hosts, the leaf's 0.3% is paged.
 
 **Left.** If the ToR's fault takes loopbacks too, the leaf is paged only for over 16 times as much, and for quiet loss it can read healthy. None of these probes is sent where policers are known, or past a switch that loses over a quarter.
-`test_nor_if_it_loses_far_less` is the expected failure.
+
+**The false `healthy` is closed.** While loopbacks go round a switch that loses over 1%, the switches above it read `masked`. Of a link to a switch with a quieter fault the view claims nothing, since that switch has no floor ([ALR9](ALR9.md)).
+The cost is that a ToR's leaves are `partial` for as long as it loses so much. The missed page remains, and has no test of its own.

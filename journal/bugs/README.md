@@ -3,15 +3,14 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (118)
+## Open, or partly fixed (95)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [ALR7](ALR7.md) | With a dead member in each of a ToR's bundles, the second is missed (partly fixed) | late or missed | `lab/sim/test_bundles.py`, `lab/sim/test_sound_gear.py` |
-| [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue (partly fixed) | wrong answer | `lab/sim/test_production_seeds.py` |
+| [ALR9](ALR9.md) | One link that loses the least that is due is not bounded by `healthy` (partly fixed) | late or missed | `lab/sim/test_production_seeds.py`, `localizer/test_healthy.py` |
 | [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | `lab/sim/test_open_details.py` |
-| [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | wrong answer | `prober/test_rates.py` |
-| [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain (partly fixed) | wrong answer | `api/repair/test_wirings.py` |
+| [B-V2](B-V2.md) | Loss of only the largest packets on a ToR's way up is paged late (partly fixed) | late or missed | `prober/test_rates.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
@@ -24,13 +23,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET1](DET1.md) | A chip's or a switch's loss is put on single links (partly fixed) | wrong answer | `localizer/test_links_beside.py`, `lab/sim/test_on_some_seeds.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none | wrong answer | `lab/sim/test_open_details.py` |
 | [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
-| [FAB10](FAB10.md) | A spine that drops every full-size packet is never paged, and reads healthy (partly fixed) | wrong answer | `lab/sim/test_full_size_packets.py` |
+| [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
-| [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | none yet |
 | [FALS4](FALS4.md) | A right page gives a wrong direction, class, rate or link | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
-| [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial | wrong answer | `localizer/test_top_ups.py` |
-| [HOUR1](HOUR1.md) | While a prober stutters, a busy host can get `hosts_silent` | wrong answer | none yet |
+| [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [HOUR2](HOUR2.md) | Without a quorum, `GET /query` crashes its worker | other | none yet |
 | [HOUR3](HOUR3.md) | At 1,200 switches, 0.01% loss at a ToR seldom gets its warning | late or missed | none yet |
 | [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour | other | none yet |
@@ -64,7 +61,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | other | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py`, `lab/sim/test_on_some_seeds.py` |
 | [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
 | [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
-| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py`, `lab/sim/test_on_some_seeds.py` |
 | [N429](N429.md) | A ToR without a mirror that drops all replies on one uplink gets no notice | late or missed | `lab/sim/test_side_by_side.py` |
 | [N464](N464.md) | A policer of IP-in-IP is taken to allow a third of what it does | late or missed | `localizer/test_policed_mirrors.py` |
 | [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py`, `lab/sim/test_heavy_loss_still_missed.py` |
@@ -80,11 +76,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
 | [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended (partly fixed) | other | `api/notify/test_kept_pages.py`, `api/notify/test_present_state.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
-| [N918](N918.md) | One of an alert's listed probes was lost by another switch (partly fixed) | wrong answer | `localizer/test_listing.py` |
 | [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py`, `localizer/test_spells.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | `lab/sim/test_quiet_loss_still_missed.py` |
-| [NOT4](NOT4.md) | A dead spine is called `out_of_service` just after a restart (partly fixed) | wrong answer | `lab/sim/test_true_notices.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | `ledger/store/test_early_second_failure.py` |
 | [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low | late or missed | `lab/sim/test_changing_topology.py` |
@@ -92,7 +86,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [OUT23](OUT23.md) | The audit's checks need over 37 GB at 12,000 switches | other | none yet |
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
-| [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR is unseen (partly fixed) | wrong answer | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
+| [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR may not be paged (partly fixed) | late or missed | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
 | [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
@@ -109,7 +103,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (879)
+## Fixed (917)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -212,6 +206,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [BRP9](BRP9.md) | One slow answer lets another api node send a webhook that switch's next event first | other | `api/notify/test_refused_switch.py` |
 | [BRP11](BRP11.md) | With clustered Alertmanagers, a page comes again after its all-clear | wrong answer | `api/notify/test_clustered_peers.py` |
 | [BRS1](BRS1.md) | `verify` passes a prober's ToR that drops 30% to each of its servers | wrong answer | `api/repair/test_verdicts.py` |
+| [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain | wrong answer | `api/repair/test_wirings.py` |
 | [BRS3](BRS3.md) | A ToR without IP-in-IP is paged for what its last leaf drops in maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
 | [BRS4](BRS4.md) | A leaf that boots with no mirror and no IP-in-IP still counts as off | wrong answer | `api/repair/test_simulated.py`, `api/repair/test_parts.py` |
 | [BRS5](BRS5.md) | `verify` passes a link that drops east-west packets | wrong answer | `api/repair/test_verdicts.py` |
@@ -295,6 +290,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB9](FAB9.md) | At a headroom of 1, a server's port that drops all large packets is not paged | wrong answer | `lab/sim/test_heavy_loss_still_missed.py` |
 | [FAB11](FAB11.md) | One spine's port that drops full-size packets pages the whole sound border | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB13](FAB13.md) | A spine that loses 0.3% of full-size packets gets only a warning, with too low a rate | wrong answer | `lab/sim/test_full_size_packets.py` |
+| [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | `localizer/test_notices.py` |
 | [FALS1](FALS1.md) | A ToR's loss on the way up is said to be on the way down | wrong answer | `lab/sim/test_searched_seeds.py` |
 | [FALS2](FALS2.md) | A sound ToR is paged as its policer of IP-in-IP is first overrun | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FALS3](FALS3.md) | Sound spines are named for their leaves' quiet black holes | wrong answer | `lab/sim/test_swept_seeds.py` |
@@ -303,6 +299,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
 | [HALF1](HALF1.md) | A node goes on without a thread or task that has failed | hang | `base/test_failing_threads.py` |
+| [HOUR1](HOUR1.md) | While a prober stutters, a busy host can get `hosts_silent` | wrong answer | `localizer/test_notices.py` |
 | [I1](I1.md) | A dead ToR in a fabric of two levels is never alerted | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I2](I2.md) | Replies that the only live prober drops page for sound top switches | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I3](I3.md) | Loss on a link that is all of one side of a switch is never alerted | late or missed | `lab/sim/test_ordinary_fabrics.py` |
@@ -501,6 +498,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N322](N322.md) | A store that is killed as its restore begins to serve throws the restore away | crash or hang | `ledger/store/test_restore_races.py` |
 | [N323](N323.md) | An etcd that hangs on a damaged database keeps the two sound stores out for minutes | late or missed | `ledger/store/test_one_damaged_disk.py` |
 | [N324](N324.md) | Alerts are resolved while no copy arrives | wrong answer | `lab/sim/test_alert_life.py` |
+| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy | wrong answer | `lab/sim/test_claims.py`, `lab/sim/test_on_some_seeds.py` |
 | [N330](N330.md) | A switch reads healthy just after its maintenance is confirmed | wrong answer | `api/test_coverage_at_once.py` |
 | [N331](N331.md) | A switch is not yet faulty at one api node when a reader already has its alert | wrong answer | `api/test_coverage_at_once.py` |
 | [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `api/notify/test_restarted_peer.py` |
@@ -702,6 +700,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `api/notify/test_kept_pages.py` |
 | [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
+| [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | `localizer/test_listing.py` |
 | [N919](N919.md) | On real interfaces a prober falls behind while it waits for the kernel to hand over replies | late or missed | `prober/test_held_messages.py` |
 | [N920](N920.md) | A moment's gap in the copies leaves a switch `partial` for many seconds | late or missed | `localizer/test_healthy.py` |
 | [N921](N921.md) | For up to 4 s after a machine joins, the nodes differ on who is in the cluster, and sound switches read `partial` | late or missed | `cluster/test_newcomer.py` |
@@ -777,6 +776,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [NOT1](NOT1.md) | A prober that wakes is called cut off, by what it knew before its pause | wrong answer | `localizer/test_notices.py` |
 | [NOT2](NOT2.md) | `ambiguous_loss` comes and goes, mostly at a switch that is already paged | wrong answer | `localizer/test_notices.py` |
 | [NOT3](NOT3.md) | A switch that passes nothing at all is said to end no IP-in-IP | wrong answer | `lab/sim/test_true_notices.py` |
+| [NOT4](NOT4.md) | A dead spine is called `out_of_service` just after a restart | wrong answer | `lab/sim/test_true_notices.py` |
 | [NOT5](NOT5.md) | One ToR's heavy loss is told as outages of its whole pod | wrong answer | `lab/sim/test_true_notices.py` |
 | [NOT6](NOT6.md) | What stalled hosts drop is told as `unobserved_loss` | wrong answer | `lab/sim/test_true_notices.py` |
 | [NOT7](NOT7.md) | Replies that a bonded ToR drops are told as `last_hop_loss` at its partner | wrong answer | `lab/sim/test_true_notices.py` |
@@ -1025,7 +1025,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [XDP2](XDP2.md) | With zero copy, a full-size frame can come in two parts | wrong answer | `wire/test_xdp.py` |
 | [XDP3](XDP3.md) | An analyzer takes ERSPAN that is addressed to another machine | other | `wire/test_xdp.py` |
 
-## Shown to be no bug, or gone with their code (8)
+## Shown to be no bug, or gone with their code (13)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |

@@ -9,3 +9,6 @@
 **Cause.** The sound leaf was given another pod's losses, as in [K16](K16.md). The second page followed a first rate from a count that began before the fault: see [SRCH3](SRCH3.md). The other two were not traced. No proof among them used a shadow's sighting.
 
 **Fix.** K16's, for the sound leaf. None was tried for the low rate.
+
+**The black hole that read healthy** is traced and mended. Marked probes had cleared it at the old odds of 1 in 400. And a prober's fault that had ended 5 s before still explained the ToR's lost replies, so its unmarked ones passed too.
+A quiet fault now explains losses only while it is seen to go on ([the journal](../earned-healthy.md); `tests/localizer/test_healthy.py::test_a_known_fault_explains_losses_only_while_it_is_seen_to_go_on`).

@@ -86,3 +86,9 @@ def test_a_topology_with_a_new_table(site):
     stored = topologies.encode(site.fabric)
     lists = codec.unpack(stored)["lists"] | {"vlans": ["7"]}
     assert topologies.decode(amended(stored, lists=lists)).fingerprint == site.fabric.fingerprint
+
+
+def test_a_stored_notice_of_the_kind_that_was_renamed_is_read_as_the_new_kind():
+    stored = Notice.model_construct(kind="out_of_service", switch="a", text="off")
+    view = codec.decode_coverage(codec.encode_coverage(Coverage(VIEW.reasons, VIEW.floors, [stored])))
+    assert [notice.kind for notice in view.notices] == ["unreachable"]

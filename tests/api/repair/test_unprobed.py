@@ -122,7 +122,7 @@ def test_a_servers_port_on_a_probers_tor_is_not_dropped_from_a_drain(changed):
 
 def test_a_spine_with_one_link_down_and_one_to_the_other_building_is_not_mitigated(scene_of):
     (scene := scene_of(BUILDINGS)).alert("a-spine1")
-    scene.notice("out_of_service", "a-spine1")
+    scene.notice("unreachable", "a-spine1")
     scene.ages_s["a-spine1"] = np.inf
     scene.notice("link_shut", "a-spine1", "a-tor1")
     assert Wiring(scene.fabric).unprobed.neighbours_of(scene.fabric.number["a-spine1"]) == {"b-spine1"}

@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.base.records import Reason, Wait
 from hopsight.cluster.messages import PINNED
-from hopsight.localizer.coverage.notices.check import Finding
+from hopsight.localizer.coverage.notices.check import STEADY_S, Finding
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.link_counts import State
@@ -35,10 +35,14 @@ class Unlocated:
         self._site, self._evidence, self._trials = evidence.site, evidence, trials
         self._reasons, self._alone_at = reasons, alone_at
         self._worked_at = np.full(len(self._site.fabric), -np.inf)  # when it was last in maintenance
+        # The most of all routed probes that dead switches have lately taken, and when. Trials count them for so long.
+        self._dying, self._dying_at = 0.0, -np.inf
         self._had_culprit = np.zeros(len(self._site.fabric), bool)  # near it, and its loss was ambiguous all the same
 
     def find(self, now: float) -> Iterator[Finding]:
         """Of two for one switch, the first is told."""
+        if (dying := self._evidence.dying.sum()) >= self._dying or now - self._dying_at > STEADY_S:
+            self._dying, self._dying_at = dying, now
         yield from self._of_pods(now)
         yield from self._of_twins(now)
         yield from self._of_trials(now)
@@ -98,7 +102,7 @@ class Unlocated:
     def _by_missing_copies(self, node: int) -> float:
         """The loss that it may seem to have, when probes that hosts or dead switches took lack a neighbour's copy."""
         missing = self._evidence.mirrors.shares[self._neighbours(node, UPPER), :, ANY_COPY]
-        by_dead = WIDE_MARGIN * self._evidence.dying.sum() * missing.max(initial=0) * (self._site.graph.level[node] > 0)
+        by_dead = WIDE_MARGIN * self._dying * missing.max(initial=0) * (self._site.graph.level[node] > 0)
         return QUIET_SHARE * self._site.promise.loss + float(by_dead)
 
     def _is_amid_overrun_policers(self, node: int, now: float) -> bool:
