@@ -1,8 +1,10 @@
 """The one check before `healthy`: the last few seconds' probes must bound the switch's loss under the promise's.
 
 Each switch has three tests for each class, which between them meet any fault of the whole switch that is due. Each is a
-count of probes and of losses, which must be one that the promised loss gives only with its `miss_chance`. A lost probe counts against every switch that may have lost it, less
-what a proved fault explains. Only probes whose path is certain count: loopbacks, and at a ToR those to its own hosts.
+count of probes and of losses, which must be one that the promised loss gives only with its `miss_chance`. A lost probe
+counts against every switch that may have lost it, less what a proved fault explains.
+
+Only probes whose path is certain count: loopbacks, and at a ToR those to its own hosts.
 Only large ones do, since what drops small packets drops those too; but a reply is always small.
 
 Pinned loopbacks may all take one member of a bundle. So where an uplink is a bundle, each loopback that is routed home
@@ -81,7 +83,7 @@ class LossBounds:
         self._allow_for_copies(rows := shortened(rows, is_steady))
         self._allow_for_dead(rows)
         self._allow_for_lapsed(rows)
-        # News of a loss comes later than the count of its probes. Filed by that, it would stay in the window without them.
+        # A loss is filed by when it was sent. Its news comes later, so it would stay in the window without its probes.
         period = self._period - int(len(rows) and rows["sent_by"][0] < self._period * RECENT_S)
         _add_gains(rows, self._stands_for, *self._rates, 1.0, self._gains[period % self._periods])
         if len(rows := _unsettled(rows)) and self._kept < MOST_REVISED:
