@@ -211,7 +211,8 @@ def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is
     run.change_topology(3, Edit(gone="tor-0-2"))
     record = run.run()
     assert [alert.state for alert in record.alerts if alert.state != "updated" and alert.seen_at < 26] == ["firing"]
-    assert next(reading for reading in record.coverage if reading.seen_at == 25).not_healthy == {"tor-2-1"}
+    last = next(reading for reading in record.coverage if reading.seen_at == 25)
+    assert (last.faulty, last.partial, last.unobserved) == ({"tor-2-1"}, {"leaf-2-0", "leaf-2-1"}, set())  # masked
 
 
 @pytest.mark.usefixtures("no_tail")
