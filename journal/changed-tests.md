@@ -266,4 +266,6 @@ Not yet read by a second person. [The journal](earned-healthy.md) has the reason
 | `test_rates::test_a_busy_prober_sheds_its_small_probes_first_...` | it made a busy plan from a small one, which now has more large probes. It names the rates that it had |
 | `test_unheard_losses` | it demanded that a sound ToR reads healthy in over half of the readings, which took readings with 7,400 to 8,300 probes. It now demands that the ToR reads healthy at times, and in no view is given another's unheard losses. That is weaker in the first respect, and stricter in the second |
 | `test_changing_topology::test_a_pod_that_a_new_switch_pushes_...` | it demanded that the leaves above a ToR with heavy loss read healthy, which is [REA3](bugs/REA3.md). Just those two must now be `partial` |
+| `test_top_ups::test_a_racks_first_boost_makes_up_for_its_lost_probe` | a first loss now costs 550 probes more than the others. The boost must cover the rest, and the ToR must pass at the lean pace |
+| `test_plan::test_each_of_80_like_hosts_...` | a small fleet's racks get 1.5 times the needed rate of large probes |
 | `checks/notices.py`, and tests that named `out_of_service` | the kind is `unreachable`. It is true of a switch that is off or whose last uplink is shut, and of a switch or link with no host below that passes no loopback. There it is also what is owed, in place of `link_shut` and `decap_limited` |

@@ -40,9 +40,11 @@ About 0.75% is racks that really lose. *Border* has a fault of 0.1% at one of 16
 | ... no top-up beyond a small margin; routes' boosts before top-ups | 1.7% | | 27% |
 | ... follow-up of 28% of the baseline, not 20%; boosts of 2,575 | 1.8% | 2.8% | 10% |
 | ... top-ups of up to 20%, not 12%, each as large as what its test lacks | 1.4% | 1.6% | 7% |
-| ... a margin of two periods | 1.6% | | 3% |
+| ... a margin of two periods | 1.6% | | 3%; and 32% in a run whose border took 5 s to prove |
+| ... on two other seeds, with 15% less follow-up for boosts | 2.1%, 1.3% | 2.9%, 3.8% | 21%, 20% |
+| ... the same with boosts of 2,125 again, **which were kept** | 2.0%, 1.0% | 4.2%, 1.8% | 21%, 15% |
 
-Follow-up grows from 138,000 to about 175,000 a second there, or by 1.8 million at Larkfield. The lean pace is 96%, and short zigzags go first, which saves a tenth of a prober's work.
+Follow-up grows from 138,000 to about 175,000 a second there, or by 1.8 million at Larkfield. While follow-up is short, as in a fault at a border, top-ups take the room of half of the first boosts, where a third were cut before; what that costs in time to alert was not measured. The lean pace is 96%, and short zigzags go first, which saves a tenth of a prober's work.
 **The runs that passed the acceptance checks at full size mostly had a pace of about 80%.** By arithmetic the new lean pace is 5 to 10% more work than that. A machine that lacks it reads `partial` at every ToR, and its prober stays near its limit, which may make pages later.
 
 ## What it costs a small one

@@ -53,7 +53,7 @@ def test_the_configurations_classes_and_promise_count_and_an_option_overrides_th
 def test_each_of_80_like_hosts_gets_its_share_of_the_probes(configured) -> None:
     found = costs("--config", configured())
     assert 80 * found["host_probes"] == pytest.approx(found["mirrored_to_hosts"] + found["unmirrored_to_hosts"], abs=40)
-    assert 1 < found["host_mbit"] / (found["needed_through_a_switch"] / 10 * 1538 * 8e-6) < 1.15
+    assert 1 < found["host_mbit"] / (1.5 * found["needed_through_a_switch"] / 10 * 1538 * 8e-6) < 1.15
 
 
 def test_under_tight_caps_it_says_so_and_asks_for_the_probers_that_would_do(configured) -> None:

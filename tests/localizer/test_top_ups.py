@@ -116,7 +116,8 @@ def test_a_racks_first_boost_makes_up_for_its_lost_probe(new_bench):
     bench.lose_unmarked(bench.to_hosts(TOR), 1, large=True)
     bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boosts.flows)), bench.now)
     list(at_lean_pace(bench, 2))
-    assert (bench.watch.bounds.odds()[0][0, bench.number[TOR]] < before + 0.01).all()
+    surcharge = bench.watch.bounds.limit.surcharge(1)  # a first loss costs more, which the lean pace has to spare
+    assert (bench.watch.bounds.odds()[0][0, bench.number[TOR]] < before + surcharge + 0.01).all() and passes(bench)
 
 
 def test_a_boost_counts_as_soon_as_it_is_told_of_as_its_loss_does(new_bench):
