@@ -14,6 +14,7 @@ from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.localizer.watch import Watch
@@ -177,7 +178,7 @@ def test_a_known_fault_explains_losses_only_while_it_is_seen_to_go_on(bench, goe
     timeline.run(10)
     bench.evidence.known.set(leaf, fault := whole_switch(bench, LEAF, 0.008))
     bench.watch.trials[leaf] = trial = Trial(
-        leaf, Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now
+        leaf, Stage.followed, Aim(DOWN, 0), bench.now, faults=[Followed(fault, Aim(DOWN, 0))], lost_at=bench.now
     )
     for _ in range(12):
         trial.lost_at = bench.now if goes_on else trial.lost_at
