@@ -39,6 +39,8 @@ def describe_part(part: Part) -> str:
     if part.kind == "down":
         return "forwards nothing"
     share = f"{part.loss.estimate * 100:.3g}% of" if part.loss else "some"
+    if part.arms and part.loss and 2 * part.loss.estimate < part.loss.high == 1:
+        share = f"at least {share}"
     harm = {
         "loss": f"drops {share} packets",
         "blackhole": "drops every packet of some flows",

@@ -146,6 +146,8 @@ class LocalizerNode:
             waiting = [letter for letter in waiting if now - letter[2] <= STALE_S]
         self._fill_seats(cell, now)
         cell.holds.note_held(cell.seated[0][0].drift.held, now)
+        for seat, decider in cell.seated:
+            decider.lacks_links = seat.drift.has_new_links
         letters = [(sender, aged(it, now - at) if at < now else it, version) for sender, it, at, version in waiting]
         cell.due_at = min(
             self._tick(cell, decider, [(sender, seat.heard(it, version)) for sender, it, version in letters])

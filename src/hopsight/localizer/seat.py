@@ -38,6 +38,7 @@ class Drift(NamedTuple):
     with_new_hosts: set[str]
     unjudged: set[str]  # switches too many of whose probes go where the decider cannot follow
     held: frozenset[str] = frozenset()  # it may write no alert for these: see `_beside_many_new`
+    has_new_links: bool = False  # losses beside those are not heard of, though their probes count at the other ports
 
 
 class Seat:
@@ -91,7 +92,9 @@ class Seat:
         same_mirrors = np.array_equal(old.erspan, new.erspan) and np.array_equal(old.egress, new.egress)
         unjudged |= held | rehosted
         only_hosts = back.keeps_links and same_mirrors and not unjudged
-        return Drift(HOSTS_CHANGED_S * only_hosts, _names_in(current, cell), with_new_hosts, unjudged, held)
+        return Drift(
+            HOSTS_CHANGED_S * only_hosts, _names_in(current, cell), with_new_hosts, unjudged, held, not back.keeps_links
+        )
 
     @property
     def stays_s(self) -> float:

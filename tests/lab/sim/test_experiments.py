@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopsight.api.wording import describe_arms
+from hopsight.api.wording import describe_arms, describe_part
 from hopsight.base.records import AlertEvent
 from hopsight.localizer.search.orders import ARMS_SHARE, Dispatcher
 from hopsight.localizer.search.streams import Stream, Streams
@@ -99,12 +99,19 @@ def test_a_tor_is_not_narrowed_to_its_other_link_when_a_leafs_mirror_stops(seed:
     assert {(event.switch, event.peer) for event in events} == {(TOR, None)}
 
 
-def test_below_a_new_leaf_losses_and_probes_are_of_the_same_paths() -> None:
+def test_below_a_new_leaf_the_interval_allows_for_the_losses_that_are_left_out() -> None:
     fields = FIELDS | {"duration": 8, "fabric": FABRIC | {"leaves_per_pod": 2}, "topology_churn": {}}
     fault = loss(TOR, 0.02, 5, direction="down")
     simulation = Simulation(Scenario.model_validate(fields | {"events": [fault]}))
     listed = topology_of(simulation.scenario)
     listed.switches.sort(key=lambda switch: switch.name == LEAF)
     simulation.run(lambda at, _: at == 3 and simulation._topologies.apply(build_fabric(listed)), until=8)
-    rates = [event.share_lost for _, event in simulation.ledger.alerts]
-    assert rates and all(rate > 0.02 * 0.7 for rate in rates)
+    losses = [event.loss for _, event in simulation.ledger.alerts if event.loss]
+    assert losses and all(loss.low < 0.02 < loss.high for loss in losses)
+
+
+def test_towards_hosts_that_never_answer_the_rate_is_told_as_a_least_value() -> None:
+    """Only the ToR's numbering shows its drops, and where it interleaves its copies that shows one in hundreds."""
+    firewall = {"at": 0, "kind": "host_firewall", "rack": "tor-*", "icmp": False}
+    events = told(6, firewall, loss(TOR, 0.02, 1, direction="down", stage="egress"))
+    assert events and all("drops at least" in describe_part(event) and event.loss.high == 1 for event in events)

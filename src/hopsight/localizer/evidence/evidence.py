@@ -59,6 +59,7 @@ class Evidence:
         self._started_at = now
         self.known = Known.of(site, self.places, self.links, self.mirrors.shares)
         self.flows, self.history = Flows(self.known), History(self.places, self.mirrors.tallies)
+        self.lacks_links = False  # the fleet has new ones, and the losses beside those are left out
         self.passages = Passages(self.places, self.mirrors)
         # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
         self.short_of_tor = LossLog(ROWS_KEPT // 32)

@@ -136,6 +136,8 @@ class Experiments(dict[int, Experiment]):
 def _has_fallen(said: Part, repeat: Rate, factor: float) -> bool:
     """By probes that were all sent after it was said. A fault's last few losses are no lower rate."""
     later = said.model_copy(update={"loss": repeat.loss, "arms": repeat.arms})
+    if repeat.loss.high == 1 and said.loss and said.loss.high < 1:
+        return False  # some of its losses no longer show
     goes_on = len(repeat.lost_at) >= LEAST_EVENTS and np.ptp(repeat.lost_at) > SILENT_S / 2
     goes_on = goes_on and odds_against(repeat.loss.estimate, BACKGROUND, repeat.samples) > 2 * CLEAR_ODDS
     return bool(goes_on and factor * max(change_in_loss(said, later), later.share_lost / said.share_lost) < 1)

@@ -11,9 +11,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from hopsight.base.records import Arm, Comparison, Part
+from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING
-from hopsight.localizer.experiment.rate import Rate, rate_of
+from hopsight.localizer.experiment.rate import Rate, rate_of, supposed_ways
 from hopsight.localizer.experiment.table import (
     BACK,
     CLASS,
@@ -65,7 +66,7 @@ class Findings:
     def __init__(self, evidence: Evidence, fault: np.void, now: float) -> None:
         self._graph, self._classes, self._fault = evidence.site.graph, [*evidence.site.probing.classes], fault
         self._flows, self._first_place = evidence.flows, int(evidence.places.first[fault["node"]])
-        self._whole = table_of(evidence, fault, now)
+        self._whole, self._may_lack_losses = table_of(evidence, fault, now), _may_lack_losses(evidence, fault)
         self.has_other_ports = self._whole.has_other_ports
         self.rate = self.rate_since(-math.inf)
         self._table = self._whole.since(self.rate.since) if self.rate else self._whole
@@ -79,7 +80,10 @@ class Findings:
         }
 
     def rate_since(self, moment: float) -> Rate | None:
-        return rate_of(self._whole.since(moment), self._first_place, self._classes)
+        rate = rate_of(self._whole.since(moment), self._first_place, self._classes)
+        if rate and self._may_lack_losses:
+            rate.loss.high = 1.0
+        return rate
 
     def fields(self, said: Part | None = None) -> dict[str, Any]:
         """Those of a `Part`. What was `said` of the same place stands, with its arms, until this table belies it; and a
@@ -183,6 +187,15 @@ class Findings:
         names, arms = ["going east-west", "going down", "going up"], [ways[way] for way in (ACROSS, DOWN, UP)]
         across = _compare("direction", names, arms, ["across", None, None])
         return across if across.shown or (found.is_open and across.is_open) else found
+
+
+def _may_lack_losses(evidence: Evidence, fault: np.void) -> bool:
+    """Its rate is then only a least value. Losses beside a link that this decider's topology lacks are left out. And
+    where hosts do not answer, only a ToR's numbering shows a drop, which it does not where copies are interleaved."""
+    node, fabric = int(fault["node"]), evidence.site.fabric
+    is_towards_hosts = fabric.first_tor <= node < len(fabric) and not fault["sort"] & PINNED
+    is_towards_hosts = is_towards_hosts and supposed_ways(fault, int(evidence.places.first[node]))[DOWN]
+    return evidence.lacks_links or bool(is_towards_hosts and evidence.baselines.is_mute(node))
 
 
 def _compare(

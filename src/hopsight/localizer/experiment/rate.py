@@ -62,14 +62,19 @@ def _name(classes: list[str], traffic: int, is_looped: int, is_large: int) -> st
     return f"among {size} {kind} in the {classes[traffic]} class"
 
 
-def _supposed(table: Table, first_place: int) -> np.ndarray:
-    """By way, class, whether pinned and whether large: the probes that its proof supposes it to take."""
-    fault, ways = table.fault, np.arange(WAYS)
-    stage, offset, is_on_way = int(fault["slot"]) & 1, int(fault["place"]) - first_place, np.full(WAYS, True)
+def supposed_ways(fault: np.void, first_place: int) -> np.ndarray:
+    """For each way through its switch: whether its proof supposes it to take such probes."""
+    stage, offset, ways = int(fault["slot"]) & 1, int(fault["place"]) - first_place, np.arange(WAYS)
     if fault["slot"] == BY_WAY:
-        is_on_way = ways == offset - WAY
-    elif BY_SIDE <= fault["slot"] < BY_CHIP:
-        is_on_way = side_at.py_func(ways, stage) == offset - SIDE - 2 * stage
+        return np.asarray(ways == offset - WAY)
+    if BY_SIDE <= fault["slot"] < BY_CHIP:
+        return np.asarray(side_at.py_func(ways, stage) == offset - SIDE - 2 * stage)
+    return np.full(WAYS, True)
+
+
+def _supposed(table: Table, first_place: int) -> np.ndarray:
+    """The same by way, class, whether pinned and whether large."""
+    fault, is_on_way = table.fault, supposed_ways(table.fault, first_place)
     cells = [is_hit.py_func(fault, cell) for cell in range(table.counts.shape[-3] * SORTS)]
     return np.asarray(is_on_way[:, None, None, None] & np.reshape(cells, (-1, 2, 2)))
 
