@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopsight.localizer.budget import CROWDED, ROOMY, Budget
-from hopsight.localizer.coverage.survey import OVERLOADED
+from hopsight.localizer.coverage.untested import OVERLOADED
 from hopsight.localizer.tuning import QUIET_RATE
 from hopsight.plan.rounds import Avoided
 from tests.localizer.test_crowding import ordered_for, report, suspect

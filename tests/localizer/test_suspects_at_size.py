@@ -5,7 +5,7 @@ import pytest
 
 from hopsight.cluster import messages
 from hopsight.cluster.messages import LARGE, PINNED
-from hopsight.localizer.coverage.survey import OVERLOADED
+from hopsight.localizer.coverage.untested import OVERLOADED
 from hopsight.localizer.evidence.merging import Merger
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import Proof

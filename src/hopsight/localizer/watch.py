@@ -24,7 +24,7 @@ class Watch:
         self._site, self.evidence = site, Evidence(site, now)
         self.screen, self.bounds = Screen(self.evidence, now), LossBounds(self.evidence, now)
         self.trials = Trials(self.evidence, self.screen)
-        self.dispatcher = Dispatcher(self.evidence, self.screen, self.trials, TopUps(self.evidence, self.bounds, now))
+        self.dispatcher = Dispatcher(self.evidence, self.screen, self.trials, TopUps(self.evidence, self.bounds))
         self.surveyor = Surveyor(self.evidence, self.bounds, self.trials, now)
         self._reviewed_at, self._period, self._changes = now, 0, (0, 0)
 

@@ -64,7 +64,7 @@ class LossBounds:
     def __init__(self, evidence: Evidence, now: float) -> None:
         site, self._evidence, self._period = evidence.site, evidence, int(now / RECENT_S)
         self._rates = site.promise.loss, site.promise.loss * QUIET_SHARE
-        self.limit = LossLimit(site.promise.miss_chance)
+        self.limit, self.started_at = LossLimit(site.promise.miss_chance), now
         self.window_s = min(site.promise.seconds - VIEW_AGE_S, LONGEST_WINDOW_S)
         self._periods = periods = int(self.window_s / RECENT_S)
         shares = shares_routed_home(site.rates)[site.graph.level]
@@ -269,13 +269,20 @@ class LossBounds:
         """By switch, class and test: the odds from unmarked probes that will leave the window in the next second."""
         return self._unmarked_odds(self._periods - 1 - NEWEST)
 
-    def losing_tops(self, odds: np.ndarray) -> np.ndarray:
-        """The top switches whose marked probes keep speaking for the promised loss. Unmarked ones can miss outages,
-        and `lossy_links` does not watch the links to the probers."""
-        is_top = self._evidence.site.fabric.level == 0
-        tops = np.flatnonzero(is_top & (odds[1] > 2 * HEALTHY_ODDS).any(axis=(1, 2)))
-        periods = (self._gains[:, 1, tops].max(axis=(2, 3)) > HEALTHY_ODDS / 2).sum(axis=0)
-        return tops[periods > LEAST_EVENTS]
+    def is_disputed(self, odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
+        """For each switch: whether one kind of probe speaks for the promised loss, and the other is in no position to
+        overrule it, though it may pass."""
+        fabric, is_lossy = self._evidence.site.fabric, odds[0] > HEALTHY_ODDS / 2
+        # Marked probes must have lost hardly any. Those that are sent together meet a burst together, and a fault that
+        # is slow to be proved takes their test again and again.
+        is_open = odds[1] > -np.minimum(DISPUTED_SHARE * -clean[1], 2 * HEALTHY_ODDS)
+        if self._evidence.links.lacks_large_copies():  # then at a ToR they are no better placed, and both must pass
+            is_open[fabric.first_tor :] |= odds[:, fabric.first_tor :].sum(axis=0) > -self.limit.clean
+        is_so = (is_lossy & is_open).any(axis=(1, 2))
+        # Unmarked ones can miss outages. On a link between switches `lossy_links` sees those, but not on a prober's.
+        tops = np.flatnonzero((fabric.level == 0) & (odds[1] > 2 * HEALTHY_ODDS).any(axis=(1, 2)))
+        is_so[tops] |= (self._gains[:, 1, tops].max(axis=(2, 3)) > HEALTHY_ODDS / 2).sum(axis=0) > LEAST_EVENTS
+        return np.asarray(is_so)
 
     def outlook(self) -> np.ndarray:
         """By switch, class and test: the odds from unmarked probes, if a whole window were like its last part."""
@@ -296,14 +303,6 @@ def _unsettled(rows: np.ndarray) -> np.ndarray:
 def best_of(odds: np.ndarray) -> np.ndarray:
     """Either kind of probe may clear a test, or both together."""
     return np.minimum(odds.min(axis=0), odds.sum(axis=0))
-
-
-def is_disputed(odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
-    """For each switch: whether unmarked probes speak for the promised loss, and marked ones have lost several too.
-    Probes that are sent together meet a burst together, so there are fewer trials than probes; and a fault that the
-    search is slow to prove takes the test again and again. Such a dispute takes twice the odds to settle."""
-    bar = np.minimum(DISPUTED_SHARE * -clean[1], 2 * HEALTHY_ODDS)
-    return ((odds[0] > HEALTHY_ODDS / 2) & (odds[1] > -bar)).any(axis=(1, 2))
 
 
 @kernel

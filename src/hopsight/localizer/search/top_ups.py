@@ -31,8 +31,8 @@ KINDS = np.array(
 
 
 class TopUps:
-    def __init__(self, evidence: Evidence, bounds: LossBounds, now: float) -> None:
-        self._site, self._evidence, self._bounds, self._started_at = evidence.site, evidence, bounds, now
+    def __init__(self, evidence: Evidence, bounds: LossBounds) -> None:
+        self._site, self._evidence, self._bounds = evidence.site, evidence, bounds
         self._tors = slice(self._site.fabric.first_tor, len(self._site.fabric))
         racks = np.count_nonzero(self._site.scope.owned[self._tors])
         self._most = MOST_SHARE * racks * self._site.classes * self._site.rates.large  # probes a second
@@ -57,7 +57,7 @@ class TopUps:
         odds[0] += np.median(expiring[is_own], axis=0) - expiring
         usual = np.quantile(-_by_kind(clean[0, is_own]), UNBOOSTED_SHARE, axis=(1, 2), keepdims=True)
         odds, bar = _by_kind(best_of(odds)), self._bounds.limit.clean
-        ripe = min((now - self._started_at) / self._bounds.window_s, 1)
+        ripe = min((now - self._bounds.started_at) / self._bounds.window_s, 1)
         needed = np.minimum(bar * (2 * ripe - 1) + MARGIN, usual - MARGIN / 2) * (usual > bar * ripe)
         self._note_covered(are_possible := self._are_possible())
         wanted = np.flatnonzero((-needed < odds) & (odds < 0) & are_possible[..., None])

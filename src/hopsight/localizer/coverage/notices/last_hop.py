@@ -1,14 +1,16 @@
 """Loss between a ToR and its hosts, where no copy shows which of them it is: in the whole rack, or at single ports."""
 
 import math
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
 from hopsight.base.jit import hot, signed
+from hopsight.base.records import Reason
 from hopsight.cluster.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
-from hopsight.localizer.coverage.notices.last_hop_source import LastHopSource
-from hopsight.localizer.coverage.notices.ports import PortLoss
+from hopsight.localizer.coverage.notices.check import Finding
+from hopsight.localizer.coverage.notices.ports import PortLoss, of_lossy_ports
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.losses import HOST
@@ -23,12 +25,13 @@ EXCESS = 4  # chosen: marked losses in SILENT_S, beyond those of quiet loss, tha
 MOST_EXCESS = 4 * EXCESS  # derived: so many fade in 4 s, and the notice's gap then ends it within 20 s of the loss
 
 
-class LastHop(LastHopSource):
+class LastHop:
     def __init__(
         self, evidence: Evidence, reasons: np.ndarray, strays: Callable[[], dict[int, int]], now: float
     ) -> None:
         self._evidence, self.ports, self._faded_at = evidence, PortLoss(evidence, now), -math.inf
-        super().__init__(evidence.site, self.ports, reasons, strays)
+        self._site, self._reasons, self._strays = evidence.site, reasons, strays
+        self._with_lossy_ports: set[int] = set()  # the ToRs, at the last look
         self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
         # For each switch, by how many those losses exceed quiet loss: as they fade, and since they last did not.
         self._lately, self._excess = np.zeros((2, len(self._site.fabric)))
@@ -49,7 +52,24 @@ class LastHop(LastHopSource):
         if now - self._viewed_at > SILENT_S:
             self._weigh(now)
 
+    def find(self, now: float) -> Iterator[Finding]:
+        fabric, strays, by_tor = self._site.fabric, self._strays(), defaultdict[int, dict[int, float]](dict)
+        for nic, rate in zip(*(column.tolist() for column in self.ports.lossy()), strict=True):
+            if nic not in strays and not self._is_explained(nic):
+                by_tor[int(fabric.nic_switch[nic])][nic] = rate
+        self._with_lossy_ports = {*by_tor}
+        yield from (of_lossy_ports(fabric, tor, rates) for tor, rates in by_tor.items())
+        for tor in np.flatnonzero(self._reasons == Reason.last_hop_loss).tolist():
+            yield Finding("last_hop_loss", tor, Reason.last_hop_loss.sentence)
+
+    def refutes(self, finding: Finding, now: float) -> bool:
+        if finding.nics:  # a port's test ends only on evidence, so it needs no more time
+            return finding.node not in self._with_lossy_ports
+        is_partners = self._reasons[self._site.fabric.partner[finding.node]] == Reason.alert_open
+        return bool(is_partners) or self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance)
+
     def _is_explained(self, nic: int) -> bool:
+        """By a fault that has been shown at that port, or by hosts that limit their replies."""
         evidence, tor = self._evidence, self._site.fabric.nic_switch[nic]
         is_proved = (
             evidence.known.faults["rate"][tor] and evidence.known.faults["port"][tor] == self._site.graph.nic_port[nic]

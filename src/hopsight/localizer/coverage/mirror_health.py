@@ -1,0 +1,60 @@
+"""Whether each switch's mirror can be relied on: its copies must keep coming, and the analyzers must keep up."""
+
+import math
+
+import numpy as np
+
+from hopsight.cluster import messages
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE, LONE_COPY, LOSSY_SHARE
+from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.tuning import LEAST_COPIES, SILENT_S, WINDOW_S
+
+BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
+
+
+class MirrorHealth:
+    """Its arrays have an entry for each node."""
+
+    def __init__(self, evidence: Evidence, now: float) -> None:
+        self._evidence, self._started_at = evidence, now
+        self._swamped_until: dict[str, float] = {}
+        self._overflows: dict[str, float] = {}
+        self._silent_at, self._lossy_at, self._relapsed_at = np.full((3, evidence.site.nodes), -np.inf)
+        self._was_lossy = np.zeros(evidence.site.nodes, bool)  # in the last view
+
+    def hear(self, analyzer: str, health: messages.MirrorHealth, now: float) -> None:
+        overflows = health.counters.get("copies_overflowed", 0)
+        is_behind = health.counters.get("capture_behind_seconds", 0) > BEHIND_S
+        if is_behind or overflows > self._overflows.get(analyzer, math.inf):
+            self._swamped_until[analyzer] = now + WINDOW_S  # its next report may be long in coming
+        elif analyzer in self._swamped_until:
+            self._swamped_until[analyzer] = min(self._swamped_until[analyzer], now + SILENT_S)
+        self._overflows[analyzer] = overflows
+
+    def are_swamped(self, now: float) -> bool:
+        """Whether any analyzer's capture is behind or overflowing. Every mirror may then be missing copies."""
+        return now < max(self._swamped_until.values(), default=now)
+
+    def silent(self, now: float) -> np.ndarray:
+        """Those that send no copies, or have only just begun to again."""
+        is_heard = self._evidence.mirrors.is_heard(now)
+        self._silent_at[~is_heard & (now - self._started_at > SILENT_S)] = now
+        return np.asarray(~is_heard | (now - self._silent_at < SILENT_S))
+
+    def lossy(self, now: float) -> tuple[np.ndarray, np.ndarray]:
+        """Once for each view: those whose shares of missing copies are high, which are to be watched; and those of them
+        that are not relied on. A single gap is forgiven: one look's copies may have been held up on their way, and a
+        mirror may have mended since. One that has another gap is judged by its share."""
+        mirrors, is_excused = self._evidence.mirrors, np.isfinite(self._evidence.policers.limits[COPIES])
+        is_high = (mirrors.shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1)
+        for node in np.flatnonzero(is_excused & is_high).tolist():  # a policer lets some through in time
+            due, missed = mirrors.copies_since(now - SILENT_S, node)
+            share = missed / due if due > LEAST_COPIES else mirrors.shares[node, 0, ANY_COPY]
+            is_excused[node] = share <= DARK_SHARE
+        strays = mirrors.shares[:, 0, LONE_COPY] > LOSSY_SHARE
+        is_high, is_lossy = (is_high & ~is_excused) | strays, (mirrors.misses_most() & ~is_excused) | strays
+        self._relapsed_at[is_lossy & ~self._was_lossy & (now - self._lossy_at < WINDOW_S)] = now
+        is_lasting = is_lossy & (self._was_lossy | (now - self._lossy_at <= SILENT_S))
+        self._lossy_at[is_lossy], self._was_lossy = now, is_lossy
+        return is_high, is_lasting | (is_high & (now - self._relapsed_at < WINDOW_S))

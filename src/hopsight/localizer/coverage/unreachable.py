@@ -1,0 +1,51 @@
+"""The switches that routing is seen to go round: they are off, or cut off from the probers, and are not dead."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from hopsight.localizer.coverage.traffic import Traffic
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.tuning import ACTIVE_S, LOSSY_MIRROR, SILENT_S
+from hopsight.topology.graph import LOWER, UPPER, ports_of
+
+OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
+
+
+class Unreachable:
+    def __init__(self, evidence: Evidence, traffic: Traffic, now: float) -> None:
+        self._site, self._evidence, self._traffic, self._started_at = evidence.site, evidence, traffic, now
+        self._overrun_at = np.full(self._site.nodes, -np.inf)
+        self.switches: set[int] = set()  # as of the last review
+
+    def review(self, dark: Iterable[int], now: float) -> list[int]:
+        """The links to the `dark` switches, whose whole pod has stopped, only seem shut at times."""
+        evidence, is_heard = self._evidence, self._evidence.mirrors.is_heard(now)
+        self._overrun_at[evidence.mirrors.shares[:, 0, ANY_COPY] > OVERRUN_SHARE] = now
+        unreachable = {*evidence.unreachable} - {*dark}
+        were_off = evidence.links.were_off * (now - self._started_at < SILENT_S)  # lest another restart forget them
+        away = (node for node in unreachable if not is_heard[node] and evidence.is_away(node, now))
+        away = (node for node in away if evidence.is_shown_off(node, now))
+        away = (node for node in away if node in self.switches or self._would_show_dying(node, now))
+        self.switches = {*away, *(node for node in were_off if not is_heard[node])}
+        if self.switches:
+            in_doubt = self.switches.intersection(np.flatnonzero(self._traffic.may_forward_uncopied(now)).tolist())
+            self.switches -= {node for node in in_doubt if self._forwards_uncopied(node, now)}
+        return sorted(self.switches)
+
+    def _would_show_dying(self, node: int, now: float) -> bool:
+        """A switch is off, and not dead, if no routed probe dies on its way to it. That is known only while a switch
+        above it has been copying a fair share of them. And one must pass loopbacks on, or all its links look shut."""
+        graph, passed_at = self._site.graph, self._evidence.links.table["passed_at"]
+        return bool(graph.level[node] == 0) or any(
+            now - self._overrun_at[upper] > SILENT_S and passed_at[ports_of(graph, upper)].max() > now - ACTIVE_S
+            for upper in graph.peer[ports_of(graph, node, UPPER)].tolist()
+        )
+
+    def _forwards_uncopied(self, node: int, now: float) -> bool:
+        """Of one that may: whether the mirrors of all the other switches above its lower neighbours work."""
+        graph, mirrors = self._site.graph, self._evidence.mirrors
+        below = [lower for lower in graph.peer[ports_of(graph, node, LOWER)].tolist() if lower < len(self._site.fabric)]
+        others = [*{peer for lower in below for peer in graph.peer[ports_of(graph, lower, UPPER)].tolist()} - {node}]
+        return bool((mirrors.is_heard(now)[others] & (mirrors.shares[others, 0, ANY_COPY] < LOSSY_MIRROR)).all())
