@@ -4,7 +4,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
 
-.PHONY: setup runtime demo lint test lint-when-idle every-test system-packages bench score chaos audit promises fuzz linux-lab netbox store-failures store-search
+.PHONY: setup runtime demo lint test lint-when-idle every-test system-packages bench score days chaos audit promises fuzz linux-lab netbox store-failures store-search
 
 setup: .venv/dev-installed
 	@$(MAKE) --no-print-directory runtime
@@ -46,6 +46,11 @@ bench: runtime
 score: runtime
 	@$(BIN)/hopsight sweep score $(OLD) $(if $(NEW),--new $(NEW)) $(if $(SEED),--seed $(SEED)) $(if $(SCALE),--scale $(SCALE)) \
 		$(if $(CPU_LIMIT),--cpu-limit $(CPU_LIMIT))
+	@$(MAKE) --no-print-directory days
+
+# The long simulations that `make test` leaves out: about half a core-hour. DAY=whisper runs those with that in their name.
+days: setup
+	$(BIN)/pytest --all-cores tests/lab/sim/days $(if $(DAY),-k '$(DAY)')
 
 chaos: runtime
 	@$(BIN)/hopsight chaos

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_production_seeds.py::test_nothing_false_is_said`
+- **Test:** `tests/lab/sim/days/test_days.py::test_no_alert_is_false_in_a_days_first_seconds[ended links]`, which now passes without the fix too
 
 **How it showed.** In `production:61000035` an alert with two parts was updated to name the second, 31 s after its fault had ended.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_loud_faults.py::test_a_chip_with_ports_on_both_sides_is_one_fault`, `tests/lab/sim/test_simulation.py::test_no_alert_rests_on_old_clues_or_on_one_burst[border-dies]`
+- **Test:** `tests/localizer/test_loud_faults.py::test_a_chip_with_ports_on_both_sides_is_one_fault`, `tests/lab/sim/days/test_days.py::test_a_random_scenario_keeps_the_promises[border-dies]`
 
 **How it showed.** 25% loss, with the copies, on one chip of a spine. On real processes there was no alert and no suspect in 4 of
 4 runs, while three quarters of the fleet read `loss_not_located` (O1).

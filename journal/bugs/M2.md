@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_total_loss.py::test_sound_tors_are_healthy_beside_a_dead_border_though_a_spine_has_no_mirror`, `tests/lab/sim/test_simulation.py::test_no_alert_rests_on_old_clues_or_on_one_burst[border-dies]`
+- **Test:** `tests/lab/sim/test_total_loss.py::test_sound_tors_are_healthy_beside_a_dead_border_though_a_spine_has_no_mirror`, `tests/lab/sim/days/test_days.py::test_a_random_scenario_keeps_the_promises[border-dies]`
 
 **How it showed.** 34% of the undisturbed switches were not healthy, against a limit of 5%.
 

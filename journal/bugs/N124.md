@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_simulation.py::test_the_fleet_stays_watched_beside_a_dead_spine`, `tests/lab/sim/test_simulation.py::test_a_random_scenario_keeps_the_promises[every-kind]`
+- **Test:** `tests/lab/sim/test_simulation.py::test_the_fleet_stays_watched_beside_a_dead_spine`, `tests/lab/sim/days/test_days.py::test_a_random_scenario_keeps_the_promises[every-kind]`
 - **Known issue:** Beside a dead spine most ToRs may read `partial`, and quiet loss on one of them may go unalerted; among many faults, a tenth of the other switches may read `partial`.
 
 **How it showed.** With 144 ToRs and a dead spine, no ToR read healthy, and one that lost 0.1% had no alert in the 7 s that this lasted.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_simulation.py::test_no_alert_rests_on_old_clues_or_on_one_burst[fault-long-over]`
+- **Test:** `tests/lab/sim/days/test_days.py::test_a_random_scenario_keeps_the_promises[fault-long-over]`
 
 **How it showed.** A spine eats 5% of what comes from its two borders. The alert came in time, and named the link to border-0.
 

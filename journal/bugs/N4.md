@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** other
-- **Test:** those of the bugs below, and `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`, `tests/lab/sim/test_claims.py::test_a_quiet_bad_link_is_named_on_a_working_day`
+- **Test:** those of the bugs below, and `tests/lab/sim/days/test_days.py::test_no_detail_is_false_on_a_policed_working_day`, `tests/lab/sim/days/test_days.py::test_a_quiet_bad_link_is_named_on_a_working_day`
 - **Known issue:** On simulated working days with policed mirrors and many faults at once, the alert for a quiet bad link now and then names only its spine, and a black hole may be called `loss`.
 
 **How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:

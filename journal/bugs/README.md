@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (95)
+## Open, or partly fixed (99)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -28,6 +28,10 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FALS4](FALS4.md) | A right page gives a wrong direction, class, rate or link | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
+| [HID1](HID1.md) | An alert can have the wrong kind | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_unplaced_loss.py` |
+| [HID2](HID2.md) | A sound switch is paged where another cause brings the same packets | wrong answer | `lab/sim/test_same_packets.py`, `lab/sim/test_sound_gear.py` |
+| [HID3](HID3.md) | A notice can be of the wrong kind, or at a sound switch | wrong answer | `lab/sim/test_changing_topology.py`, `lab/sim/test_reassurance.py` |
+| [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch | wrong answer | `lab/sim/test_two_faults.py`, `lab/sim/test_beneath_an_alert.py` |
 | [HOUR2](HOUR2.md) | Without a quorum, `GET /query` crashes its worker | other | none yet |
 | [HOUR3](HOUR3.md) | At 1,200 switches, 0.01% loss at a ToR seldom gets its warning | late or missed | none yet |
 | [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour | other | none yet |

@@ -39,7 +39,7 @@ def never_falsely_healthy(record: Record) -> Iterator[str]:
     for reading in record.coverage:
         if (now := reading.seen_at) < 0:
             continue
-        healthy = everything - reading.not_healthy
+        healthy = everything - reading.not_healthy - reading.unlisted
         unseen = set(record.layout.unmirrored if now >= NOTICE_S else ())
         unmirrored = set(record.layout.unmirrored)
         for silence in record.mirrors_off:
@@ -76,7 +76,9 @@ def _alerts_not_shown(record: Record, reading: Reading, alerted: set[str]) -> se
     shown = reading.faulty if record.is_strict and not reading.lacks_ledger else reading.not_healthy
     now, lag_s = reading.asked_at, record.slack(ALERT_LAG_S)
     moments = (now - lag_s, now, now + lag_s)  # between the outer two it may resolve and fire again
-    missing = {switch for switch in alerted - shown if all(record.open_alert(switch, at) for at in moments)}
+    missing = {
+        switch for switch in alerted - shown - reading.unlisted if all(record.open_alert(switch, at) for at in moments)
+    }
     ends = (alert for switch in missing for alert in record.history_of(switch) if alert.state == "resolved")
     return missing - {end.switch for end in ends if end.written_at < reading.seen_at and now < end.seen_at}
 
@@ -114,7 +116,7 @@ def healthy_though_overdue(record: Record, fault: Fault) -> list[float]:
     if not ends <= record.layout.number.keys():
         return []
     overdue = (r for r in record.coverage if start + fault.spec.within < r.asked_at and r.seen_at < fault.end)
-    return [reading.seen_at for reading in overdue if not ends & reading.not_healthy]
+    return [reading.seen_at for reading in overdue if not ends & (reading.not_healthy | reading.unlisted)]
 
 
 def _is_never_healthy(episode: Episode) -> bool:

@@ -8,7 +8,7 @@ from typing import Any
 
 from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.limits import NOTICE_S, QUIET_RATE, RESOLVE_S
-from hopsight_lab.checks.matching import causes_of, names, tells
+from hopsight_lab.checks.matching import causes_of, names, steps, tells
 from hopsight_lab.checks.reach import needs_missing_loopback, visited_by_loopbacks
 from hopsight_lab.record.record import Alert, Episode, Fault, Record
 
@@ -55,7 +55,7 @@ def no_false_all_clear(record: Record) -> Iterator[str]:
     In a strict record no alert may resolve during its fault, even one that is not due."""
     downtime = Downtime(record)
     for fault in record.faults if record.is_strict else ():
-        for before, after in _steps(record, fault):
+        for before, after in steps(record, fault):
             if (
                 after.state == "resolved"
                 and names(before, fault)
@@ -64,7 +64,7 @@ def no_false_all_clear(record: Record) -> Iterator[str]:
                 yield f"{after} comes {fault.end - after.seen_at:.1f} s before the end of {fault}"
     for fault in filter(record.must_alert, record.faults):
         due = downtime.deadline(fault.start, fault.spec.within)
-        for before, after in _steps(record, fault):
+        for before, after in steps(record, fault):
             if after.state == "resolved" and after.seen_at >= fault.start + fault.spec.within:
                 moment, ends = after.seen_at, fault.ends - {after.switch}
             else:
@@ -118,15 +118,10 @@ def no_unprobed_all_clear(record: Record) -> Iterator[str]:
         for gap in switched_off + _unprobed(record, fault):
             still_meets_resets = gap.spec.kind == "decap_limit" and fault.spec.per_bytes
             if fault.start < gap.start <= fault.end + TOO_SOON_S and not still_meets_resets:
-                for before, after in _steps(record, fault):
+                for before, after in steps(record, fault):
                     is_meanwhile = after.state == "resolved" and gap.start < after.seen_at < gap.end
                     if is_meanwhile and names(before, fault) and _is_only_cause(record, fault, before):
                         yield f"{after} is an all-clear for {fault}, which no probe could meet during {gap}"
-
-
-def _steps(record: Record, fault: Fault) -> Iterator[tuple[Alert, Alert]]:
-    """Each alert event at either end of the fault, after the one that it follows."""
-    return (pair for end in sorted(fault.ends) for pair in pairwise(record.history_of(end)))
 
 
 def _is_only_cause(record: Record, fault: Fault, alert: Alert) -> bool:

@@ -1,11 +1,13 @@
 """Which of a scenario's events an alert is about."""
 
+from collections.abc import Iterator
+from itertools import pairwise
 from typing import Any
 
 from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.either import is_total
 from hopsight_lab.checks.limits import CRITICAL_RATE, QUIET_RATE
-from hopsight_lab.record.record import Alert, Episode, Record
+from hopsight_lab.record.record import Alert, Episode, Fault, Record
 
 
 def names(alert: Alert, episode: Episode[Any]) -> bool:
@@ -26,6 +28,12 @@ def must_page(episode: Episode[Any]) -> bool:
 def tells(alert: Alert | None, episode: Episode[Any]) -> bool:
     """Whether it names the event, at the severity that is due."""
     return alert is not None and names(alert, episode) and (alert.severity == "critical" or not must_page(episode))
+
+
+def steps(record: Record, fault: Fault) -> Iterator[tuple[Alert, Alert]]:
+    """Each alert event at either end of the fault, after the one that it follows, while that end is in the topology."""
+    pairs = (pair for end in sorted(fault.ends) for pair in pairwise(record.history_of(end)))
+    return ((before, after) for before, after in pairs if not record.has_left_topology(after))
 
 
 def causes_of(record: Record, alert: Alert) -> list[Episode[Any]]:

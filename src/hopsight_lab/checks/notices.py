@@ -40,7 +40,8 @@ def notices_true(record: Record) -> Iterator[str]:
     for episode in record.episodes:
         is_asked_for = episode.spec.kind == "maintenance"  # and may show before it is confirmed
         start = min(episode.start, episode.spec.at) if is_asked_for else episode.start
-        for notice in (_plainly_true if record.is_strict else _made_true)(record, episode):
+        made_true = (_plainly_true if record.is_strict else _made_true)(record, episode)
+        for notice in made_true | ({("blind", "")} if _stops_all_probes(record, episode) else set()):
             spans[notice].append((start, downtime.news_until(episode.end)))
     for tor, start, end in listed_elsewhere(record.scenario):
         spans["host_moved", tor].append((start, downtime.news_until(end)))
@@ -71,6 +72,8 @@ def notices_in_time(record: Record) -> Iterator[str]:
 
 def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     spec, layout = episode.spec, record.layout
+    if spec.kind == "cut" and spec.peers == "lab":  # a prober that is cut off from the fabric loses every probe
+        return {("blind", ""), *(("prober_loss", node) for node in episode.nodes if node.startswith("prober"))}
     if episode.nodes or _stops_all_copies(record, episode):
         return {("blind", "")}
     if spec.kind == "prober_loss":
@@ -151,6 +154,17 @@ def _twins_that_are_off(record: Record, fault: Fault) -> set[str]:
 
 def _stops_all_copies(record: Record, episode: Episode[Any]) -> bool:
     return episode in record.mirrors_off and episode.switches | record.layout.unmirrored == {*record.layout.switches}
+
+
+def _stops_all_probes(record: Record, episode: Episode[Any]) -> bool:
+    """With the like events of the same time, it takes everything at every top switch, or at every prober."""
+    stops: list[Episode[Any]] = [it for it in record.faults if is_total(it) and not it.peer and it.spec.chip is None]
+    stops = [it for it in stops if it.spec.direction != "across"]
+    stops += [it for it in record.of_kind("prober_loss") if it.spec.rate == 1]
+    meanwhile = [it for it in stops if it.start < episode.end and episode.start < it.end]
+    tops_left = {*next(iter(record.layout.tiers.values()))}.difference(*(it.switches for it in meanwhile))
+    probers = {it.spec.prober for it in meanwhile if it.spec.kind == "prober_loss"}
+    return episode in meanwhile and (not tops_left or len(probers) == record.scenario.cluster.probers)
 
 
 def _silences_hosts(record: Record, fault: Fault) -> bool:

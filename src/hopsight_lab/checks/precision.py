@@ -53,7 +53,7 @@ def no_fault_hidden(record: Record) -> Iterator[str]:
     out neither, and all else that it says must be true of one. It may take 10 s to forget a fault that has ended."""
     alone = {fault.index for fault, _ in judged_for_precision(record)}
     for fault in filter(record.must_alert, record.faults):
-        if fault.index in alone or (at := narrowed_by(record, fault)) > fault.end:
+        if fault.index in alone or (at := narrowed_by(record, fault)) > min(fault.end, record.cut_at):
             continue
         forgotten_at = Downtime(record).deadline
         lately = [f.spec for f in record.faults if f.ends & fault.ends and f.start < at < forgotten_at(f.end, NARROW_S)]
@@ -138,8 +138,9 @@ def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
 
 
 def _judged(record: Record) -> list[Fault]:
-    """In a strict record, an alert that was not due must be precise too."""
-    return [fault for fault in record.faults if record.is_strict or record.must_alert(fault)]
+    """In a strict record, an alert that was not due must be precise too. A run that is cut short may end too soon."""
+    due = (fault for fault in record.faults if record.is_strict or record.must_alert(fault))
+    return [fault for fault in due if narrowed_by(record, fault) <= record.cut_at]
 
 
 def _is_only_uplink(record: Record, switch: str, fault: SwitchFault) -> bool:

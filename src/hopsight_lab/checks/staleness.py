@@ -5,11 +5,10 @@ and nothing can recall it.
 """
 
 from collections.abc import Iterator
-from itertools import pairwise
 
 from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.limits import AFTERMATH_S
-from hopsight_lab.checks.matching import names
+from hopsight_lab.checks.matching import names, steps
 from hopsight_lab.record.record import Alert, Record
 
 COMMIT_S = 5.0  # from the end of a store's failure, through its start and an election
@@ -27,7 +26,7 @@ def no_blind_all_clear(record: Record) -> Iterator[str]:
     """Even a fault whose alert was not due may not be called over, at either end of its link. The sound end may
     hand its alert to the faulty one."""
     for fault in record.faults:
-        for before, after in (step for end in sorted(fault.ends) for step in pairwise(record.history_of(end))):
+        for before, after in steps(record, fault):
             heir = record.open_alert(fault.spec.switch, after.seen_at) if after.switch != fault.spec.switch else None
             if after.state == "resolved" and names(before, fault) and not (heir and names(heir, fault)):
                 moments = _may_have_been_taken_at(record, after)

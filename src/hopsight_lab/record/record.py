@@ -166,6 +166,7 @@ class Reading:
     caveats: tuple[str, ...] = ()  # what it says is untested, and the notices' texts
     took_s: float = 0  # from the request to the answer
     lacks_ledger: bool = False  # the node said so
+    unlisted: frozenset[str] = frozenset()  # the switches that its topology lacked. It says nothing of those
 
     @property
     def asked_at(self) -> float:
@@ -233,6 +234,7 @@ class Record:
     # Holds it to the letter of each promise, and so finds smaller mistakes. It is off because a scenario may have cases
     # that no design can decide. Turn it on for one that has none, as the audit does (journal/one-check-each.md).
     is_strict: bool = False
+    cut_at: float = math.inf  # the second at which a simulation was cut short
 
     def slack(self, amount: float) -> float:
         """An allowance beyond a promise's words, which a strict record does not get."""
@@ -318,6 +320,10 @@ class Record:
 
     def must_alert(self, episode: Episode[Any]) -> bool:
         return episode.spec.expect == "alert" and not self.is_hidden(episode)
+
+    def has_left_topology(self, alert: Alert) -> bool:
+        """Whether its switch had been taken out of the topology. That ends its alert, and says nothing of its fault."""
+        return any(alert.switch in it.unlisted for it in self.coverage if 0 <= alert.seen_at - it.seen_at < 1)
 
     def open_alert(self, switch: str, at: float) -> Alert | None:
         """What the switch's alert said at that moment, if one was open; or else the page of a group that it is in."""

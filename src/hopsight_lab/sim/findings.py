@@ -10,9 +10,11 @@ from hopsight_lab.checks import (
     detection,
     evidence,
     failover,
+    hosts,
     load,
     notices,
     ordering,
+    paging,
     precision,
     staleness,
 )
@@ -27,6 +29,29 @@ CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
 CHECKS += [precision.alert_kinds_true, notices.notices_true, notices.notices_in_time]
 CHECKS += [staleness.no_stale_alerts]
 CAMPAIGN_CHECKS = [*CHECKS, failover.watched_after_return]
+# These hold what was said against the truth. They ask for no answer, so they apply to any run.
+OF_STATEMENTS: list[Check] = [
+    evidence.no_false_alerts,
+    evidence.no_needless_pages,
+    evidence.no_blind_alerts,
+    evidence.alert_evidence,
+    hosts.no_host_alerts,
+    precision.alerts_precise,
+    precision.every_alert_precise,
+    precision.alert_details_true,
+    precision.alert_kinds_true,
+    precision.listed_links_true,
+    precision.no_fault_hidden,
+    paging.growth_true,
+    notices.notices_true,
+    detection.no_false_all_clear,
+    detection.no_all_clear_between_spells,
+    detection.no_unprobed_all_clear,
+    staleness.no_blind_all_clear,
+    staleness.no_stale_alerts,
+    coverage.never_falsely_healthy,
+    coverage.overdue_never_healthy,
+]
 # These say that an answer was slow to come. Any other check that fails has found a wrong one.
 LATENESS = {"alerts_in_time", "notices_in_time", "outcomes_in_time", "healthy_when_quiet", "watched_after_return"}
 OF_THE_LAB = {check.__name__ for check in PROMISES["the drill was real"]}
@@ -54,6 +79,10 @@ def sort_of(problem: Problem) -> Sort:
         Sort.late: problem.check in LATENESS,
     }
     return next(filter(applies.__getitem__, applies), Sort.false)
+
+
+def false_statements(record: Record) -> list[Problem]:
+    return [problem for problem in problems_in(record, OF_STATEMENTS) if sort_of(problem) == Sort.false]
 
 
 @dataclass(frozen=True)

@@ -55,7 +55,7 @@ class Simulation:
         self.site = site_of(told)  # as it is at the start
         self._agenda, self._random = Agenda(BOOT), Random(scenario.seed)
         self._topologies = Topologies(self._agenda, self.site, site_of)
-        self._network = Network(scenario, fabric, origin=BOOT)
+        self._network, self._wired = Network(scenario, fabric, origin=BOOT), fabric.names
         self.seals: list[tuple[float, Seal]] = []  # each with its time from second 0
         self.ledger = MemoryLedger(self._agenda, lambda at, seal: self.seals.append((at - ZERO, seal)))
         self.noticed: set[tuple[str, str]] = set()  # the kind and switch of each notice so far
@@ -165,7 +165,8 @@ class Simulation:
             self.noticed |= notices
             faulty, unobserved, partly = map(frozenset, (report.faulty, report.unobserved, report.partial))
             caveats = (*report.untested, *(notice.text for notice in report.notices))
-            readings.append(Reading(second, faulty, unobserved, partly, notices, caveats))
+            unlisted = frozenset(self._wired).difference(fabric.names)
+            readings.append(Reading(second, faulty, unobserved, partly, notices, caveats, unlisted=unlisted))
             if is_over():
                 break
         return self._record(np.concatenate(truth), readings)
@@ -178,7 +179,7 @@ class Simulation:
         truth = truth[np.argsort(truth["probe_id"])]
         wire = Wire(**{name: truth[name].copy() for name in Wire.__annotations__})
         wire.sent_at -= ZERO
-        wire.switch = np.array([*(layout.number[name] for name in self.site.fabric.names), NULL])[wire.switch]
+        wire.switch = np.array([*(layout.number[name] for name in self._wired), NULL])[wire.switch]
         events, struck = network.events, self._failures.struck
         episodes = [
             Episode(
@@ -206,6 +207,9 @@ class Simulation:
             peak_rss_mb={},
         )
         outcomes = outcomes_of(self.seals, scenario.record.sample)
-        return Record(
+        record = Record(
             scenario, layout, run, episodes, wire, outcomes, outcomes, alerts, alerts, self._on_call.acks, readings
         )
+        if readings[-1].seen_at < scenario.duration + READ_AFTER_END_S:
+            record.cut_at = readings[-1].seen_at
+        return record

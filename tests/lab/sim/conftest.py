@@ -6,6 +6,7 @@ from hopsight_lab.checks import coverage, detection, evidence, hosts, ordering, 
 from hopsight_lab.checks.catalogue import problems_in
 from hopsight_lab.record.record import Record
 
+collect_ignore = ["days"]  # they run only when asked for by name
 OF_PAGES = (
     evidence.no_false_alerts,
     evidence.no_needless_pages,

@@ -1,6 +1,7 @@
 """A fault above the pods shows in every cell at once. It gets one alert, and no switch below is blamed for it."""
 
 import pytest
+from false_statements import with_events
 
 from hopsight.localizer.cell_peers import CellPeers
 from hopsight.localizer.placement import Share
@@ -35,6 +36,7 @@ def test_a_spine_gets_one_alert_whether_or_not_cells_hear_each_other(fault, can_
     assert not [it for it in findings_of(record).problems if can_share or it.check != "healthy_when_quiet"]
 
 
+@pytest.mark.truth.with_args(with_events({"at": 0, "kind": "flaky", "process": "analyzer-0"}))
 @pytest.mark.parametrize("fault", ["on its way to the leaves", "dead"])
 def test_while_its_cell_has_no_owner_no_switch_below_is_blamed_or_falsely_healthy(fault, monkeypatch):
     wanted = Share.wanted

@@ -6,6 +6,7 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from false_statements import with_events
 
 from hopsight.base.records import Coverage, Reason
 from hopsight.localizer.events import Events
@@ -178,6 +179,7 @@ def test_spines_that_keep_changing_hold_no_tors_page():
 
 
 @pytest.mark.usefixtures("no_tail")
+@pytest.mark.truth.with_args(with_events({"at": 2, "for": 10, "kind": "flaky", "process": "analyzer-0"}))  # held pages
 def test_a_leaf_whose_pages_stay_held_makes_its_cell_blind_until_they_are_not():
     run = simulation(20, ONE_CELL)
     told = topology_of(run.scenario)

@@ -1,12 +1,11 @@
 """One fault is told once, and its alert says no more than is so."""
 
-from pathlib import Path
-
 import pytest
 
 from hopsight.localizer.events import Events
+from hopsight_lab.checks.evidence import false_alerts
 from hopsight_lab.checks.precision import NEARLY_ALL
-from hopsight_lab.scenario.schema import Scenario, load_scenario
+from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.campaigns import draw_scenario
 from hopsight_lab.sim.findings import findings_of
 from hopsight_lab.sim.simulation import Simulation
@@ -62,8 +61,9 @@ def test_a_tor_is_not_named_for_one_leafs_link_to_it_and_the_whole_of_its_other_
     link = TOR | {"at": 0.5, "switch": "leaf-1-0", "peer": "tor-1-1", "rate": 0.001}
     leaf = TOR | {"at": 0.6, "switch": "leaf-1-1", "rate": 0.001, "direction": "down"}
     fields = {"duration": 8, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": [link, leaf]}
-    for seed in range(4300003, 4300015):  # it happens in one run of five or ten
-        assert not findings_of(Simulation(Scenario.model_validate(fields | {"seed": seed})).run()).false_alerts, seed
+    for seed in range(4300003, 4300043):  # it happens in one run of twenty, with the first page
+        record = Simulation(Scenario.model_validate(fields | {"seed": seed})).run(until=2)
+        assert not false_alerts(record), seed
 
 
 @pytest.mark.parametrize(
@@ -86,13 +86,6 @@ def test_a_leaf_that_was_called_down_stays_so_only_if_it_is(fault: dict, kinds: 
     assert claims[-1].kind in kinds
 
 
-def test_no_detail_is_false_on_a_policed_working_day() -> None:
-    """A spine's bad link is not named, and a border with outages reads healthy for a moment."""
-    record = Simulation(load_scenario(Path(__file__).parent / "scenarios" / "policed-working-day.yaml")).run()
-    wrong = {"every_alert_precise", "overdue_never_healthy"}
-    assert not [str(problem) for problem in findings_of(record).problems if problem.check in wrong]
-
-
 def test_a_pages_rate_is_not_lowered_by_congestion_that_follows_its_fault() -> None:
     fabric = FABRIC | {"pods": 1, "spines_per_plane": 1}
     noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
@@ -108,17 +101,6 @@ def test_a_pages_rate_is_not_lowered_by_congestion_that_follows_its_fault() -> N
     fields = {"seed": 1, "duration": 12, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise}
     record = Simulation(Scenario.model_validate(fields | {"events": events})).run()
     assert not [str(problem) for problem in findings_of(record).problems if problem.check == "every_alert_precise"]
-
-
-def test_a_new_working_day_has_no_false_all_clear() -> None:
-    """A black hole of 0.1% is updated as a warning when it is due a page."""
-    problems = findings_of(Simulation(draw_scenario("production", 7100022)).run()).problems
-    assert not [str(problem) for problem in problems if problem.check == "no_false_all_clear"]
-
-
-def test_a_quiet_bad_link_is_named_on_a_working_day() -> None:
-    problems = findings_of(Simulation(draw_scenario("production", 9300013)).run()).problems
-    assert not [str(problem) for problem in problems if problem.check == "every_alert_precise"]
 
 
 def test_a_top_switch_that_eats_half_of_what_the_only_prober_sends_it_is_alerted() -> None:

@@ -1,6 +1,7 @@
 """An exception that one suspect always raises."""
 
 import pytest
+from false_statements import with_events
 
 from hopsight.localizer import node
 from hopsight.localizer.alerting import Alerting
@@ -11,6 +12,7 @@ from hopsight_lab.sim.simulation import Simulation
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 
 
+@pytest.mark.truth.with_args(with_events({"at": 2, "kind": "flaky", "process": "analyzer-0"}))
 @pytest.mark.parametrize(("owner", "step"), [(Trials, "_weigh"), (Alerting, "_tell")], ids=["weighing", "wording"])
 def test_it_holds_no_other_page_and_pages_as_blind(monkeypatch: pytest.MonkeyPatch, owner: type, step: str) -> None:
     faults = {"tor-1-1": {"at": 2, "rate": 0.05}, "tor-0-1": {"at": 4, "rate": 0.001}}

@@ -4,6 +4,7 @@ from known_bugs import assert_none
 
 from hopsight_lab.checks import evidence, outcomes
 from hopsight_lab.checks.catalogue import Check, problems_in
+from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.campaigns import draw_scenario
 from hopsight_lab.sim.simulation import Simulation
 
@@ -22,9 +23,15 @@ def test_an_alert_for_corruption_lists_only_its_own_probes() -> None:
     assert_holds(evidence.alert_evidence, 9300010, 4)
 
 
-def test_a_leaf_is_no_black_hole_just_after_a_tor_below_it_has_died() -> None:
-    assert_holds(evidence.no_false_alerts, 9300008, 44)
-
-
-def test_a_leaf_gets_no_warning_for_the_large_probes_that_a_leaf_of_another_pod_drops() -> None:
-    assert_holds(evidence.no_false_alerts, 64200001, 47)
+def test_a_leaf_that_copies_no_large_probe_is_not_named_for_those_that_a_dead_leaf_of_another_pod_takes() -> None:
+    events = [
+        {"at": 0, "kind": "mirror_mtu", "switch": "leaf-0-0"},
+        {"at": 4, "kind": "switch_down", "switch": "leaf-1-0"},
+    ]
+    fabric = {"pods": 3, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2}
+    fabric |= {"hosts_per_tor": 10, "mirror_egress": False, "erspan": 1}
+    noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+    fields = {"duration": 8, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise, "events": events}
+    for seed in range(1, 5):  # it happens in about every other run
+        record = Simulation(Scenario.model_validate(fields | {"seed": seed})).run(until=8)
+        assert {alert.switch for alert in record.claims} == {"leaf-1-0"}, seed

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from false_statements import with_events
 
 from hopsight.base.records import Reason
 from hopsight.localizer.publisher import Publisher
@@ -12,6 +13,8 @@ from hopsight_lab.sim.ports import Ports, SimulatedWire
 
 FABRIC = {"pods": 1, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 8}
 TROUBLE_AT, FAULT_AT, END = 1, 8, 18
+OWN_DROPS = {"at": TROUBLE_AT, "kind": "prober_loss", "prober": "prober-0", "rate": 0.01}
+pytestmark = pytest.mark.truth.with_args(with_events(OWN_DROPS))
 FAULTS = [
     {"at": FAULT_AT, "kind": "loss", "switch": "leaf-0-1", "rate": 0.01, "direction": "down"},
     {"at": FAULT_AT, "kind": "loss", "switch": "tor-0-1", "rate": 0.02, "direction": "down"},

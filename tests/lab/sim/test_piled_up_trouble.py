@@ -56,9 +56,8 @@ def test_a_leafs_sound_link_is_not_named_for_the_loopbacks_that_die_on_its_dead_
 
 @pytest.mark.parametrize(
     ("campaign", "seed", "seconds"),
-    [("bonds", 63300002, 7), ("real-gear", 63200002, 49), ("bonds", 64100000, 4)],
-    ids=["its partner's", "those beyond its unmeasured mirror", "those on its shut link"],
+    [("bonds", 63300002, 7), ("bonds", 64100000, 4)],
+    ids=["its partner's", "those on its shut link"],
 )
-def test_no_switch_is_named_for_louder_losses_that_lack_a_copy(campaign, seed, seconds, monkeypatch) -> None:
-    monkeypatch.setattr(Simulation, "_length_s", lambda _: seconds)
-    assert not [*map(str, false_alerts(Simulation(draw_scenario(campaign, seed)).run()))]
+def test_no_switch_is_named_for_louder_losses_that_lack_a_copy(campaign, seed, seconds) -> None:
+    assert not [*map(str, false_alerts(Simulation(draw_scenario(campaign, seed)).run(until=seconds)))]

@@ -235,14 +235,9 @@ def test_a_tors_numbers_show_what_it_ate_while_its_hosts_are_stalled() -> None:
     assert not simulate(scenario_of(stall, AT_HOST_PORTS | {"at": 1, "rate": 0.001})).problems
 
 
-@pytest.mark.parametrize("name", ["steady-loss", "whisper", "every-kind", "innocent-1", "innocent-2"])
+@pytest.mark.parametrize("name", ["innocent-1", "innocent-2"])
 def test_a_random_scenario_keeps_the_promises(name: str) -> None:
     assert_none(simulate(load_scenario(SCENARIOS / f"{name}.yaml")).problems)
-
-
-@pytest.mark.parametrize("name", ["fault-long-over", "border-dies"])
-def test_no_alert_rests_on_old_clues_or_on_one_burst(name: str) -> None:
-    assert not simulate(load_scenario(SCENARIOS / f"{name}.yaml")).problems
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,12 @@
+# HID4: An alert for one link leaves out a second fault of its switch
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** those that `tests/known_failures/HID4.txt` lists, in `tests/lab/sim/test_two_faults.py`, `test_on_some_seeds.py`, `test_beneath_an_alert.py` and `tests/api/repair/test_simulated.py`
+- **Found by:** [the checks for false statements](../false-statements.md)
+
+**How it showed.** A ToR's alert names one link or port. Ten seconds after a second fault began on that ToR, the alert still names only the first, so it sends the repair to one cable.
+
+**Cause.** The second fault is not proved. [CLI13](CLI13.md), [TRU21](TRU21.md) and [N228](N228.md) have the same cases as misses. In the fourth, 0.2% on one uplink lies beside 10% on the other; that was not traced.
+
+**Fix.** None tried.
