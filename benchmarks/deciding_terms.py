@@ -25,11 +25,10 @@ from typing import Any
 
 import numpy as np
 
-CHECKED = {  # by module; all the others are called by the first
-    "proof": ["check"],
+CHECKED = {  # by module, besides all of `doubts`. Only that calls them
     "located": ["is_placed"],
-    "link_faults": ["doubt_about_link"],
-    "look_alikes": ["is_like_a_deep_queue", "may_still_forward", "lacks_witnesses"],
+    "link_faults": ["may_be_on_more_links", "is_left_to_far_end"],
+    "look_alikes": ["is_like_a_deep_queue", "may_still_forward", "rests_on_unwitnessed_runs"],
     "stopped": ["may_be_flapping", "is_switched_off", "were_bound_for_the_dead", "were_lost_with_their_pod"],
     "policed": ["may_be_policed"],
     "outages": ["is_no_policer"],
@@ -165,27 +164,31 @@ def key_of(arg: Any) -> Any:
     return arg if isinstance(arg, int | float | np.generic) else id(arg)
 
 
+def rewrite(function: Callable, census: Census) -> Callable:
+    names, tree = function.__globals__, Terms(function.__name__).visit(ast.parse(inspect.getsource(function)))
+    names["_term"] = census.term
+    exec(compile(ast.fix_missing_locations(tree), f"<{function.__name__}>", "exec"), names)
+    return names[function.__name__]
+
+
 def install() -> Census:
-    from hopsight.localizer.search import trials
+    from hopsight.localizer.inference import doubts, proof
     from hopsight_lab.sim.simulation import Simulation
 
-    census, rewritten = Census(Path(os.environ["TERMS_OUT"])), dict[str, Callable]()
+    census, check, checked = Census(Path(os.environ["TERMS_OUT"])), proof.check, dict[Callable, Callable]()
     census.folder.mkdir(parents=True, exist_ok=True)
-    for name, functions in reversed(CHECKED.items()):
-        module = importlib.import_module(f"hopsight.localizer.inference.{name}")
-        names = vars(module)
-        names["_term"] = census.term
-        for key, value in names.items():
-            if key in functions:
-                continue
-            if key in rewritten or (inspect.isfunction(value) and value.__module__.startswith("hopsight.localizer")):
-                names[key] = census.remembered(rewritten.get(key, value), key in rewritten)
-        for function in functions:
-            tree = Terms(function).visit(ast.parse(inspect.getsource(getattr(module, function))))
-            exec(compile(ast.fix_missing_locations(tree), f"<{function}>", "exec"), names)
-            rewritten[function] = names[function]
-    for module in trials, sys.modules["hopsight.localizer.inference.proof"]:
-        vars(module)["check"] = census.checking(rewritten["check"])
+    for name in (*CHECKED, "doubts", "proof"):
+        names = vars(importlib.import_module(f"hopsight.localizer.inference.{name}"))
+        for key, value in [pair for pair in names.items() if inspect.isfunction(pair[1])]:
+            if key in CHECKED.get(name, ()):
+                checked[value] = census.remembered(rewrite(value, census), True)
+            if value.__module__ == doubts.__name__:
+                names[key] = rewrite(value, census)
+            elif value.__module__.startswith("hopsight.localizer") and value is not check:
+                names[key] = checked.get(value) or census.remembered(value, False)
+    doubts.DOUBTS = tuple((getattr(doubts, holds.__name__), wait) for holds, wait in doubts.DOUBTS)
+    for module in [module for module in [*sys.modules.values()] if vars(module).get("check") is check]:
+        vars(module)["check"] = census.checking(check)
     run = Simulation.run
 
     def run_and_write(simulation: Any, *args: Any, **named: Any) -> Any:

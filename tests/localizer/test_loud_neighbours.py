@@ -13,7 +13,7 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference import located, policed, proof, stopped
+from hopsight.localizer.inference import located, policed, stopped
 from hopsight.localizer.inference.candidates import _dead_way_out
 from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.inference.proof import Proof, check
@@ -158,8 +158,7 @@ def test_a_link_that_routing_goes_round_one_way_is_not_dead_the_other_way_beside
 
 def test_nor_is_it_named_for_its_old_losses_once_it_has_come_to_read_as_shut(new_bench, monkeypatch):
     bench = new_bench(spine_chips=1)
-    for module in (proof, policed):  # as when routed probes die on the other link
-        monkeypatch.setattr(module, "is_like_a_policer", lambda _: False)
+    monkeypatch.setattr(policed, "is_like_a_policer", lambda _: False)  # as when routed probes die on the other link
     bench.drop("border-0", 1, ahead=SPINE)
     port = port_of(bench, "border-0", SPINE)
     set_state(bench, "border-0", SPINE, State.dead)

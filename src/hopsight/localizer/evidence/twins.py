@@ -41,7 +41,6 @@ class Twins:
         self._may_be_off: dict[Pair, list[int]] = {}  # of each, by the order in which they stopped
         self._waiting: list[int] = []  # those that stopped just after their twin died, and those of `_left_at`
         self._left_at: dict[int, float] = {}  # when it or its twin came back, if the two were in doubt until then
-        self.losing_at = np.full(site.nodes, -np.inf)  # when each was last of a pair that may not both have been off
 
     def nodes(self) -> list[int]:
         return [node for pair in self.in_doubt for node in pair] + self._waiting
@@ -90,7 +89,6 @@ class Twins:
         self.in_doubt = [pair for pair in together if pair not in self.both_dead]
         later = [(pair, node) for pair in runs.keys() - {*together} - self.both_dead for node in self._may_be_off[pair]]
         self._waiting = [node for pair, node in later if self._may_all_be_twins(pair, node, now)] + [*self._left_at]
-        self.losing_at[[node for pair in together if runs[pair][0] >= runs[pair][1] / 2 for node in pair]] = now
 
     def _may_all_be_twins(self, pair: Pair, second: int, now: float) -> bool:
         """Whether the one that died first may account for all the routed probes that die. The second's own links cannot

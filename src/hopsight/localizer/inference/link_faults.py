@@ -2,14 +2,12 @@
 
 import numpy as np
 
-from hopsight.base.records import Wait
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, SIDE, side_at
 from hopsight.localizer.inference.beside import Beside, links_beside
-from hopsight.localizer.inference.located import may_be_eaten_as_they_turn
 from hopsight.localizer.inference.neighbours import odds_of_hidden_links
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -91,28 +89,33 @@ def _met_known_link(graph: Graph, known: np.void, weighing: Weighing) -> bool:
     return bool(np.count_nonzero(is_sure & ~may_have_met) < LEAST_EVENTS / 2)
 
 
-def doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait | None:
-    """One link of a line chip is not told from the chip, so such a link is named from the end that has chips."""
+def may_be_on_more_links(evidence: Evidence, weighing: Weighing, now: float) -> bool:
+    """Whether other links of its switch, or of its link's far end, may be losing these probes or others like them."""
     graph, fault, node = evidence.site.graph, weighing.fault, int(weighing.fault["node"])
     if fault["slot"] >= BY_CHIP and evidence.links.is_unsettled(node):
-        return Wait.link
+        return True
     before = evidence.known.faults[node]
     if before["rate"] and before["port"] == NONE and links_beside(evidence, fault, now) is Beside.losing:
-        return Wait.link  # the wider fault goes on
+        return True  # the wider fault goes on
     if _met_known_link(graph, before, weighing):
-        return Wait.link
-    if not is_on_link.py_func(graph, fault) or (weighing.rows["loss"]["flags"] & CORRUPTED).all():
-        return None
-    if not is_on_dead_links(evidence, weighing) and may_be_eaten_as_they_turn(evidence, weighing):
-        return Wait.link
-    far_port = graph.far_port[fault["port"]]
-    peer = int(graph.peer[fault["port"]])
-    if far_port in (dead := _dead_ports(evidence, peer)) and len(dead) > 1:
-        return Wait.far_end
+        return True
+    return _may_be_either_end(graph, weighing) and evidence.links.is_unsettled(int(graph.peer[fault["port"]]))
+
+
+def is_left_to_far_end(evidence: Evidence, weighing: Weighing, now: float) -> bool:
+    """Whether its link's far end has a proved fault that may take these probes too. And one link of a line chip is not
+    told from the chip, so such a link is named from the end that has chips."""
+    graph, fault = evidence.site.graph, weighing.fault
+    if not _may_be_either_end(graph, weighing):
+        return False
+    node, peer = int(fault["node"]), int(graph.peer[fault["port"]])
     theirs, has_chips = evidence.known.faults[peer], [graph.chip[ports_of(graph, end)].any() for end in (node, peer)]
-    if theirs["rate"] and theirs["port"] not in (NONE, far_port) and not has_chips[1]:
-        return None
+    if theirs["rate"] and theirs["port"] not in (NONE, graph.far_port[fault["port"]]) and not has_chips[1]:
+        return False
     may_be_theirs = theirs["rate"] > fault["rate"] / WIDE_MARGIN**2 and peer not in evidence.faulty_at_hosts
-    if may_be_theirs or (has_chips == [False, True] and evidence.mirrors.is_heard(now)[peer]):
-        return Wait.far_end
-    return Wait.link if evidence.links.is_unsettled(peer) else None
+    return bool(may_be_theirs or (has_chips == [False, True] and evidence.mirrors.is_heard(now)[peer]))
+
+
+def _may_be_either_end(graph: Graph, weighing: Weighing) -> bool:
+    """The copies of a damaged probe show which end changed it."""
+    return bool(is_on_link.py_func(graph, weighing.fault) and not (weighing.rows["loss"]["flags"] & CORRUPTED).all())

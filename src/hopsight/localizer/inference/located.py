@@ -48,12 +48,6 @@ from hopsight.localizer.tuning import (
 from hopsight.topology.graph import DOWN, NONE, UP, UPPER, ports_of, side_of
 
 
-def are_recent(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
-    """For each loss: whether it can be of a fault that goes on. A quiet fault's losses come further apart."""
-    is_quiet = weighing.fault["rate"] < evidence.site.alerting.critical
-    return np.asarray(weighing.rows["at"] > now - ACTIVE_S - SILENT_S * is_quiet)
-
-
 def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     """Which losses neither a host nor one neighbour could have had instead. Those that lie between two switches count
     against a whole switch only if they lie on several of its links, or if `controls` clears those links."""
@@ -87,8 +81,6 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
             if is_far_end_clear(known, fault, rows, weighing.hops, share * events * is_shared, in_view, is_tor):
                 return is_located
         return np.zeros(len(rows), bool)
-    if fault["port"] != NONE:  # what vanished on a dead link says nothing of the port at the switch's other side
-        is_located &= ~(is_shared & (rows["is_on_dead_link"] > 0))
     # Policers cut runs on every link, and a share of those would make one neighbour's random loss seem spread.
     least = SURE * (may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM))
     # A loss that is as likely another's shows nothing: that neighbour may lose as much on all its links.
@@ -134,10 +126,6 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
         )
         is_even = is_wide or (side == UPPER and is_on_every_uplink(known, weighing))
         is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since, is_even)
-        # Loopbacks that have only just begun to pass a neighbour do not clear it of what was lost before.
-        far_ports = evidence.site.graph.far_port[ports_of(evidence.site.graph, int(hop["node"]), side)]
-        links = evidence.links.table[far_ports[far_ports != NONE]]
-        is_located[those] &= rows["sent_by"][those] > links["blocked_at"][links["state"] < State.blocked].max(initial=0)
     # A fault of the port that they came in by does not show where they were going either.
     going_up = (unnamed | (is_shared & (fault["port"] != NONE))) & (own["way"] == UP) & (rows["loss"]["nic"] != NONE)
     if step > 0 and going_up.any() and _went_to_one(evidence, int(fault["node"]), now):
@@ -297,15 +285,6 @@ def _were_eaten_as_they_turned(evidence: Evidence, weighing: Weighing, events: n
     link = np.array([fault])[0]
     link["port"], link["sort"] = only_looped_uplink(known, int(fault["node"])), fault["sort"] | PINNED
     return bool(is_far_end_clear(known, link, rows, weighing.hops, events, logged, False))
-
-
-def may_be_eaten_as_they_turn(evidence: Evidence, weighing: Weighing) -> bool:
-    """For a fault on the way down a ToR's only looped uplink, until it has taken routed probes too."""
-    graph, fault, losses = evidence.site.graph, weighing.fault, weighing.rows["loss"]
-    port = int(fault["port"] if fault["mode"] == EATEN else graph.far_port[fault["port"]])
-    if only_looped_uplink(evidence.known, int(graph.owner[port])) != port:
-        return False
-    return bool(losses["events"] @ (weighing.shares * (losses["nic"] >= 0)) < LEAST_EVENTS / 2)
 
 
 def _are_far_ends_probed(evidence: Evidence, weighing: Weighing, events: np.ndarray, step: int) -> bool:

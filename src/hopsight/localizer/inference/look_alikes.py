@@ -9,7 +9,6 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
-from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import outage_odds
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
@@ -23,7 +22,6 @@ from hopsight.localizer.tuning import (
     LEAST_EVENTS,
     LOUD,
     PRECISE_ODDS,
-    RECENT_S,
     RIVAL_ODDS,
     SILENT_S,
     STRAY_SHAPE,
@@ -32,27 +30,13 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.plan.rounds import RUN
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import NONE, ports_of
-
-
-def may_be_few_outages(evidence: Evidence, fault: np.void, sent_by: np.ndarray) -> bool:
-    """One outage is an event in each round that meets it, and a large fleet has many under way. By chance it takes
-    the probes of one link and not the controls, and a whole switch's fault then seems to be that link's."""
-    is_on_a_port = fault["pattern"] == OUTAGE and fault["port"] != NONE
-    spells = len(np.unique(sent_by // (RECENT_S / 2))) if is_on_a_port and evidence.site.rates.is_busy else LEAST_EVENTS
-    return spells < LEAST_EVENTS
+from hopsight.topology.graph import ports_of
 
 
 def spares_no_flow(weighing: Weighing) -> bool:
     """The flow that was sent next after one of its losses was lost too, in more than half of them and beyond chance."""
     lost, spared = (weighing.shares @ (weighing.rows["loss"]["moment"] & fate > 0) for fate in (NEXT_LOST, NEXT_SPARED))
     return bool(lost - spared > 2 * math.sqrt(lost + spared))
-
-
-def was_overrun(evidence: Evidence, node: int, since: float) -> bool:
-    """Its mirror. Until a policer is known there, that takes most of its copies."""
-    missing = evidence.mirrors.shares_with_gaps(since, np.array([node]))[node, :, ANY_COPY].max()
-    return bool(missing > 1 / (WIDE_MARGIN if np.isfinite(evidence.policers.limits[COPIES, node]) else 2))
 
 
 def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> bool:
@@ -82,14 +66,6 @@ def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> 
     return bool((losses["events"] * np.where(is_whole, weighing.shares, is_most)) @ odds < PRECISE_ODDS)
 
 
-def may_be_its_queues(evidence: Evidence, weighing: Weighing) -> np.ndarray:
-    """For each loss: whether it is of a late reply, at a switch that is known to have had a full queue. Such a reply
-    comes alone, at an unknown time, so nothing tells a queue's drop from a fault's."""
-    rows, known = weighing.rows, evidence.known.faults[weighing.fault["node"]]
-    is_beside_queue = known["rate"] > 0 and known["pattern"] == QUEUE != weighing.fault["pattern"]
-    return np.asarray(is_beside_queue & (rows["loss"]["arrived"] == 1) & (rows["at"] > rows["sent_by"] + RECENT_S))
-
-
 def may_still_forward(evidence: Evidence, node: int, now: float) -> bool:
     """A ToR whose processor hangs sends no copies and ends no IP-in-IP, but it forwards. Above stalled hosts only
     their late replies tell it from a dead one. A localizer that has never heard it waits until those can have come."""
@@ -110,7 +86,7 @@ def _are_unwitnessed(rows: np.ndarray) -> np.ndarray:
     return np.asarray(is_short_of_tor & is_whole & (losses["moment"] & AMID_COPIES == 0))
 
 
-def lacks_witnesses(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> bool:
+def rests_on_unwitnessed_runs(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> bool:
     """A weighing takes hosts and mirrors to fail apart from each other. They need not, so any number of such runs
     prove nothing by themselves. The same switch must also have such losses that are witnessed, or that go to no host.
     Of a ToR that passes nothing there can be none."""

@@ -26,6 +26,7 @@ from hopsight.localizer.evidence.places import (
     PROBES,
     SIDE,
     WAY,
+    Places,
     note_recent,
 )
 from hopsight.localizer.inference.fit import probed_by
@@ -50,24 +51,33 @@ def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, logged
     return ~(is_theirs & (nodes == events.argmax() - 1)).any(axis=1)
 
 
-def lost_beside_known_way(evidence: Evidence, weighing: Weighing) -> np.ndarray:
-    """The losses that a far louder neighbour could have had on another way through the side that faces the accused.
-    Its fault is fitted to the way that its trial last probed, which seldom shows that the other way is spared."""
-    places, fault, rows = evidence.places, weighing.fault, weighing.rows
-    stage, step, mode = (LEAVING, -1, SHOWN) if fault["mode"] == EATEN else (ENTERING, 1, EATEN)
-    nodes = rows["path"]["node"][np.arange(len(rows)), np.minimum(weighing.hops + step, rows["hops"] - 1)]
+def may_be_of_heavy_fault(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """For each loss: whether another switch's heavy fault may have had it, beyond what a weighing allows for. That
+    knows only the faults that go on, and each only on the way through its switch that its trial last probed."""
+    places, rows, known = evidence.places, weighing.rows, evidence.known.faults
+    has_ended = (evidence.heavy_at >= rows["at"][0]) & (known["rate"] == 0)
+    is_louder = (known["slot"] == BY_WAY) & (known["rate"] > max(LOUD, WIDE_MARGIN * weighing.fault["rate"]))
+    went_unseen = ((rows["path"]["node"] == NONE) & (rows["path"]["weights"].max(axis=-1) > 0.5)).any(axis=1)
     is_so = np.zeros(len(rows), bool)
-    for theirs in evidence.known.faults[np.setdiff1d(nodes, [NONE, fault["node"]])]:
-        if (
-            theirs["slot"] == BY_WAY
-            and theirs["mode"] == mode
-            and theirs["rate"] > max(LOUD, WIDE_MARGIN * fault["rate"])
-        ):
-            way = theirs["place"] - (first := places.first[theirs["node"]]) - WAY
-            theirs["place"] = first + SIDE + 2 * stage + (way & 1 if stage == LEAVING else way >> 1)
-            theirs["slot"], theirs["sort"] = BY_SIDE + stage, theirs["sort"] & ~PINNED
-            is_so |= could_lose(places, theirs, rows)
+    for node in np.setdiff1d(np.flatnonzero(has_ended | is_louder), weighing.fault["node"]).tolist():
+        if is_louder[node]:
+            is_so |= could_lose(places, _on_whole_side(places, known[node]), rows)
+        else:
+            could_have = could_lose(places, _on_whole_side(places, evidence.heavy_faults[node]), rows)
+            could_have |= went_unseen & (node < evidence.site.fabric.first_tor)
+            is_so |= could_have & (rows["at"] <= evidence.heavy_at[node])
     return is_so
+
+
+def _on_whole_side(places: Places, fault: np.void) -> np.void:
+    """A fault of one way through a switch, widened to both ways through the side on which its copies end."""
+    wide: np.void = np.array([fault])[0]
+    if fault["slot"] == BY_WAY:
+        first, stage = places.first[fault["node"]], LEAVING if fault["mode"] == SHOWN else ENTERING
+        way = fault["place"] - first - WAY
+        wide["place"] = first + SIDE + 2 * stage + (way & 1 if stage == LEAVING else way >> 1)
+        wide["slot"], wide["sort"] = BY_SIDE + stage, fault["sort"] & ~PINNED
+    return wide
 
 
 def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -> bool:

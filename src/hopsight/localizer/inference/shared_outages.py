@@ -17,11 +17,11 @@ LONGEST_SHARE = 0.1  # chosen: of the time. A link that is out for longer loses 
 
 
 def shares_outages_with_far_end(evidence: Evidence, weighing: Weighing) -> bool:
-    """Whether the far end of the fault's link lost whole runs on its other links in the same rounds. A busy prober
+    """Whether the far end of the fault's link lost whole runs on its other links in the same rounds. A prober
     sends in bunches when it is late, so the number of controls that were spared says less than it seems to."""
     site, fault = evidence.site, weighing.fault
     is_brief = fault["pattern"] == OUTAGE and fault["rate"] < LONGEST_SHARE
-    if not (site.rates.is_busy and is_brief and is_on_link.py_func(site.graph, fault)):
+    if not (is_brief and is_on_link.py_func(site.graph, fault)):
         return False
     moments, logged = np.unique(weighing.rows["sent_by"][weighing.shares > 0.5]), evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], weighing.rows["at"][0]) :]

@@ -21,7 +21,6 @@ from hopsight.localizer.tuning import (
     LARGE_SHARE,
     LEAST_EVENTS,
     RECENT_S,
-    SHUT_S,
     SILENT_S,
     SURE,
     WIDE_MARGIN,
@@ -149,32 +148,6 @@ def died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     was_off = rows["sent_by"] < evidence.avoided_at[ends].max() + back_by_s
     is_paired = any(end < len(partner) and partner[end] != end for end in ends)
     return np.asarray(was_off & ((losses["nic"] < 0) | is_paired) & (losses["together"] == losses["arrived"]))
-
-
-def would_die_on_any_link(evidence: Evidence, weighing: Weighing) -> np.ndarray:
-    """For a fault on a link: the loopbacks, if they stopped passing it no later than all the others of its side, which
-    read as shut. Those switches end no IP-in-IP, and the routed probes that made it seem dead may have died on any."""
-    graph, fault = evidence.site.graph, weighing.fault
-    if not is_on_link.py_func(graph, fault):
-        return np.zeros(len(weighing.rows), bool)
-    port = int(fault["port"] if fault["slot"] & 1 == LEAVING else graph.far_port[fault["port"]])
-    table = evidence.links.table
-    others = table[[at for at in ports_of(graph, graph.owner[port], side_of(graph, port)) if at != port]]
-    is_so = len(others) > 1 and (others["state"] == State.shut).all()
-    is_so = is_so and table["passed_at"][port] < others["passed_at"].max() + SHUT_S
-    return np.asarray((weighing.rows["loss"]["nic"] < 0) & is_so)
-
-
-def may_be_twins(evidence: Evidence, weighing: Weighing) -> np.ndarray:
-    """The losses that were bound for other switches, or may have been, while those had stopped together. Until one of
-    them is proved, no known fault explains these."""
-    rows, losing_at = weighing.rows, evidence.twins.losing_at
-    is_so, twins = np.zeros(len(rows), bool), np.flatnonzero(losing_at >= rows["sent_by"].min())
-    if not len(twins) or weighing.fault["node"] in twins:
-        return is_so
-    for twin in twins.tolist():
-        is_so |= evidence.twins.may_have_gone_to(twin, rows) & (rows["sent_by"] <= losing_at[twin] + RECENT_S)
-    return is_so
 
 
 def were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarray:
