@@ -25,7 +25,7 @@ That switch's death was not paged at first ([WIRE2](bugs/WIRE2.md)).
 
 **Three more that 34 and then 20 random runs found,** each with one fault and one routine event or a lossy prober:
 
-- That switch was paged for its prober's 0.3%, while a spine lost too. `inference/own_end.py` now keeps such losses from proving anything, wherever only one of several probers links to a top switch.
+- That switch was paged for its prober's 0.3%, while a spine lost too. A rule then kept such losses from proving anything, wherever only one of several probers links to a top switch. It has since been [deleted](doubts.md).
 - The same crash, by an order for "any top switch" while the prober's own was avoided. Every round is now checked before it is sent, not only each order.
 - A leaf in the prober's pod has one link towards it. With that shut, the notice said that all its links were. It now says which.
 

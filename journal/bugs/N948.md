@@ -10,4 +10,4 @@
 **Cause.** A third of the replies that went up to that leaf were last seen at the ToR. The known fault explained none of them, since no copy shows which spine a reply was bound for.
 At other ToRs loopbacks show that the link is sound.
 
-**Fix.** Such replies prove nothing while the next switch's bad uplinks could take about that share (`inference/onward.py`).
+**Fix.** Such replies prove nothing while the next switch's bad uplinks could take about that share (`inference/onward.py`). That rule has since been deleted: see [doubts.md](../doubts.md).

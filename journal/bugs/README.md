@@ -1001,6 +1001,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [W26](W26.md) | Three of the checker's excuses reached further than their causes | other | `lab/checks/test_checks.py` |
 | [W27](W27.md) | The checker forbade `down` for a black hole that takes everything | other | `lab/checks/test_checks.py` |
 | [W29](W29.md) | The checker demanded an all-clear for a part that no probe can cross | other | `lab/checks/test_checks.py` |
+| [W30](W30.md) | A deep queue above hosts that drop nearly everything is paged as loss | wrong answer | `localizer/test_deep_queue.py` |
 | [WIRE1](WIRE1.md) | A fault on a bundle's member that no loopback takes may get no alert | late or missed | `lab/sim/test_fabric_files.py` |
 | [WIRE3](WIRE3.md) | Near a prober's own switches, an alert may name a link for a whole switch, or the reverse | wrong answer | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE4](WIRE4.md) | A dead member of a bundle is paged as a slight black hole, or a full queue | wrong answer | `lab/sim/test_fabric_files.py` |

@@ -32,3 +32,4 @@ But an outage of 0.1%, which is due in 10 s and had been paged after 3.4 to 6.2 
 
 **Closed by a weaker statement.** The page stays, since both its causes drop packets at that switch. But above a loss of 20% it still said that congestion was ruled out, in three runs of three.
 No page for whole runs that are lost after their copies says so now, at any rate.
+On one of two new seeds a queue that drops 92% was paged too, with both causes.

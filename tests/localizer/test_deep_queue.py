@@ -1,7 +1,11 @@
 """A queue that drops nine packets in ten takes most short runs whole, as an outage does."""
 
+import pytest
+
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.controls import outage_odds
+from hopsight.localizer.inference.look_alikes import is_like_a_deep_queue
+from hopsight.localizer.inference.patterns import FLOWS
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.tuning import RIVAL_ODDS
 
@@ -37,3 +41,13 @@ def test_every_run_that_one_outage_takes_speaks_against_a_queue(bench):
     known, logged = bench.evidence.known, bench.evidence.log.since(0)
     fault = best_weighing(known, bench.number[TOR], bench.rows_near(TOR)).fault
     assert outage_odds(known, fault, logged, 0.0, 0.01) > RIVAL_ODDS
+
+
+@pytest.mark.parametrize(("partly_lost", "is_like"), [(0.001, True), (0, False)])
+def test_a_black_hole_of_routed_runs_must_be_told_from_one_as_an_outage_must(bench, partly_lost, is_like):
+    bench.drop(TOR, 0.005, ahead="host", shape="whole")
+    bench.drop(TOR, partly_lost, ahead="host")
+    bench.probe(bench.to_hosts(TOR), 3, run=2)
+    weighing = best_weighing(bench.evidence.known, bench.number[TOR], bench.rows_near(TOR))
+    weighing.fault["pattern"] = FLOWS
+    assert is_like_a_deep_queue(bench.evidence, weighing._replace(is_queueing=True), bench.now) == is_like

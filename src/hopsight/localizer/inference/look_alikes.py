@@ -19,6 +19,7 @@ from hopsight.localizer.tuning import (
     DEEP_DROP,
     ENOUGH,
     FULL_SHARE,
+    LARGE_SHARE,
     LEAST_EVENTS,
     LOUD,
     PRECISE_ODDS,
@@ -44,10 +45,14 @@ def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> 
     probes. No queue that is weighed drops so many, so a quiet fault can win the runs that it spoils in part, though
     that would hardly ever take two probes of one run."""
     fault, losses = weighing.fault, weighing.rows["loss"]
-    if fault["pattern"] in (RANDOM, FLOWS) and fault["mode"] != EATEN and fault["rate"] < LOUD:
+    routed_whole = (losses["events"] * weighing.shares) @ ((losses["nic"] >= 0) & (losses["flags"] & WHOLE_RUN > 0))
+    # A black hole takes routed runs just as an outage does.
+    is_like_outage = fault["pattern"] == FLOWS and weighing.is_queueing and routed_whole > LARGE_SHARE * fault["events"]
+    pattern = OUTAGE if is_like_outage else fault["pattern"]
+    if pattern in (RANDOM, FLOWS) and fault["mode"] != EATEN and fault["rate"] < LOUD:
         is_spoiled = (losses["together"] > RUN / 2) & (losses["flags"] & SCATTERED > 0) & (weighing.shares > 0.5)
         return bool(fault["clustering"] > WIDE_MARGIN**2 and np.count_nonzero(is_spoiled) > 1)
-    if fault["pattern"] != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
+    if pattern != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
         return False
     # Only many runs tell a yet deeper one from an outage, so that is asked where they come fast.
     known, times = evidence.known.faults[fault["node"]], weighing.rows["at"]
