@@ -10,6 +10,6 @@ With one cell the same seed had no false alert.
 **Cause.** It had nothing to do with cells. `spine-1-2` ate everything on its way up until 30.8 s. Some replies that it took lacked their leaf's copy, since mirrors were policed, and so were last seen at the ToR.
 The ToR's hosts were stalled, so few replies were counted, and 14 such losses made 3.5%. The check refused them for as long as the spine's fault was known. At 33.5 s that fault lapsed, and the same losses passed.
 
-**Fix.** The localizer remembers each switch's last heavy fault, and when it was last known. A loss from that time, which that fault may have had, proves nothing of another switch (`inference/ended.py`).
+**Fix.** The localizer remembers each switch's last heavy fault, and when it was last known. A loss from that time, which that fault may have had, proves nothing of another switch (now `may_be_of_heavy_fault`).
 
 With this fix alone applied to ad6139a5, `production/cells-1:7800018` has the same draws, and no false page in the 38 s that were run.

@@ -25,7 +25,6 @@ from hopsight.localizer.inference.last_uplink import (
 )
 from hopsight.localizer.inference.look_alikes import may_be_hosts
 from hopsight.localizer.inference.neighbours import do_top_switches_lose_alike, has_twins
-from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.own_links import lose_alike
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.inference.policed import may_be_policers
@@ -106,15 +105,6 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
         | _is_on_both_sides(evidence, weighing, events * on_one)
         | _were_eaten_as_they_turned(evidence, weighing, events * on_one)
     )
-    # If most may be one neighbour's, so may the few that lack this switch's egress copy, though those seem the surest.
-    if step > 0 and not is_spread and own_events @ (is_shared & ~unnamed) > WIDE_MARGIN / 2 * (own_events @ ~is_shared):
-        is_located &= is_shared | (beside["node"] == own["node"]) | (beside["weights"][:, EATEN] == 0)
-    # Some of a prober's own losses lack their last copy by chance, and then seem to be the top switch's alone.
-    by_chance = beside["weights"][:, :HOST].max(axis=1)
-    if not is_spread and (alone := at_prober & ~is_shared & (events > 0)).any():
-        lost, missing = events[alone].sum(), by_chance[alone].mean()
-        echoes = rows["loss"]["events"][at_prober & is_shared].sum() * missing / (1 - missing)
-        is_located[alone] &= not echoes or odds_against(lost, WIDE_MARGIN * echoes, lost) > RIVAL_ODDS
     for side in {*(own["way"][unnamed] & 1).tolist()}:
         those = np.flatnonzero(unnamed & (own["way"] & 1 == side))
         hop, since = own[those[-1]], rows["at"][those[0]]
