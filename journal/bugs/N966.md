@@ -37,3 +37,7 @@ The odds that an all-clear needs are unchanged. Three more sorts of unproved los
 
 In `production:61000006` a ToR's policer had been forgotten, and its next overrun ended the spell of mended outages. The expected failure shows that. With the fix that seed had other draws, and another ToR's black hole stayed open too long; that was not traced.
 `production:61000035` was not run again.
+
+**Third fix.** That expected failure now passes: loopbacks that are lost as a policer loses them are not the own losses of outages that had taken routed probes.
+`has_lone_losses`, one of the three rules suspected above, was caught ending a spell of 28 s in `production:82100107`. It weighted each loss by how few probes were being sent just then, so eight strays read as a fault.
+It now divides them by the probes of the spell. [open-faults.md](../open-faults.md#late-all-clears) has the measurements. No run at full size has been made since, so the known issue stays, with no test that fails.

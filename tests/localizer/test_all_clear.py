@@ -362,3 +362,33 @@ def test_a_policer_that_is_not_known_does_not_end_the_clean_spell_of_outages(new
     bench.drops.clear()
     bench.probe(routes, seconds=2, rate=2000)
     assert trial.spell.seconds > 12, "its spell has ended"
+
+
+def test_a_few_strays_while_little_is_sent_do_not_end_a_long_clean_spell_beside_a_full_queue(new_bench):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR)
+    trial = proved(bench, TOR, routes, 0.002, behind="leaf-*")
+    bench.probe(routes, seconds=4, rate=8000)
+    for _ in range(8):
+        bench.probe(routes, seconds=1, rate=24_000)
+        bench.probe(routes, seconds=2, rate=100)
+        bench.drop(TOR, 1, behind="leaf-*")
+        bench._dropped = lambda _, runs, run: np.tile(np.arange(run) == 3, (runs, 1))
+        bench.send(routes[:1], 1)
+        bench.drops.clear()
+        del bench._dropped
+    bench.drop(TOR, 0.07, behind="leaf-*", shape="queue")
+    bench.probe(routes, seconds=1, rate=4000)
+    assert trial.spell.seconds > 25
+
+
+def test_but_outages_that_take_routed_probes_again_end_it_beside_such_a_policer(new_bench):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR) + bench.loopbacks(TOR)
+    trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")
+    trial.fault["pattern"] = OUTAGE
+    bench.probe(routes, seconds=12, rate=2000)
+    bench.drop(TOR, 0.05, behind="leaf-*", ahead="leaf-*", shape="whole")
+    bench.drop(TOR, 0.02, behind="leaf-*", shape="whole")
+    bench.probe(routes, seconds=2, rate=20_000)
+    assert trial.spell.seconds < 3

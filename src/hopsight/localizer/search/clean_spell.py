@@ -20,6 +20,7 @@ class CleanSpell:
     gaps: Gaps = (0.0, 0.0)
     gap_at: float = -math.inf  # when the last gap was counted
     probed_at: float = 0.0  # when probes last crossed the place
+    probed: tuple[float, float] = (0.0, math.inf)  # how many have in this spell, and since when this localizer counts
     last_long: tuple[float, float] = (0.0, -math.inf)  # the last long spell, and when unproved losses ended it
     first_break: tuple[float, float, float] = NO_BREAK  # in the trial's count: the spell that ended, its gaps, and when
 
@@ -42,10 +43,11 @@ class CleanSpell:
             return 0.0
         return self.gaps[1] * (self.seconds >= self.gaps[0]) + now - self.probed_at - 1
 
-    def note_probes(self, lapse: tuple[float, float], now: float) -> None:
+    def note_probes(self, more: float, lapse: tuple[float, float], now: float) -> None:
         """More have crossed the place. A short gap does not show in them, since they may be few, or be told of late.
         So the start and end of the baseline's last `lapse` count too."""
         unseen_s, (since, until) = self.unseen_s(now), lapse
+        self.probed = (self.probed[0] + more, min(self.probed[1], now)) if self.seconds else (more, now)
         if not unseen_s and self.probed_at and self.gap_at <= since and self.seconds > now - until:
             unseen_s = self.gaps[1] * self.has_gaps + max(until - since - 1, now - self.probed_at - 1, RECENT_S / 2)
         if unseen_s:

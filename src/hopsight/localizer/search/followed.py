@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from hopsight.cluster.messages import LARGE
+from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.aim import Aim
@@ -69,6 +69,11 @@ class Followed:
         """Two faults with the same key are followed by the same probes."""
         fault = self.fault
         return (self.port,) if self.port != NONE else (fault["place"], fault["traffic"], fault["sort"] & LARGE)
+
+    @property
+    def took_routed(self) -> bool:
+        """Whether it has been shown to lose probes for hosts, and not only loopbacks."""
+        return not self.aim.cell & PINNED or bool(self.proof and (self.proof.rows["loss"]["nic"] >= 0).sum() > 1)
 
     @property
     def is_apart(self) -> bool:

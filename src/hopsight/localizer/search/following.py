@@ -129,9 +129,7 @@ class Following:
             note_recurrence(evidence, trial, followed, weighing, self.sought_of(fault))
             if trial.is_masked or followed.is_elsewhere:
                 spell.mend(trial.began_at, now)
-            if weighing.is_queueing and has_losses_unlike_a_queues(
-                evidence, fault, spell.seconds, now, trial.worked_on
-            ):
+            if weighing.is_queueing and has_losses_unlike_a_queues(evidence, followed, trial.worked_on):
                 followed.note_going_on()
 
     def take_verdict(
@@ -348,7 +346,7 @@ class Following:
         if is_idle or (followed.port != NONE and evidence.is_drained(trial.node, followed.port, now)):
             count.unseen, count.probed, count.odds, followed.clean = crossed, 0.0, 0.0, 0.0
         if (more := crossed - count.unseen - count.probed) > 0:
-            spell.note_probes(evidence.baselines.lapses.last_at(trial.node), now)
+            spell.note_probes(more, evidence.baselines.lapses.last_at(trial.node), now)
         count.probed += more
         return max(more, 0.0)
 

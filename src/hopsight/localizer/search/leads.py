@@ -9,7 +9,7 @@ from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, TAIL, WHOL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING, PROBES
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING
 from hopsight.localizer.inference.beside import is_placed_at, keeps_to_one_neighbour
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
@@ -23,7 +23,6 @@ from hopsight.localizer.search.retest import only_port
 from hopsight.localizer.search.screen import LOUDER, QUIETER
 from hopsight.localizer.search.trial import Aim, Trial, is_promising
 from hopsight.localizer.tuning import (
-    ACTIVE_S,
     CLEAR_ODDS,
     GROSS_LOSS,
     KNOWN_MARGIN,
@@ -112,29 +111,33 @@ def may_be_worse_for_large(evidence: Evidence, weighing: Weighing) -> bool:
     return bool(lost * math.log(critical / fault["rate"]) - spared > -2 * CLEAR_ODDS)
 
 
-def _may_be_own(evidence: Evidence, fault: np.void, lead: np.void, rows: np.ndarray) -> np.ndarray:
+def _may_be_own(evidence: Evidence, followed: Followed, lead: np.void, rows: np.ndarray) -> np.ndarray:
     """For each row: whether the fault could have lost it, were it to hit every class and size.
 
     The last probe of a run could have been lost anywhere beyond its last copy, so it counts only if its copies end at
-    the fault. Quiet random loss does not cut runs short, as a policer does that a new owner has yet to learn of.
+    the fault. A policer, which a new owner may have yet to learn of, cuts runs of loopbacks short and takes nothing
+    else. Quiet random loss does not cut runs, and a fault that took routed probes would take those again.
     """
+    fault = followed.fault
     wide, losses = np.array([fault])[0], rows["loss"]
     wide["traffic"], wide["sort"] = ANY, 0
     is_like = is_placed_at(wide, rows) | (losses["flags"] & TAIL == 0)
     if fault["pattern"] == RANDOM and fault["rate"] < LOUD and lead["rate"] < GROSS_LOSS:
         is_like &= ~fits_a_policer(losses) | (losses["together"] == 1)
+    elif fault["pattern"] == OUTAGE and followed.took_routed and lead["rate"] < GROSS_LOSS:
+        is_like &= ~fits_a_policer(losses)
     return np.asarray(could_lose(evidence.places, wide, rows) & is_like)
 
 
-def _is_elsewhere(evidence: Evidence, trial: Trial, fault: np.void, weighing: Weighing, sought: float) -> bool:
+def _is_elsewhere(evidence: Evidence, trial: Trial, followed: Followed, weighing: Weighing, sought: float) -> bool:
     """Whether a new lead says nothing of the fault. The fault's own losses are counted from the log, since a weighing
     holds only those that its lead could have had."""
     pattern, by_policer = weighing.fault["pattern"], weighing.shares @ fits_a_policer(weighing.rows["loss"])
     is_like_gear = pattern == QUEUE or (pattern == OUTAGE and by_policer > LARGE_SHARE * weighing.shares.sum())
     if weighing.margin >= RIVAL_ODDS and not is_like_gear:
         return False
-    logged = evidence.log.since(trial.first_row)
-    is_own = _may_be_own(evidence, fault, weighing.fault, logged)
+    fault, logged = followed.fault, evidence.log.since(trial.first_row)
+    is_own = _may_be_own(evidence, followed, weighing.fault, logged)
     lost = float(logged["loss"]["probes" if fault["pattern"] == RANDOM else "events"] @ is_own)
     return bool(lost <= min(SMALL_SHARE * weighing.fault["events"], sought / 2 * probed_by(evidence.places, fault)))
 
@@ -160,14 +163,14 @@ def note_recurrence(evidence: Evidence, trial: Trial, followed: Followed, weighi
     fault, rows, spell_s = followed.fault, weighing.rows, followed.spell.seconds
     events = rows["loss"]["events"] * weighing.shares
     is_there = may_be_there(evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
-    followed.is_elsewhere = trial.is_promising and _is_elsewhere(evidence, trial, fault, weighing, sought)
+    followed.is_elsewhere = trial.is_promising and _is_elsewhere(evidence, trial, followed, weighing, sought)
     is_unproved = trial.is_promising and weighing.margin < RIVAL_ODDS
     if is_unproved and followed.took_several_links and keeps_to_one_neighbour(evidence, fault, trial.weighed_at):
         followed.is_elsewhere, is_there[:] = True, False
     elif followed.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
         is_there &= could_lose(evidence.places, fault, rows)
     elif followed.is_elsewhere and spell_s > QUIET_S:
-        is_there &= _may_be_own(evidence, fault, weighing.fault, rows)
+        is_there &= _may_be_own(evidence, followed, weighing.fault, rows)
     if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
         is_there &= events @ may_be_policers(evidence, rows) < LARGE_SHARE * events.sum()
     followed.count.share_of_lead = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
@@ -179,17 +182,16 @@ def note_recurrence(evidence: Evidence, trial: Trial, followed: Followed, weighi
     followed.recurred_at = rows["at"][is_there & (weighing.shares > TINY_SHARE)].max(initial=-math.inf)
 
 
-def has_losses_unlike_a_queues(
-    evidence: Evidence, fault: np.void, seconds: float, now: float, worked_on: np.void | None = None
-) -> bool:
-    """Whether in the last so many seconds, and beyond background, long runs have lost at the fault's place what it
+def has_losses_unlike_a_queues(evidence: Evidence, followed: Followed, worked_on: np.void | None) -> bool:
+    """Whether in its clean spell, and beyond background, long runs have lost at the fault's place what it
     takes and a full queue seldom does: just one probe, or all. A weighing holds only the losses that fit best, which
     are the queue's, and so the fault would seem to have ended."""
-    if fault["pattern"] == QUEUE or seconds < ACTIVE_S:
+    fault, (probed, since) = followed.fault, followed.spell.probed
+    if fault["pattern"] == QUEUE or followed.is_going_on:
         return False
     rows = evidence.log.since(0)
-    rows = rows[np.searchsorted(rows["at"], now - seconds) :]
-    losses, step = rows["loss"], int(fault["mode"] == EATEN)
+    rows = rows[np.searchsorted(rows["at"], since) :]
+    losses = rows["loss"]
     is_plain = (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
     is_plain &= rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] < 0.5
     if worked_on is not None:
@@ -201,9 +203,8 @@ def has_losses_unlike_a_queues(
         return True
     # A black hole takes loopbacks one by one, since each is a flow of its own.
     by_probes = (fault["pattern"] == RANDOM) | ((fault["pattern"] == FLOWS) & (rows["loss"]["nic"] < 0))
-    probed = rows["probed"][by_probes & (rows["loss"]["together"] == 1), step, fault["slot"], :, PROBES]
-    share = (RECENT_S / probed.sum(axis=1).clip(RUN)).sum() / seconds
-    return bool(len(probed) >= 2 * LEAST_EVENTS and share > SOUGHT[QUIETER])
+    lone = np.count_nonzero(by_probes & (rows["loss"]["together"] == 1))
+    return bool(lone >= max(2 * LEAST_EVENTS, SOUGHT[QUIETER] * probed))
 
 
 def second_fault(
