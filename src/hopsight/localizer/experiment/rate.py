@@ -9,11 +9,11 @@ from hopsight.base.records import Arm, Loss
 from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, WAY, side_at
-from hopsight.localizer.experiment.table import EVENTS, HERE, LOST, MOMENT, PLACE, PROBES, Table
+from hopsight.localizer.experiment.table import CLASS, EVENTS, HERE, LOST, MOMENT, PLACE, PROBES, SIZE, Table
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, LEAST_EVENTS, RIVAL_ODDS, SMALL_SHARE
-from hopsight.topology.graph import WAYS
+from hopsight.topology.graph import NONE, WAYS
 
 
 class Rate(NamedTuple):
@@ -41,7 +41,7 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
     losses = losses[(moments.start <= losses["cell"][:, MOMENT]) & (losses["cell"][:, MOMENT] < moments.stop)]
     lost, probed = counts[[LOST, PROBES], moments].sum(axis=1)
     probed = np.maximum(probed, lost)  # a run that no copy showed is not counted as having come
-    is_taken = _without_milder(lost, probed, is_taken, _samples(losses, is_taken))
+    is_taken = _without_milder(table.fault, lost, probed, is_taken, _samples(losses, is_taken))
     if not (samples := _samples(losses, is_taken)):
         return None
     loss = Loss.measured(samples, samples * probed[is_taken].sum() / lost[is_taken].sum())
@@ -119,12 +119,18 @@ def _steady_moments(lost: np.ndarray, probed: np.ndarray, weight: float) -> slic
     return moments
 
 
-def _without_milder(lost: np.ndarray, probed: np.ndarray, is_taken: np.ndarray, samples: float) -> np.ndarray:
+def _without_milder(
+    fault: np.void, lost: np.ndarray, probed: np.ndarray, is_taken: np.ndarray, samples: float
+) -> np.ndarray:
     """Leaves out each way, class, size and kind of probe that plainly loses less than the rest. A mean over those would
-    follow whichever had been sent last."""
+    follow whichever had been sent last. But a whole switch keeps each way and kind that loses about what was proved,
+    since only the proof has set other causes against the rest."""
     for axis in reversed(range(is_taken.ndim * bool(samples))):
         others = tuple(set(range(is_taken.ndim)) - {axis})
         own, of = ((each * is_taken).sum(axis=others, keepdims=True) for each in (lost, probed))
         odds = samples / own.sum() * _odds_of_two_rates(own, of, own.sum(), of.sum())
-        is_taken = is_taken & ~((odds > RIVAL_ODDS / 2) & (own * of.sum() < own.sum() * of))
+        is_milder = (odds > RIVAL_ODDS / 2) & (own * of.sum() < own.sum() * of)
+        if fault["port"] == NONE and axis + PLACE + 1 not in (CLASS, SIZE):
+            is_milder &= 2 * own < fault["rate"] * of
+        is_taken = is_taken & ~is_milder
     return is_taken

@@ -13,7 +13,7 @@ from hopsight.localizer.evidence.flows import MOMENT_S
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take
-from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING, LEAVING
+from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING, LEAVING, side_at
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -49,7 +49,7 @@ class Table(NamedTuple):
     counts: np.ndarray  # by count, moment, place, way, class, whether pinned and whether large
     losses: np.ndarray  # ENTRY: those that are in LOST
     times: np.ndarray  # at which each moment begins
-    has_other_ports: bool  # with which its link or chip can be compared
+    has_other_ports: bool  # beside its link or chip, that are not shut, nor lead to another fault or a silent mirror
 
     def since(self, moment: float) -> "Table":
         """Of the probes that were sent from then on."""
@@ -67,7 +67,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
     since = crossed["sent_by"].min(initial=now)  # its trial may have begun since
     moments = int((now - since) / moment_s) + 1
     counts = np.zeros((COUNTS, moments, LEFT_OUT + 1, WAYS, evidence.site.classes, 2, 2))
-    stage, place_of, first_port = _places_of_ports(evidence, fault)
+    stage, place_of, first_port, has_other_ports = _places_of_ports(evidence, fault)
 
     def cells(sent_by: np.ndarray, ports: np.ndarray, at_stage: np.ndarray | int, hops: np.ndarray) -> tuple:
         is_looped, moment = hops["cell"] & PINNED > 0, ((sent_by - since) / moment_s).astype(int).clip(0, moments - 1)
@@ -75,13 +75,26 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
         return moment, place, hops["way"], hops["cell"] // SORTS, is_looped * 1, hops["cell"] & LARGE
 
     at = cells(crossed["sent_by"], crossed["port"], np.where(crossed["port"] == NONE, stage, crossed["stage"]), crossed)
+    seen = {name: crossed[name] * crossed["in_view"][:, fault["mode"]] for name in ("probes", "runs")}
     for count, name in ((PROBES, "probes"), (RUNS, "runs")):
-        _add(counts[count], at, crossed[name] * crossed["in_view"][:, fault["mode"]])
+        _add(counts[count], at, seen[name])
+
+    if fault["slot"] >= BY_CHIP:  # the baseline's probes are not counted by port, so its part has an even share
+        side = ports_of(evidence.site.graph, node, at_side := _side_of_part(evidence, fault))
+        share = np.mean(place_of[stage, 0, side.start - first_port : side.stop - first_port] == HERE)
+        share = share * (crossed["port"] == NONE) * (side_at.py_func(crossed["way"], stage) == at_side)
+        for count, name in ((PROBES, "probes"), (RUNS, "runs")):
+            _add(counts[count], (at[MOMENT], 0 * at[PLACE] + HERE, *at[WAY:]), share * seen[name])
 
     rows, numbers = _lost_at_switch(evidence, fault, since)
     hops, losses = rows["path"][np.arange(len(rows)), numbers], rows["loss"]
     is_sure = (hops["weights"][:, HOST] < 0.5) & (losses["flags"] & SLOW_HOST == 0)
     is_sure |= WIDE_MARGIN * hops["weights"][:, HOST] < fault["rate"]  # then even hosts that drop all give fewer
+    if fault["slot"] < BY_CHIP:  # a loss whose link no copy shows may have been on one that is left out
+        is_left_out = place_of[stage, 0, :-1] == LEFT_OUT
+        first_lower = evidence.site.graph.sides[2 * node + 1] - first_port
+        by_side = np.array([is_left_out[:first_lower].any(), is_left_out[first_lower:].any()])
+        is_sure &= (hops["ports"][:, stage] != NONE) | ~by_side[side_at.py_func(hops["way"], stage)]
     is_one_way, events = is_sure & _shows_its_way(evidence, fault, rows, numbers), losses["events"]
     back = cells(rows["sent_by"], hops["ports"][:, 1 - stage], 1 - stage, hops)
     at = cells(rows["sent_by"], hops["ports"][:, stage], stage, hops)
@@ -101,13 +114,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
     is_cut = fits_a_policer(losses) & (losses["flags"] & TAIL > 0) & (fault["pattern"] == OUTAGE)
     entries["is_cut"] = is_cut | may_be_policers(evidence, rows)
     entries = entries[is_sure & (at[PLACE] != LEFT_OUT)]
-    return Table(
-        fault,
-        counts[:, :, :LEFT_OUT],
-        entries,
-        since + moment_s * np.arange(moments),
-        bool(np.isin(place_of, (SAME_CHIP, ELSEWHERE)).any()),
-    )
+    return Table(fault, counts[:, :, :LEFT_OUT], entries, since + moment_s * np.arange(moments), has_other_ports)
 
 
 def shared_stage(fault: np.void) -> int:
@@ -124,6 +131,11 @@ def _ports_in(evidence: Evidence, fault: np.void, ports: np.ndarray) -> np.ndarr
     return np.asarray((evidence.places.of_port[ports] == fault["place"] - (fault["slot"] & 1)).any(axis=1))
 
 
+def _side_of_part(evidence: Evidence, fault: np.void) -> int:
+    ports = np.array(ports_of(evidence.site.graph, int(fault["node"])))
+    return int(side_of(evidence.site.graph, ports[_ports_in(evidence, fault, ports)][0]))
+
+
 def _other_faults(evidence: Evidence, fault: np.void) -> list[np.void]:
     """Those that have been proved on other links or chips of its switch."""
     proved = evidence.known.faults[fault["node"]], *evidence.known.others[fault["node"]]
@@ -131,10 +143,10 @@ def _other_faults(evidence: Evidence, fault: np.void) -> list[np.void]:
     return [it for it in is_narrow if it["place"] != fault["place"] and not NONE != it["port"] == fault["port"]]
 
 
-def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarray, int]:
+def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarray, int, bool]:
     """The stage by which the table is divided; the place of each port by stage and whether pinned, with that of an
-    unknown port last; and the switch's first port. A port is left out if something else is known to lose probes there:
-    another fault of this switch, a neighbour's, or for loopbacks a link that may be shut."""
+    unknown port last; the switch's first port; and `has_other_ports`. A port is left out if something else may lose
+    probes there: another fault of this switch, a neighbour's, or for loopbacks a link that may be shut."""
     graph, known, others = evidence.site.graph, evidence.known.faults, _other_faults(evidence, fault)
     ports, is_wide = np.array(ports_of(graph, int(fault["node"]))), fault["slot"] < BY_CHIP
     stage = int(others[0]["slot"] & 1 if others else shared_stage(fault)) if is_wide else int(fault["slot"]) & 1
@@ -158,9 +170,11 @@ def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarra
         is_hidden |= _ports_in(evidence, other, ports)
     is_stopped = np.isin([states[ports], states[graph.far_port[ports]]], (State.blocked, State.shut)).any(axis=0)
     is_stopped &= graph.far_port[ports] != NONE
+    is_usable = ~is_hidden & ~(is_stopped & evidence.can_loop_at(fault))
+    has_other_ports = bool((np.isin(place_of[stage, 0, :-1], (SAME_CHIP, ELSEWHERE)) & is_usable).any())
     place_of[stage, 1, :-1][is_stopped] = LEFT_OUT
     place_of[stage, :, :-1][:, (is_hidden | (is_stopped & ~is_wide)) & (is_wide | ~is_own)] = LEFT_OUT
-    return stage, place_of, int(ports[0])
+    return stage, place_of, int(ports[0]), has_other_ports
 
 
 def _lost_at_switch(evidence: Evidence, fault: np.void, since: float) -> tuple[np.ndarray, np.ndarray]:
