@@ -115,3 +115,8 @@ def test_towards_hosts_that_never_answer_the_rate_is_told_as_a_least_value() -> 
     firewall = {"at": 0, "kind": "host_firewall", "rack": "tor-*", "icmp": False}
     events = told(6, firewall, loss(TOR, 0.02, 1, direction="down", stage="egress"))
     assert events and all("drops at least" in describe_part(event) and event.loss.high == 1 for event in events)
+
+
+def test_a_links_rate_is_measured_where_little_but_the_census_is_sent() -> None:
+    events = told(12, loss(TOR, 0.3, peer=LEAF, direction="down"), probe_budget=20)
+    assert events and all(0.3 / 2 < event.share_lost < 0.3 * 2 for event in events if event.peer)

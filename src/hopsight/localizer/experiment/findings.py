@@ -212,7 +212,9 @@ def _compare(
     for at, (name, arm) in enumerate(zip(names, arms, strict=True)):
         odds, lost, probed = _odds_of_sparing(arms[worst], arm), arm[LOST].sum(), arm[PROBES].sum()
         loses = at == worst or odds < ALIKE_ODDS or (not may_lose and _loses(arm[EVENTS].sum(), probed, CLEAR_ODDS))
-        verdict = "loses" if loses and lost else "spared" if odds > least_odds else "open"
+        # The totals must show it too: most of an arm's losses may be from moments in which the other had no probes.
+        is_far_less = WIDE_MARGIN * lost * arms[worst][PROBES].sum() < arms[worst][LOST].sum() * probed
+        verdict = "loses" if loses and lost else "spared" if odds > least_odds and is_far_less else "open"
         found.append(
             Arm(compares=comparison, probes=name, lost=round(lost), of=round(max(probed, lost)), verdict=verdict)
         )
