@@ -34,3 +34,6 @@ As first written, every prober sent those loopbacks for a moment at its start. T
 
 **The false notice is mended.** While every prober lost 0.2%, each border got `ambiguous_loss` and no prober got a notice. The probers now get `prober_loss` from 0.02%, where it took 1%, and its text gives both causes.
 One of several top switches gets no notice for loss on its links to the probers (`tests/lab/sim/test_true_notices.py::test_while_every_prober_loses_a_little_the_probers_get_the_notice_and_no_border`).
+
+**A false page is mended too.** When the draws moved, that scenario paged both sound borders: one lost 0.3% by chance, and so beat the probers as rivals. A loss on a prober's link now counts for a top switch
+only if some other top switch loses under a quarter as much of that prober's probes (`inference/other_tops.py`, `tests/localizer/test_other_tops.py`). Top switches that all lose about alike there are never paged; the probers get the notice.

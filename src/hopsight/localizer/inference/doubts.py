@@ -18,6 +18,7 @@ from hopsight.localizer.inference.listing import surest
 from hopsight.localizer.inference.located import for_neighbours, is_placed
 from hopsight.localizer.inference.neighbours import is_apart, may_be_of_heavy_fault
 from hopsight.localizer.inference.odds import odds_against, odds_of_own
+from hopsight.localizer.inference.other_tops import are_lost_at_every_top
 from hopsight.localizer.inference.outages import is_no_policer
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.shared_outages import shares_outages_with_far_end
@@ -98,7 +99,7 @@ def _with_rivals_spared(evidence: Evidence, weighing: Weighing, placed: np.ndarr
     """Of those, the ones from a moment in which nothing nearby was off, dead, cut off or losing far more."""
     is_so = placed & ~stopped.died_while_off(evidence, weighing) & ~may_be_of_heavy_fault(evidence, weighing)
     is_so &= ~stopped.were_bound_for_the_dead(evidence, weighing)
-    is_so &= ~stopped.were_lost_with_their_pod(evidence, weighing)
+    is_so &= ~stopped.were_lost_with_their_pod(evidence, weighing) & ~are_lost_at_every_top(evidence, weighing, now)
     return np.asarray(is_so & is_apart(evidence, weighing, is_so, for_neighbours(evidence, weighing, now), now))
 
 

@@ -51,7 +51,8 @@ class Probers:
         fabric, baselines, bounced = self._site.fabric, self._evidence.baselines.fresh(now), self._bounced
         self.fade(now)
         if self._do_all_top_switches_lose(now):
-            self.alone_at[[len(fabric) + fabric.prober_names.index(name) for name in baselines]] = now
+            is_losing = bounced.sum(axis=1) >= bounced.sum(axis=1).max() / TIMES_THE_OTHERS
+            self.alone_at[[len(fabric) + n for n in map(fabric.prober_names.index, baselines) if is_losing[n]]] = now
         for node, lost in enumerate(bounced, len(fabric)):
             excess = np.sort(lost - TIMES_THE_OTHERS * (bounced.sum(axis=0) - lost) / max(len(bounced) - 1, 1))
             if (trial := self._trials.get(node)) and self._is_alone_in_losing(trial, lost, now):

@@ -1,0 +1,41 @@
+"""What a top switch drops on its link to a prober leaves the same copies as what that prober drops itself. Only the
+prober's links to the other top switches tell the two apart."""
+
+import numpy as np
+
+from hopsight.cluster.messages import UNMARKED
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import BACKGROUND, RECENT_S, WIDE_MARGIN
+from hopsight.topology.graph import NONE, ports_of
+
+
+def are_lost_at_every_top(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
+    """For each loss: whether its prober has meanwhile lost about as much, in the same direction, on every other link.
+    The prober's own rate is weighed as a rival too, but one link can pass that by chance."""
+    site, places, fault = evidence.site, evidence.places, weighing.fault
+    is_so = np.zeros(len(weighing.rows), bool)
+    if site.graph.level[fault["node"]] != 0:
+        return is_so
+    since, logged = weighing.rows["at"].min() - RECENT_S / 2, evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], since) :]
+    logged = logged[(logged["loss"]["flags"] & UNMARKED == 0) & (logged["explained"] < BACKGROUND)]
+    for stage in (ENTERING, LEAVING):
+        is_there, tops = _top_at(weighing.rows, stage) == fault["node"], _top_at(logged, stage)
+        for prober in np.unique(weighing.rows["loss"]["prober"][is_there]).tolist():
+            ports = site.graph.far_port[ports_of(site.graph, len(site.fabric) + prober)]
+            ports = ports[site.graph.owner[ports] != fault["node"]]
+            is_own = (logged["loss"]["prober"] == prober) & (tops != NONE)
+            lost = np.bincount(tops[is_own], logged["loss"]["events"][is_own], site.nodes)[site.graph.owner[ports]]
+            probes = (now - since) * places.summed_rates(places.of_port[ports, 0] + stage, PROBES, now)
+            if len(ports) and (lost > 1 + probes * fault["rate"] / WIDE_MARGIN).all():
+                is_so |= is_there & (weighing.rows["loss"]["prober"] == prober)
+    return is_so
+
+
+def _top_at(rows: np.ndarray, stage: int) -> np.ndarray:
+    """The switch that each was lost on entering from its prober, or on leaving for it; or NONE."""
+    hops = np.ones(len(rows), int) if stage == ENTERING else rows["hops"] - 2
+    is_there = rows["seen_at"] == (0 if stage == ENTERING else hops)
+    return np.where(is_there, rows["path"]["node"][np.arange(len(rows)), hops], NONE)
