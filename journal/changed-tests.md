@@ -269,3 +269,7 @@ Not yet read by a second person. [The journal](earned-healthy.md) has the reason
 | `test_top_ups::test_a_racks_first_boost_makes_up_for_its_lost_probe` | a first loss now costs 550 probes more than the others. The boost must cover the rest, and the ToR must pass at the lean pace |
 | `test_plan::test_each_of_80_like_hosts_...` | a small fleet's racks get 1.5 times the needed rate of large probes |
 | `checks/notices.py`, and tests that named `out_of_service` | the kind is `unreachable`. It is true of a switch that is off or whose last uplink is shut, and of a switch or link with no host below that passes no loopback. There it is also what is owed, in place of `link_shut` and `decap_limited` |
+
+## Shortened for time
+
+[shorter-tests.md](shorter-tests.md) lists each cut and each test that left `make test`, and [false-statements.md](false-statements.md) what the checkers were told. Neither has had a second reader.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_old_leads.py`
+- **Test:** `tests/lab/sim/test_old_leads.py`, and the whole days in `tests/lab/sim/days/test_days.py`
 
 **How it showed.** A review listed wrong answers of old sweeps that nobody had traced. `production:3700000` and `9300000` to `9300015` were run again at `54d01da0`.
 

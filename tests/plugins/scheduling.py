@@ -28,7 +28,7 @@ from xdist.workermanage import WorkerController
 
 DURATIONS = Path(__file__).parents[1] / "durations.json"
 SHORT_S = 5  # a test that takes less is not recorded
-IN_VIRTUAL_TIME = ("tests/lab/sim/", "tests/localizer/")
+IN_VIRTUAL_TIME = ("tests/lab/sim/", "tests/localizer/", "tests/api/repair/test_simulated.py")
 OF_STORES = "tests/ledger/store/"
 # For a test marked `cluster` but not `cores`: with stores and api nodes only; and if its module starts a whole Cluster.
 FEW_NODES_CORES, ALL_NODES_CORES = 2, 4
@@ -106,6 +106,15 @@ class Worker:
             (self._folder / "needs.json").write_text(json.dumps(self._needs))
         gc.freeze()  # or each full collection would walk every test, and stall one that runs against the clock
         gc.enable()
+        self._used_s = sum(os.times()[:4])
+
+    @pytest.hookimpl(wrapper=True)
+    def pytest_runtest_makereport(self) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+        """A background test's time is its CPU time. By the clock, the first to start would seem far longer."""
+        report, used_s = (yield), sum(os.times()[:4])
+        if is_background(self._name):
+            report.duration, self._used_s = used_s - self._used_s, used_s
+        return report
 
     @pytest.hookimpl(wrapper=True)
     def pytest_runtest_protocol(self, item: pytest.Item, nextitem: pytest.Item | None) -> Generator[None, bool, bool]:

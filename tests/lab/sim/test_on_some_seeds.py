@@ -29,6 +29,15 @@ def runs(scenario: Scenario, seeds: Iterable[int], until: float = math.inf) -> I
     return (Simulation(scenario.model_copy(update={"seed": seed})).run(until=until) for seed in seeds)
 
 
+def until_paged(scenario: Scenario, switch: str, due_at: float) -> Record:
+    simulation = Simulation(scenario)
+
+    def is_paged() -> bool:
+        return any(event.severity == "critical" and switch in event.ends for _, event in simulation.ledger.alerts)
+
+    return simulation.run(until=due_at, is_over=is_paged)
+
+
 BAD_CHIP = scenario_of(
     13,
     FABRIC | CHASSIS,
@@ -41,13 +50,14 @@ BAD_CHIP = scenario_of(
 
 def test_a_chip_that_carries_a_leafs_only_uplink_is_paged_in_time_behind_policed_mirrors() -> None:
     with every_fleet_is_large():
-        for record in runs(BAD_CHIP, [6, *range(65400000, 65400020)]):
+        for seed in [6, *range(65400000, 65400020)]:
+            record = until_paged(BAD_CHIP.model_copy(update={"seed": seed}), "spine-0-0", due_at=12)
             assert_none(problems_in(record, [detection.alerts_in_time]))
 
 
 def test_that_chip_is_not_told_as_one_of_its_links() -> None:
     with every_fleet_is_large():
-        for record in runs(BAD_CHIP, range(65400007, 65400037)):
+        for record in runs(BAD_CHIP, [*range(65400018, 65400037), *range(65400007, 65400018)]):
             assert not [str(alert) for alert in record.claims if alert.peer and not alert.either], "it names a link"
 
 
