@@ -66,4 +66,7 @@ with `evidence/known.py` taking its place from the table.
 - Weighing each row as one sample hid a fall from 5% to 0.2%: the few rows of the loud spell stood for thousands of probes. Their sum is exact, so it now counts for more.
 - Under a budget of 150 probes a NIC, the arms of one page made another fault late. No arms are sent if the budget is less than one suspect needs, and such a site gets few details.
 - Without IP-in-IP, a 10% black hole for replies fell to 0.6%, as only some of its runs are placed. No fall is told there.
+- Replies that a dead spine took by an unknown link made a leaf's 0.1% read 34%, again as the kind that lost most. A loss with no known link is now left out if any link on that side is,
+  and a whole switch keeps every way and kind that loses about what was proved.
+- Outages were said to take mainly large packets, while the table showed 3.7% for both sizes: few moments had both. The totals must now agree.
 - The reshuffled probes showed an older fault: four halved repeats, from a spell of random loss, kept a black hole that followed from being named. They are now forgotten after deaths in eight moments with no survivor.

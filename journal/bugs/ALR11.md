@@ -20,3 +20,5 @@
 **Since then.** The sound links among the parts are [DET1](DET1.md). The rate in `bundles:62000016` still swings, in spite of [DET2](DET2.md): loopbacks of one size lose more or less by the member that their path takes. The page that names the ToR and not its link is an expected failure in `tests/lab/sim/test_open_details.py`.
 
 In `bonds:64100007` a sound partner gets `last_hop_loss`. Judging by its share of the replies would be wrong for active-backup bonds. It has no test.
+
+**Since details are [measured](../arms.md).** A bundle's rate is that of the kind of probe that loses most, and falls only if the same kind loses less. The swinging rate's seed was not run again, and the rest is as it was.

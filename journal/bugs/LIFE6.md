@@ -1,8 +1,8 @@
 # LIFE6: Beside a leaf with a silent mirror, a ToR's alert is narrowed to one link and then resolved
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_beside_a_dark_leaf.py::test_its_alert_is_not_narrowed_to_the_other_link_nor_resolved_when_that_is_shut`
+- **Test:** `tests/localizer/test_links_beside.py::test_a_link_is_not_named_alone_once_the_mirror_beyond_the_other_has_stopped`, `tests/lab/sim/test_beside_a_dark_leaf.py`
 - **Found by:** an independent test of alerts' lives, on real processes
 
 **How it showed.** No switch ended IP-in-IP. A ToR dropped 5% with its copies, and was paged. The mirror of one of its two leaves stopped, and the alert was narrowed to the link with the other.
@@ -15,3 +15,5 @@ About 31 s after that link was shut the alert resolved, though the loss went on.
 **Cost.** The alert of such a ToR stays open after its repair, until probes reach it past a working mirror.
 
 **Later.** In an independent rerun the false all-clear was gone, but 2 alerts of 7 still narrowed to the sound link. That has no test.
+
+**Since details are [measured](../arms.md).** The narrowing was reproduced by hand: in the 3 s before a mirror counts as silent, the probes that came by its link counted as spared. A link whose far end has been silent for 1 s is now in no arm, and an alert for a switch is not narrowed while all its other links are so. It was not run again on real processes.

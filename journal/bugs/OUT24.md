@@ -1,7 +1,7 @@
 # OUT24: Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it
 
 - **State:** partly fixed
-- **Kind:** wrong answer
+- **Kind:** other
 - **Test:** `tests/lab/sim/test_cut_seeds.py::test_the_answer_is_right`; expected to fail: `tests/lab/sim/test_on_some_seeds.py::test_a_black_hole_for_replies_is_put_on_the_whole_leaf_though_that_ends_no_ip_in_ip`
 
 **How it shows.** The drill below, on real processes at `91ab07e6`, paged five sound ToRs, each for a `blackhole` on its link with a leaf that is faulty on all its links. At `7ede5a3d` it paged two.
@@ -45,3 +45,5 @@ The other three paged `tor-1-2`, whose queue drops everything. The drill's own c
 
 **At `9ffa64ad`,** in the scenario `leaf-known-on-one-link`, the leaf without IP-in-IP was first paged for one link on each of seeds 65400000-2, with the whole leaf listed as a cause. Only one page had been widened when its run ended; one had then stood for 11 s.
 With that fault alone in one pod, 1 of 19 first pages named a link.
+
+**Since details are [measured](../arms.md).** No link of a switch that ends no IP-in-IP can be shown to be spared, so its alert always lists the whole switch as a cause, and two such links are told as the switch. What is left is vague, and true. The arms now probe its other links: of the test's first four seeds, two ended on the whole leaf, one had no alert, and one stayed on a link or its switch.

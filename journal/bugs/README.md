@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (99)
+## Open, or partly fixed (94)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -15,17 +15,14 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
-| [CLI11](CLI11.md) | A bad uplink is not named beside quieter loss on its whole switch (partly fixed) | wrong answer | `lab/sim/test_several_links.py` |
 | [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR (partly fixed) | late or missed | `lab/sim/test_two_faults.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
-| [CORE4](CORE4.md) | A page for outages lists probes that the switch's policer dropped (partly fixed) | wrong answer | `localizer/test_listing.py` |
 | [DET1](DET1.md) | A chip's or a switch's loss is put on single links (partly fixed) | wrong answer | `localizer/test_links_beside.py`, `lab/sim/test_on_some_seeds.py` |
-| [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none | wrong answer | `lab/sim/test_open_details.py` |
+| [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
-| [FALS4](FALS4.md) | A right page gives a wrong direction, class, rate or link | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [HID1](HID1.md) | An alert can have the wrong kind | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_unplaced_loss.py` |
@@ -47,7 +44,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of | other | none yet |
 | [LIFE4](LIFE4.md) | A ToR's congestion hides 1% loss on its uplink | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
-| [LIFE6](LIFE6.md) | Beside a leaf with a silent mirror, a ToR's alert is narrowed to one link and then resolved (partly fixed) | wrong answer | `lab/sim/test_beside_a_dark_leaf.py` |
 | [LOUD8](LOUD8.md) | A dead spine is not paged where packets are sprayed, or large probes leave no copies (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD10](LOUD10.md) | Outages on a ToR's way to its hosts are not paged while those drop half | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD11](LOUD11.md) | Loss on the way to hosts that never answer is not paged where copies are interleaved | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
@@ -85,21 +81,20 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | `lab/sim/test_quiet_loss_still_missed.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | `ledger/store/test_early_second_failure.py` |
-| [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low | late or missed | `lab/sim/test_changing_topology.py` |
+| [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low (partly fixed) | late or missed | `lab/sim/test_changing_topology.py` |
 | [OUT21](OUT21.md) | While nodes fail in a large fabric, a few notices are still false | wrong answer | none yet |
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [OUT23](OUT23.md) | The audit's checks need over 37 GB at 12,000 switches | other | none yet |
-| [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
+| [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | other | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR may not be paged (partly fixed) | late or missed | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
-| [SRCH3](SRCH3.md) | A fault that has not grown pages a second time (partly fixed) | wrong answer | `lab/sim/test_searched_seeds.py`, `localizer/test_growth.py` |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU18](TRU18.md) | Alertmanager does not always get the present state at once | late or missed | `api/notify/test_present_state.py` |
 | [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `api/notify/test_present_state.py` |
 | [TRU20](TRU20.md) | Outages on the way up are not paged at a ToR that polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
-| [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page | wrong answer | `lab/sim/test_on_some_seeds.py` |
+| [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page (partly fixed) | late or missed | `lab/sim/test_on_some_seeds.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
@@ -107,7 +102,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (917)
+## Fixed (922)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -264,6 +259,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CLI8](CLI8.md) | A page is routed by a label that was removed before its fault began | wrong answer | `api/notify/test_distinct_pages.py` |
 | [CLI9](CLI9.md) | A drain is `safe` over the unmeasured port of a server with a probing limit | wrong answer | `api/repair/test_parts.py` |
 | [CLI10](CLI10.md) | A drain is `safe` over the lossy uplink of a ToR that reads `loss_not_located` | wrong answer | `api/repair/test_parts.py` |
+| [CLI11](CLI11.md) | A bad uplink is not named beside quieter loss on its whole switch | wrong answer | `lab/sim/test_several_links.py` |
 | [CLI12](CLI12.md) | A `last_hop_loss` warning never resolves at a prober's own ToR, or at one with no mirror | other | `api/repair/test_warnings.py` |
 | [CLI14](CLI14.md) | Ending a link's maintenance pages for loss that is long over | wrong answer | `api/notify/test_distinct_pages.py` |
 | [COR1](COR1.md) | A dead prober gets the alert for a top switch's link to it resolved | wrong answer | `lab/sim/test_untested_parts.py` |
@@ -271,6 +267,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [COR3](COR3.md) | An unchanged fault of a line chip pages again, without its chip | wrong answer | `lab/sim/test_other_wirings.py` |
 | [COR4](COR4.md) | A dead ToR gets no page if it is its pod's only probed one | late or missed | `lab/sim/test_untested_parts.py` |
 | [CORE2](CORE2.md) | A black hole for replies at a ToR without IP-in-IP is not paged | late or missed | `lab/sim/test_hard_to_place.py` |
+| [CORE4](CORE4.md) | A page for outages lists probes that the switch's policer dropped | wrong answer | `localizer/test_listing.py` |
 | [DAT1](DAT1.md) | A failed machine takes the cluster back to another's old topology file | lost data | `ledger/test_confirmed_topology.py`, `topology/test_applying.py` |
 | [DAT2](DAT2.md) | The 1,001st apply undoes them all | lost data | `ledger/test_confirmed_topology.py` |
 | [DAT3](DAT3.md) | After an upgrade from 5743450, old outcomes lose their host, ToR and hops | lost data | `upgrade/test_stored_plans.py`, `ledger/test_unstored_topology.py` |
@@ -298,6 +295,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FALS1](FALS1.md) | A ToR's loss on the way up is said to be on the way down | wrong answer | `lab/sim/test_searched_seeds.py` |
 | [FALS2](FALS2.md) | A sound ToR is paged as its policer of IP-in-IP is first overrun | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FALS3](FALS3.md) | Sound spines are named for their leaves' quiet black holes | wrong answer | `lab/sim/test_swept_seeds.py` |
+| [FALS4](FALS4.md) | A right page gives a wrong direction, class, rate or link | wrong answer | `lab/sim/test_swept_seeds.py`, `lab/sim/test_experiments.py` |
 | [FALS5](FALS5.md) | Sound spines are paged for the replies that a dead border takes | wrong answer | `lab/sim/test_sound_gear.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
@@ -375,6 +373,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LIFE2](LIFE2.md) | After a paged uplink is shut, congestion pages for the sound one | wrong answer | `lab/sim/test_beside_a_shut_link.py` |
 | [LIFE3](LIFE3.md) | Without IP-in-IP, congestion gives a lasting black hole its all-clear | wrong answer | `lab/sim/test_open_faults.py` |
 | [LIFE5](LIFE5.md) | Beside a shut link, a mended link never leaves the alert | wrong answer | `lab/sim/test_unmet_faults.py` |
+| [LIFE6](LIFE6.md) | Beside a leaf with a silent mirror, a ToR's alert is narrowed to one link and then resolved | wrong answer | `localizer/test_links_beside.py`, `lab/sim/test_beside_a_dark_leaf.py` |
 | [LOUD1](LOUD1.md) | With two classes of traffic, a ToR from which nothing leaves is often not paged | late or missed | `lab/sim/test_heavy_loss.py`, `lab/sim/test_stopped_tors.py` |
 | [LOUD2](LOUD2.md) | Outages at a ToR are taken for its policer of IP-in-IP and its hosts | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD3](LOUD3.md) | A ToR that eats all on one uplink is taken for switched off | late or missed | `localizer/test_avoided_switches.py`, `lab/sim/test_heavy_loss_on_links.py` |
@@ -933,6 +932,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SIZE1](SIZE1.md) | A request that is too large for etcd is reported as a lost quorum | wrong answer | `ledger/test_large_requests.py` |
 | [SRCH1](SRCH1.md) | A spine that corrupts all that goes up raises an exception in the localizer | crash | `lab/sim/test_kinds.py` |
 | [SRCH2](SRCH2.md) | With a large fleet's rules, a ToR that ends no IP-in-IP is paged as a black hole | wrong answer | `lab/sim/test_searched_seeds.py` |
+| [SRCH3](SRCH3.md) | A fault that has not grown pages a second time | wrong answer | `localizer/test_growth.py`, `lab/sim/test_swept_seeds.py`, `lab/sim/test_cut_seeds.py` |
 | [SRCH4](SRCH4.md) | A top switch that is switched off can be paged as down | wrong answer | `lab/sim/test_searched_seeds.py` |
 | [STOP1](STOP1.md) | After a change of `cell_size`, an applied pod crashes every prober and analyzer | crash | `cluster/test_new_cells.py`, `topology/test_reload_failures.py` |
 | [STOP2](STOP2.md) | A request of 2 kB takes gigabytes of an api node's memory | crash | `api/test_largest_requests.py` |

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_old_leads.py`; expected to fail: `tests/lab/sim/test_swept_seeds.py`
+- **Test:** `tests/lab/sim/test_old_leads.py`, `tests/lab/sim/test_swept_seeds.py`
 
 **How it showed.** `production:64200001` warns of a sound leaf, `real-gear:64200008` gives a fifth of the rate, and `production:64400126` pages twice for one fault; none did so at `fd35bc44`. In `production:64400153` an unpaged black hole of 0.1% reads healthy, as it did then. Each was seen on a tree between that commit and `ac704699`.
 
@@ -12,3 +12,5 @@
 
 **The black hole that read healthy** is traced and mended. Marked probes had cleared it at the old odds of 1 in 400. And a prober's fault that had ended 5 s before still explained the ToR's lost replies, so its unmarked ones passed too.
 A quiet fault now explains losses only while it is seen to go on ([the journal](../earned-healthy.md); `tests/localizer/test_healthy.py::test_a_known_fault_explains_losses_only_while_it_is_seen_to_go_on`).
+
+**Since details are [measured](../arms.md).** The low rate's test passes, but that may be luck: it still failed with the first version of the table, every run's draws have moved since, and its cause was never traced. Most rates are now read from probes and losses of one set; one that only a proof gives is not.

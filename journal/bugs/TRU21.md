@@ -1,7 +1,7 @@
 # TRU21: After a page for a link or its switch, new loss on the whole switch does not page
 
-- **State:** open
-- **Kind:** wrong answer
+- **State:** partly fixed
+- **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_on_some_seeds.py::test_a_fault_that_spreads_to_the_whole_tor_pages_though_that_was_listed_as_a_cause`
 - **Found by:** a second reading of the excuse in `growth_is_said`
 
@@ -17,3 +17,5 @@ At `9ffa64ad` that paged in none of six simulations (65400000-5) in the 5 s that
 In one of them an update of the leaf's alert also listed three probes that the leaf had not lost.
 
 **Cause.** For the first row, `growth.py` takes a listed cause that comes true for a correction ([SRCH3](SRCH3.md)), unless the loss is ten times as high. At `37749f4b` it paged for every such widening. The other rows were not traced.
+
+**Since details are [measured](../arms.md).** The whole switch stays listed as a cause until another link has been spared, also where a neighbour hides that link. Widening to it pages if the loss has tripled. In the first seed of the test the wider fault is never proved, so nobody is paged: see [HID4](HID4.md).

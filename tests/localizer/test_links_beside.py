@@ -91,3 +91,13 @@ def test_a_far_ends_quiet_fault_does_not_hide_that_its_link_loses_as_much(bench,
     link = narrowed(known, bench.verdict(TOR).fault, port, ENTERING)
     known.faults["rate"][leaf] = 0.001
     assert may_be_wider(bench.evidence, link, bench.now) == (behind == "leaf-*")
+
+
+def test_a_link_is_not_named_alone_once_the_mirror_beyond_the_other_has_stopped(bench) -> None:
+    """What the ToR drops with its copy is then placed only where it came by the leaf that still copies."""
+    bench.probe(bench.to_hosts(TOR) + bench.loopbacks("tor-3-*"), 0.5)
+    bench.drop(TOR, 0.05, behind="leaf-*", eats_copy=True)
+    bench.missing["leaf-3-1"] = 1
+    bench.probe(bench.to_hosts("tor-3-*"), 2)
+    event = Events(bench.evidence).of(bench.verdict(TOR), Aim(DOWN, 0), bench.now)
+    assert not event.peer or event.may_be_whole_switch

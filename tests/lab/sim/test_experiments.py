@@ -88,17 +88,6 @@ def test_many_experiments_keep_within_their_share_and_end_while_their_faults_go_
     assert 0 < max(given.values()) < ARMS_SHARE + 1e-6 and max(given) < 13
 
 
-@pytest.mark.parametrize("seed", range(82200000, 82200002))
-def test_a_tor_is_not_narrowed_to_its_other_link_when_a_leafs_mirror_stops(seed: int) -> None:
-    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
-    fault, dark = (
-        loss(TOR, 0.05, 4, direction="down", eats_mirror=True),
-        {"at": 7, "kind": "mirror_off", "switch": LEAF},
-    )
-    events = told(15, no_ip_in_ip, fault, dark, seed=seed, fabric=FABRIC | {"leaves_per_pod": 2})
-    assert {(event.switch, event.peer) for event in events} == {(TOR, None)}
-
-
 def test_below_a_new_leaf_the_interval_allows_for_the_losses_that_are_left_out() -> None:
     fields = FIELDS | {"duration": 8, "fabric": FABRIC | {"leaves_per_pod": 2}, "topology_churn": {}}
     fault = loss(TOR, 0.02, 5, direction="down")
