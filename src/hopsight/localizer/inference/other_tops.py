@@ -27,7 +27,7 @@ def are_lost_at_every_top(evidence: Evidence, weighing: Weighing, now: float) ->
             ports = site.graph.far_port[ports_of(site.graph, len(site.fabric) + prober)]
             ports = ports[site.graph.owner[ports] != fault["node"]]
             is_own = (logged["loss"]["prober"] == prober) & (tops != NONE)
-            lost = np.bincount(tops[is_own], logged["loss"]["events"][is_own], site.nodes)[site.graph.owner[ports]]
+            lost = np.bincount(tops[is_own], logged["loss"]["probes"][is_own], site.nodes)[site.graph.owner[ports]]
             probes = (now - since) * places.summed_rates(places.of_port[ports, 0] + stage, PROBES, now)
             if len(ports) and (lost > 1 + probes * fault["rate"] / WIDE_MARGIN).all():
                 is_so |= is_there & (weighing.rows["loss"]["prober"] == prober)
