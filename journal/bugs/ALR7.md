@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_sound_gear.py::test_so_is_the_page_for_a_dead_member_in_each_of_a_tors_bundles`; expected to fail: `tests/lab/sim/test_bundles.py::test_a_dead_member_in_each_of_a_tors_bundles_is_put_on_its_bundle`
+- **Test:** `tests/lab/sim/test_sound_gear.py::test_no_loss_is_claimed_for_a_tor_where_a_dead_member_in_each_of_its_bundles_would_take_the_same_flows`; expected to fail: `tests/lab/sim/test_bundles.py::test_a_dead_member_in_each_of_a_tors_bundles_is_put_on_its_bundle`
 
 **How it showed.** In the simulator, one member of each of a ToR's two bundles stopped receiving. The first was paged. The second was paged rightly in one run of three, and not at all in another.
 In the third the sound ToR was paged, with its bundles as the other cause.

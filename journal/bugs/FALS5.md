@@ -7,8 +7,9 @@
 
 **How it showed.** In `bundles:81000004` one of two borders died and was paged. Three sound spines were then paged for a black hole on their bundles to the other border.
 
-**Cause.** Their links to the dead border read as shut; why was not traced. `evidence/members.py` then put all the runs that vanished above them on the only bundle left.
+**Cause.** `evidence/members.py` put the runs that vanished above them on the bundle to the sound border. Their links to the dead one, which then seemed to lose no routed run, came to read as shut.
 
-**Fix.** A count puts no run on one link while another of the same choice leads to a switch that is proved to eat much of everything.
+**Fix.** A count puts no run on one link while another of the same choice stops loopbacks and is not known to be shut, or leads to a switch that is proved to eat much of everything.
+The second half alone was tried first. On other draws a count then named the wrong bundle 0.3 s after the death, before that was proved, and one spine was paged.
 
 **Cost.** A dead member beside such a switch is named only by loopbacks, until that fault ends.

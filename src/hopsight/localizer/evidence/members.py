@@ -22,6 +22,7 @@ from hopsight.localizer.evidence.uplinks import count_at
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ALERT_ODDS,
+    BLOCKING_DEATHS,
     DEAD_ODDS,
     GROSS_LOSS,
     LEAST_EVENTS,
@@ -91,7 +92,7 @@ class Members:
             choice.just_lost, choice.lost_at = choice.just_lost + float(marked["runs"].sum()), now
             if now - choice.judged_at > JUDGED_EVERY_S:
                 self._judge(choice, np.array(ports), traffic, now)
-            if choice.port >= 0 and self._leads_to_heavy_loss([port for port in ports if port != choice.port]):
+            if choice.port >= 0 and self._may_be_dead([port for port in ports if port != choice.port]):
                 choice.port = UNDECIDED
             if choice.port >= 0:
                 graph, losses = self._site.graph, losses.copy()
@@ -100,10 +101,13 @@ class Members:
                 count_at(self._places, self._in_view, peer, side, marked, now)
         return losses
 
-    def _leads_to_heavy_loss(self, ports: list[int]) -> bool:
-        """A count puts no run on one link while another leads to a switch that is proved to eat much of all."""
-        theirs = self._known.faults[self._site.graph.peer[ports]]
-        return bool(((theirs["rate"] > GROSS_LOSS) & (theirs["mode"] == EATEN) & (theirs["port"] == NONE)).any())
+    def _may_be_dead(self, ports: list[int]) -> bool:
+        """Whether one of those links stops loopbacks and is not known to be shut, or leads to a switch that is proved
+        to eat much of everything. A count then puts no run on another link."""
+        links, theirs = self._links.table[ports], self._known.faults[self._site.graph.peer[ports]]
+        is_stopping = (links["deaths"] >= BLOCKING_DEATHS) & (links["state"] != State.shut)
+        is_eating = (theirs["rate"] > GROSS_LOSS) & (theirs["mode"] == EATEN) & (theirs["port"] == NONE)
+        return bool((is_stopping | is_eating).any())
 
     def may_have_taken(self, losses: np.ndarray, now: float) -> np.ndarray:
         """For each loss: whether it lacks a next hop, and a dead member has been shown there or is still to be ruled
