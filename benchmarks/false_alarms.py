@@ -29,7 +29,7 @@ from hopsight.base.config import Promise
 from hopsight.cluster import messages
 from hopsight.cluster.node import keep_freed_memory
 from hopsight.localizer import tuning
-from hopsight.localizer.inference import proof
+from hopsight.localizer.inference import doubts, proof
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.search.trial import Stage
 from hopsight.plan.site import Site
@@ -75,8 +75,8 @@ def simulate(scenario: Scenario, seconds: float, thresholds: Thresholds, quiet_f
     ledger, began_at, tried = MemoryLedger(agenda, lambda at, seal: None), dict[int, float](), Counter[str]()
     alone = Alone(site, fleet, ledger)
     localizer, began = Localizer(site, alone, alone, alone), time.process_time()
-    odds = {f"{name.upper()}_ODDS": value for name, value in asdict(thresholds).items()}
-    with patch.multiple(proof, **odds):
+    of_doubts = patch.multiple(doubts, ALERT_ODDS=thresholds.alert, RIVAL_ODDS=thresholds.rival)
+    with of_doubts, patch.multiple(proof, CRITICAL_ODDS=thresholds.critical):
         for _ in range(round(seconds / FOLLOW_UP_S)):
             agenda.run_until(agenda.now + FOLLOW_UP_S + 1e-9)  # or rounding would make the localizer skip a pass
             localizer.tick(fleet.round(agenda.now), agenda.now)
