@@ -5,7 +5,9 @@ from typing import Any
 from hopsight.base.records import AlertEvent, Part
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.places import BY_ALL
 from hopsight.localizer.search.followed import CHANGE, Followed
+from hopsight.localizer.search.retest import is_out_of_use
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S
 from hopsight.topology.graph import NONE
@@ -36,6 +38,7 @@ class Parts:
         for link in others:
             if NONE != link.port in told:
                 link.is_part |= bool(trial.links or (said and said.parts))
+                link.is_part |= is_out_of_use(self._evidence, link.fault, now)
             elif link.is_part and link.is_over(now):
                 trial.faults.remove(link)
             elif link.is_part and now - link.listed_at >= 2 * ACTIVE_S:
@@ -45,11 +48,16 @@ class Parts:
                 trial.move(Stage.proved, now)
 
     def is_unstored(self, trial: Trial, now: float) -> bool:
-        """Whether another localizer would not learn from the alert of a fault that has had time to be told."""
+        """Whether another localizer would not learn from the alert of a fault that has had time to be told. One of the
+        whole switch it would soon find by itself."""
         if len(unended := _unended(trial, now)) == 1:
             return False
         lacking = (it for it in unended if now - it.proved_at > ACTIVE_S and not it.is_stored)
-        read_back = (self._events.to_follow(trial.node, self._events.to_store(it), now) for it in lacking)
+        read_back = (
+            self._events.to_follow(trial.node, self._events.to_store(it), now)
+            for it in lacking
+            if it.fault["slot"] != BY_ALL
+        )
         return any(it.key not in trial.adopted for it in read_back)
 
     def followed(self, trial: Trial, said: AlertEvent) -> AlertEvent:

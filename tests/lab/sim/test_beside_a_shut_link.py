@@ -29,9 +29,11 @@ def test_full_queues_do_not_page_for_the_sound_uplink() -> None:
         assert_none(problems_in(record, [precision.listed_links_true]))
 
 
-def test_a_fault_of_the_other_uplink_is_listed_with_its_true_rate() -> None:
+def test_a_fault_of_the_other_uplink_is_told_with_its_true_rate() -> None:
     run = simulation(65200001, [{"kind": "loss", "peer": f"leaf-{pod}-1", "rate": 0.005} for pod in PODS])
     run.run()
-    others = {f"leaf-{pod}-1" for pod in PODS}
-    rates = [part.share_lost for _, event in run.ledger.alerts for part in event.all_parts if part.peer in others]
+    shut = {f"leaf-{pod}-0" for pod in PODS}  # with one uplink left, its fault and its ToR's lose the same packets
+    told = [(event.switch, part) for _, event in run.ledger.alerts for part in event.all_parts if part.peer not in shut]
+    rates = [part.share_lost for _, part in told]
+    assert {switch for switch, _ in told} == {f"tor-{pod}-1" for pod in PODS}
     assert max(rates) < 4 * 0.005, "its rate is far too high"

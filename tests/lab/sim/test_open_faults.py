@@ -38,6 +38,14 @@ def test_a_new_localizer_knows_of_an_earlier_fault_that_no_probe_can_meet() -> N
     assert "resolved" not in [alert.state for alert in alerts], "an all-clear while the fault lasts"
 
 
+def test_a_tors_death_and_return_do_not_clear_its_earlier_fault_towards_hosts_that_are_now_off() -> None:
+    first = {"at": 1, "kind": "loss", "switch": TOR, "rate": 0.02, "direction": "down", "stage": "egress"}
+    death = {"at": 6, "for": 3, "kind": "switch_down", "switch": TOR}
+    run = simulation(1, 55, first | {"eats_mirror": True}, death, {"at": 7, "kind": "host_off", "rack": TOR})
+    states = [alert.state for alert in run.run(until=55).alerts if alert.switch == TOR]
+    assert "firing" in states and "resolved" not in states, "an all-clear while the fault lasts"
+
+
 @pytest.mark.parametrize("lasts", [{}, {"for": 6}], ids=["lasting", "mended"])
 def test_full_queues_neither_hide_a_black_hole_nor_hold_its_alert_open(lasts: dict) -> None:
     """With no loopbacks, the queues' losses fit best."""

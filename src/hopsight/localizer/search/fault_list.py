@@ -13,7 +13,7 @@ from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.inference.several_links import ports_beside
 from hopsight.localizer.search.aim import Aim
 from hopsight.localizer.search.followed import CHANGE, Followed
-from hopsight.localizer.search.retest import is_met, is_out_of_use, large_missed
+from hopsight.localizer.search.retest import is_at_hosts, is_met, is_out_of_use, large_missed
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, CLEAR_ODDS, SILENT_S, SURE
 from hopsight.topology.graph import NONE
@@ -100,11 +100,20 @@ def _is_same_fault(evidence: Evidence, old: Followed, proof: Proof, now: float) 
         return True
     if old.is_apart or not (is_unsettled or is_met(evidence, old, now)):
         return old.key == Followed(new, old.aim).key
+    if now - old.proved_at > SILENT_S and _is_outgrown(evidence, old.fault, new):
+        return False
     if _could_have_lost(evidence, old.fault, proof):
         is_narrower = old.took_several_links and is_narrow(new) and new["place"] != old.fault["place"]
         return is_unsettled or not is_narrower
     holds_old = _could_have_lost(evidence, new, old.proof) if old.proof else new["slot"] == BY_ALL
     return bool(holds_old and (is_unsettled or not is_narrow(old.fault)) and CHANGE * new["rate"] > old.fault["rate"])
+
+
+def _is_outgrown(evidence: Evidence, old: np.void, new: np.void) -> bool:
+    """Whether the new fault holds the old one's place, and could be seen to end with no probe getting there."""
+    if old["node"] >= evidence.site.fabric.first_tor and is_at_hosts(evidence.places, old):
+        return not is_at_hosts(evidence.places, new)
+    return is_narrow(old) and not is_narrow(new) and new["rate"] > CHANGE * old["rate"]
 
 
 def _could_have_lost(evidence: Evidence, fault: np.void, proof: Proof) -> bool:

@@ -7,20 +7,17 @@ hosts, they need not go round it. Otherwise marked ones cross those links, and t
 from collections.abc import Iterable
 from random import Random
 
-import numpy as np
-
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.evidence.places import PROBES, RUNS, WAY
 from hopsight.localizer.inference.patterns import RANDOM
+from hopsight.localizer.search.retest import is_at_hosts
 from hopsight.localizer.search.streams import CROSSING, Stream
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, RIVAL_ODDS, WATCH_RATE
-from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of
-
-AT_HOSTS = WAY + DOWN, WAY + UP, SIDE + 2 * ENTERING + LOWER, SIDE + 2 * LEAVING + LOWER  # of a ToR's places
+from hopsight.topology.graph import BOUNCE, UPPER, ports_of
 
 
 class FaultyLinks:
@@ -38,16 +35,11 @@ class FaultyLinks:
         if fault is None or not self._site.fabric.first_tor <= node < len(self._site.fabric):
             return False
         fits = [fault, trial.lead] if trial.lead is not None and trial.is_doubted else [fault]
-        if not all(self._is_at_hosts(fit) for fit in fits):
+        if not all(is_at_hosts(places, fit) for fit in fits):
             return False
         turned = places.own(node)[WAY + BOUNCE, PINNED + LARGE :: SORTS, PROBES if fault["pattern"] == RANDOM else RUNS]
         met = turned.sum() if fault["traffic"] == ANY else turned[fault["traffic"]]
         return node in self._evidence.faulty_at_hosts or bool(met * fault["rate"] > RIVAL_ODDS)
-
-    def _is_at_hosts(self, fault: np.void) -> bool:
-        if fault["port"] != NONE:
-            return bool(self._site.graph.far_port[fault["port"]] == NONE)
-        return fault["place"] - self._evidence.places.first[fault["node"]] in AT_HOSTS
 
     def streams(self, avoided: tuple[int, ...], now: float) -> list[Stream]:
         """For the switches that the baseline goes round, once their own faults have had time to be settled."""

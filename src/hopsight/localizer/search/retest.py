@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.damage import reached_damaged
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, SIDE, WAY, Places
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.search.aim import Aim
@@ -24,7 +24,9 @@ from hopsight.localizer.tuning import (
     SURE,
     WATCH_RATE,
 )
-from hopsight.topology.graph import NONE
+from hopsight.topology.graph import DOWN, LOWER, NONE, UP
+
+AT_HOSTS = WAY + DOWN, WAY + UP, SIDE + 2 * ENTERING + LOWER, SIDE + 2 * LEAVING + LOWER  # of a ToR's places
 
 
 def only_port(weighing: Weighing) -> int:
@@ -49,6 +51,13 @@ def is_out_of_use(evidence: Evidence, fault: np.void, now: float) -> bool:
     """Whether it is on a link that is shut, or on the port of a host that is off."""
     node, port = int(fault["node"]), int(fault["port"])
     return port != NONE and (evidence.is_drained(node, port, now) or evidence.has_silent_host(port, now))
+
+
+def is_at_hosts(places: Places, fault: np.void) -> bool:
+    """Whether a ToR's fault is where only probes for its hosts can meet it, and no loopback."""
+    if fault["port"] != NONE:
+        return bool(places.graph.far_port[fault["port"]] == NONE)
+    return fault["place"] - places.first[fault["node"]] in AT_HOSTS
 
 
 def is_met(evidence: Evidence, followed: Followed, now: float) -> bool:
