@@ -63,3 +63,23 @@ That is half as many bytes again to racks, and a quarter more work on UDP. Loopb
 | a mirror that has mended is sound ([N920](bugs/N920.md)) | not after a second gap in 9 s | a few seconds of `partial` after two gaps |
 | `out_of_service` ([BRS2](bugs/BRS2.md), [NOT4](bugs/NOT4.md)) | `unreachable` | an empty rack's ToR without IP-in-IP no longer gets `decap_limited` |
 | `ambiguous_loss` at a border or beside a dead switch ([L13](bugs/L13.md), [N325](bugs/N325.md)) | `prober_loss`, or no notice | two borders that really lose alike are told as the probers' loss, with both causes in the text |
+
+## Sweeps
+
+On 22 finished runs of eight campaigns, from seed 82500100, no switch read healthy falsely and no notice was false. Other wrong answers were: one false page (`bonds:82500100`), and wrong details or needless second pages in four runs.
+Beside faults that no alert can name, more sound switches read `partial`: 55% and 47% in `blind-spots:82500100-82500101`, where 29% and 34% did at `ebbdb235`. In `beside-loud:82500102` it was 36% against 32%, and in `racked-probers:82500102` 9% against 10%.
+
+## Rules that were folded or deleted
+
+`coverage/` did not shrink: it has about 140 lines more than before. Its remaining one-case rules each have a fixed test that needs them, and deleting one would only make more switches healthy.
+
+| what went | what covers its case |
+| --- | --- |
+| `SHARPNESS`, a factor fitted to 1 in 400 | Poisson's limit, in `loss_limit.py` |
+| the busy prober's own window, and `excused()` | every test counts the probes just sent, and may end before one new loss |
+| a top-up's spare, by what the baseline had; and its wait for a route's boost | each top-up is as large as what its test lacks |
+| two shares of the plan, for busy and other probers | `KEPT_SHARE` |
+| `losing_tops`, `_tors_cleared_unseen` and `is_disputed`, in two files | one `is_disputed`: a kind of probe overrules the other only if it is better placed |
+| a border's `ambiguous_loss`, held back only once the probers had their notice | such loss is always the probers' notice |
+| three passes over every cause, for each view | the causes are found once |
+| two abstract bases, each with one subclass | their subclasses |

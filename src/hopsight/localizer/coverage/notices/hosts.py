@@ -26,7 +26,10 @@ SILENCES = (  # a kind of notice, and what it says
         "hosts_silent",
         "{}: off, not answering, or the link is dead, which a ToR without egress copies cannot tell apart",
     ),
-    ("host_port_silent", "no reply from {}, which answers on another port: this port, its cable or the NIC is down"),
+    (
+        "host_port_silent",
+        "no reply from {}, which answers on another port: check this port, its cable, NIC or firewall",
+    ),
 )
 OFF, REACHED, UNSEEN, ONE_PORT = range(len(SILENCES))
 KINDS = np.array([kind for kind, _ in SILENCES])

@@ -148,7 +148,8 @@ class Unlocated:
             words = f"no ToR of its pod gets any {_name_of(kind)}: {EITHER_SIDE}"
             outages = [outage for outage in traffic.outages if outage.is_news]
             for last in outages[-1:]:
-                texts = dict.fromkeys(self._lasting_at(last, now), words) | texts
+                if not self._is_answered(kind, last, now):
+                    texts = dict.fromkeys(self._lasting_at(last, now), words) | texts
                 if len(outages) > 1 and now - last.until < 2 * ACTIVE_S:
                     tors = [tor for tor in last.tors if outages[-2].since > self._worked_at[tor]]
                     texts = dict.fromkeys(tors, f"again and again, {words}") | texts
@@ -157,6 +158,11 @@ class Unlocated:
                 words = f"all the ToRs of its pod lose many {_name_of(kind)} on their way in: {EITHER_SIDE}"
                 texts = dict.fromkeys(self._lasting_at(traffic.heavy, now), words) | texts
         yield from (_lasting(node, text) for node, text in texts.items() if self._worked_at[node] < now)
+
+    def _is_answered(self, kind: Kind, outage: Outage, now: float) -> bool:
+        """Whether one of its ToRs still answers at its own address, or a host there late. Then some packets get in."""
+        replied_at = self._evidence.baselines.late_reply_at[outage.tors].max(initial=-np.inf)
+        return bool(not kind.is_large and kind.traffic == ANY and replied_at > now - SILENT_S / 2)
 
     def _lasting_at(self, outage: Outage, now: float) -> list[int]:
         is_lasting = outage.until - max(outage.since, outage.shown_since) > SILENT_S and now - outage.until < SILENT_S
