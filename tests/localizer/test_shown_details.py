@@ -7,6 +7,7 @@ from hopsight.base.records import AlertEvent, Part, Wait
 from hopsight.cli import display
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.events import Events
+from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference import proof
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
@@ -133,3 +134,13 @@ def test_loss_on_the_way_up_beside_more_east_west_is_shown_only_on_several_links
     crossings = [["border-0", spine, one, spine, other, spine, "border-1"] for one in leaves for other in leaves[:2]]
     bench.probe(crossings + bench.loopbacks("spine-0-1"), seconds=1, rate=12_000)
     assert (said_of(bench, spine).direction == "up") == is_shown
+
+
+def test_an_east_west_fault_is_not_said_to_go_down_for_what_one_neighbour_eats(bench) -> None:
+    routes = [[*way[:4], LEAF, f"tor-1-{n}", *way[4:]] for way in bench.loopbacks(LEAF) for n in range(4)]
+    bench.drop(LEAF, 0.004, behind="tor-*", ahead="tor-*")
+    bench.probe(routes, 1)
+    fault = bench.verdict(LEAF).fault
+    bench.drop(TOR, 0.05, behind=LEAF, eats_copy=True)
+    bench.probe(routes, 1)
+    assert Findings(bench.evidence, fault, bench.now).fields()["direction"] != "down"

@@ -182,11 +182,23 @@ class Findings:
         if ways[UP][EVENTS].sum() < ways[DOWN][EVENTS].sum() + ways[ACROSS][EVENTS].sum() / 2:
             ways[UP][[PROBES, RUNS]] *= is_fair
         found = _compare("direction", ["going down", "going up"], [ways[DOWN], ways[UP]], ["down", "up"], ONE_WAY_ODDS)
+        if found.shown and self._may_be_one_neighbours(DOWN if found.shown == "down" else UP):
+            found = Finding(None, [arm.model_copy(update={"verdict": "open"}) for arm in found.arms])
         if found.shown or self._fault["slot"] >= BY_CHIP or not ways[ACROSS][EVENTS].any():
             return found
         names, arms = ["going east-west", "going down", "going up"], [ways[way] for way in (ACROSS, DOWN, UP)]
         across = _compare("direction", names, arms, ["across", None, None])
         return across if across.shown or (found.is_open and across.is_open) else found
+
+    def _may_be_one_neighbours(self, way: int) -> bool:
+        """For a whole switch that also loses east-west: whether nearly all of its losses that way lie on one link. That
+        neighbour may have a fault that is not yet proved."""
+        losses = self._table.losses[self._table.losses["cell"][:, PLACE] == HERE]
+        own, ways = losses[losses["cell"][:, WAY] == way], losses["cell"][:, WAY]
+        if self._fault["slot"] >= BY_CHIP or losses["events"] @ (ways == ACROSS) < LEAST_EVENTS:
+            return False
+        on_one = np.bincount(own["neighbour"] + 1, own["events"], 2)[1:].max()
+        return bool(own["events"].sum() - on_one < LEAST_EVENTS / 2)
 
 
 def _may_lack_losses(evidence: Evidence, fault: np.void) -> bool:

@@ -9,7 +9,7 @@ from hopsight.base.records import Arm, Loss
 from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, WAY, side_at
-from hopsight.localizer.experiment.table import CLASS, EVENTS, HERE, LOST, MOMENT, PLACE, PROBES, SIZE, Table
+from hopsight.localizer.experiment.table import CLASS, EVENTS, HERE, LOOPED, LOST, MOMENT, PLACE, PROBES, SIZE, Table
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, LEAST_EVENTS, RIVAL_ODDS, SMALL_SHARE
@@ -32,6 +32,8 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
     routed = on_its_ways & (np.arange(2) == 0)[:, None]
     if losses["is_cut"].any() and (counts[EVENTS] * routed).sum() >= LEAST_EVENTS:
         is_taken = np.broadcast_to(routed, is_taken.shape)  # a policer may have taken some of the loopbacks
+    elif (counts[EVENTS] * is_taken * ~routed).sum() >= 2 * LEAST_EVENTS and _went_unseen(losses):
+        is_taken = is_taken & ~routed
     if (counts[EVENTS] * is_taken).sum() < LEAST_EVENTS - 1.5:
         return None
     lost, probed = counts[[LOST, PROBES]] * is_taken
@@ -55,6 +57,13 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
         if round(probed[cell])
     ]
     return Rate(loss, arms, samples, table.times[moments.start], losses["sent_by"])
+
+
+def _went_unseen(losses: np.ndarray) -> bool:
+    """Whether no copy shows the next hop of most routed ones, as where packets are sprayed. Any switch beyond may have
+    lost those, while a loopback's whole path is known."""
+    routed = losses[losses["cell"][:, LOOPED] == 0]
+    return bool(2 * routed["probes"] @ (routed["neighbour"] == NONE) > routed["probes"].sum())
 
 
 def _name(classes: list[str], traffic: int, is_looped: int, is_large: int) -> str:
