@@ -11,9 +11,11 @@ from hopsight.base.records import Part
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.losses import SHOWN
 from hopsight.localizer.experiment.findings import DETAILS, Findings
 from hopsight.localizer.experiment.rate import Rate
 from hopsight.localizer.experiment.repeats import change_in_loss
+from hopsight.localizer.experiment.table import chip_mates_across
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM
 from hopsight.localizer.search.aim import Aim
@@ -74,8 +76,10 @@ class Experiments(dict[int, Experiment]):
         is_news = is_due and any(fields[name] != getattr(said, name) for name, _ in DETAILS.values())
         if said.may_be_whole_switch and findings.of["link"].shown and findings.of["link"].arms:
             is_news, fields["either"] = True, None
-        # Without loopbacks, only a count of replies places the runs that are lost whole, and only some of them.
-        is_placed = fault["pattern"] == RANDOM or self._evidence.can_loop_at(fault)
+        # Without loopbacks, what is lost with its copy is placed only while a count of replies can tell.
+        peers = self._graph.peer[ports_of(self._graph, trial.node)]
+        can_loop = self._evidence.can_loop[[trial.node, *peers[peers < len(self._evidence.site.fabric)]]].all()
+        is_placed = (fault["pattern"], fault["mode"]) == (RANDOM, SHOWN) or can_loop
         repeat = findings.rate_since(run.rated_at) if is_placed else None
         if repeat and _has_fallen(said, repeat, RATE_CHANGE if is_new and is_rough(said) else WIDE_MARGIN):
             rate: Rate | None = repeat
@@ -111,6 +115,12 @@ class Experiments(dict[int, Experiment]):
             others.append(Aim(way, own.cell // SORTS * SORTS + PINNED * (way != DOWN), own.port))
         if is_open & {"link", "chip"} and own.port != NONE and (ports := self._beside(own.port, "link" in is_open)):
             others.append(replace(own, port=self._random.choice(ports)))
+        if (
+            "link" in is_open
+            and not is_tor
+            and (ports := [*filter(self._passes, chip_mates_across(self._graph, own.port))])
+        ):
+            others.append(Aim(ACROSS, own.cell | PINNED, self._random.choice(ports)))
         if not others and findings.rate and findings.rate.samples >= ENOUGH_SAMPLES:
             return []
         rate = float(np.clip(ARM_LOSSES / max(said.share_lost, 1e-9), *ARM_RATES))

@@ -30,6 +30,7 @@ from hopsight.localizer.experiment.table import (
     SIZE,
     UNSURE,
     WAY,
+    chip_mates_across,
     table_of,
 )
 from hopsight.localizer.inference.odds import odds_against
@@ -127,15 +128,21 @@ class Findings:
         return _loses(events, self._here.take(spared, axis)[PROBES].sum(), RIVAL_ODDS)
 
     def _link(self) -> Finding:
-        """Against the other links of its chip; or if it has none on that side, against the rest of the side."""
+        """Against the other links of its chip; or if it has none on that side, against the rest of the side, and
+        against the chip's links on the other side."""
         graph, port = self._graph, int(self._fault["port"])
         side = ports_of(graph, graph.owner[port], side_of(graph, port)) if port != NONE else range(0)
-        if len(side) < 2:
-            return Finding(port != NONE, [])
-        has_mates = np.count_nonzero(graph.chip[side] == graph.chip[port]) > 1
-        others = "the chip's other links" if has_mates and len({*graph.chip[side]}) > 1 else "the other links"
-        arms = self._here, self._table.counts[:, :, SAME_CHIP if has_mates else ELSEWHERE]
-        return _compare("link", ["on this link", f"on {others}"], arms, [True, None], may_lose=True)
+        has_mates, found = np.count_nonzero(graph.chip[side] == graph.chip[port]) > 1, Finding(port != NONE, [])
+        if len(side) > 1:
+            others = "the chip's other links" if has_mates and len({*graph.chip[side]}) > 1 else "the other links"
+            arms = self._here, self._table.counts[:, :, SAME_CHIP if has_mates else ELSEWHERE]
+            found = _compare("link", ["on this link", f"on {others}"], arms, [True, None], may_lose=True)
+        if not chip_mates_across(graph, port):
+            return found
+        # No way through the switch meets both at the same stage, so the ways are pooled.
+        pooled = [self._table.counts[:, :, place].sum(axis=WAY) for place in (HERE, SAME_CHIP)]
+        across = _compare("link", ["on this link", "on the chip's other links"], pooled, [True, None], may_lose=True)
+        return Finding(found.shown and across.shown, (found.arms or across.arms[:1]) + across.arms[1:])
 
     def _chip(self) -> Finding:
         if not BY_CHIP <= self._fault["slot"] < BY_PORT:

@@ -19,7 +19,7 @@ from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
 from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, QUIET_S, WIDE_MARGIN
-from hopsight.topology.graph import NONE, UP, UPPER, WAYS, ports_of, side_of
+from hopsight.topology.graph import NONE, UP, UPPER, WAYS, Graph, ports_of, side_of
 
 SPAN_S = 2 * ACTIVE_S  # given: the time that a page has to become precise. A quiet fault's count may be longer
 MOMENTS = 80  # derived: into which a table's span is divided; MOMENT_S each
@@ -122,6 +122,14 @@ def shared_stage(fault: np.void) -> int:
     return ENTERING if fault["mode"] == EATEN else LEAVING
 
 
+def chip_mates_across(graph: Graph, port: int) -> list[int]:
+    """For a line chip's only port on its side of the switch: the chip's ports on the other side."""
+    ports = ports_of(graph, graph.owner[port]) if port != NONE else range(0)
+    mates = [at for at in ports if at != port and graph.chip[at] == graph.chip[port]]
+    is_alone = all(side_of(graph, at) != side_of(graph, port) for at in mates) and len(mates) < len(ports) - 1
+    return mates if is_alone else []
+
+
 def _add(counts: np.ndarray, cells: tuple, values: np.ndarray) -> None:
     counts += np.bincount(np.ravel_multi_index(cells, counts.shape), values, counts.size).reshape(counts.shape)
 
@@ -159,6 +167,7 @@ def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarra
         is_beside = (sides == side_of(graph, own)) | (fault["slot"] & ~1 == BY_WHOLE_CHIP)
         beside = np.where((graph.chip[ports] == graph.chip[own]) & (fault["slot"] >= BY_PORT), SAME_CHIP, ELSEWHERE)
         place_of[stage, :, :-1] = np.where(is_own, HERE, np.where(is_beside, beside, LEFT_OUT))
+        place_of[stage, :, np.array(chip_mates_across(graph, int(fault["port"])), int) - ports[0]] = SAME_CHIP
         place_of[1 - stage, :, :-1] = np.where(is_own & (fault["slot"] & ~1 != BY_WHOLE_CHIP), BACK, LEFT_OUT)
     peers, states = graph.peer[ports], evidence.links.table["state"]
     theirs = known["rate"][peers.clip(max=len(known) - 1)] * (peers < len(known))
