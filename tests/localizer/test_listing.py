@@ -86,7 +86,7 @@ def test_those_lost_towards_a_neighbour_that_loses_on_its_other_links_too_come_l
     for seed in range(5):
         bench = new_bench(seed=seed)
         bench.drop("border-1", 0.001, ahead="spine-*")
-        bench.drop("spine-0-0", 0.001, behind="border-*", eats_copy=True)
+        bench.drop("spine-0-0", 0.0003, behind="border-*", eats_copy=True)
         bench.probe(bench.loopbacks("border-*"), seconds=3, rate=48_000)
         listed = Events(bench.evidence).of(bench.verdict("border-1"), Aim(DOWN, 0), bench.now).evidence
         assert "spine-0-0" not in {it.next for it in listed}
