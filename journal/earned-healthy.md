@@ -44,7 +44,10 @@ About 0.75% is racks that really lose. *Border* has a fault of 0.1% at one of 16
 | ... on two other seeds, with 15% less follow-up for boosts | 2.1%, 1.3% | 2.9%, 3.8% | 21%, 20% |
 | ... the same with boosts of 2,125 again, **which were kept** | 2.0%, 1.0% | 4.2%, 1.8% | 21%, 15% |
 
-Follow-up grows from 138,000 to about 175,000 a second there, or by 1.8 million at Larkfield. While follow-up is short, as in a fault at a border, top-ups take the room of half of the first boosts, where a third were cut before; what that costs in time to alert was not measured. The lean pace is 96%, and short zigzags go first, which saves a tenth of a prober's work.
+**A wrong guess:** that Larkfield's follow-up had grown with its share. There `max_rate` binds, and leaves 7.3 million a second. With so little, top-ups took the room of 40 to 75% of the first boosts, which find faults, and 3.5% read `partial`.
+So boosts now come before top-ups, which cost no more `partial` and kept the boosts whole. And follow-up gets the room of the short zigzags that are shed: with a fifth more of it, 1.0% read `partial`, and 12 to 14% in the border's fault.
+
+Follow-up grows from 138,000 to about 175,000 a second there, or by 1.8 million at Larkfield. The lean pace is 96%, and short zigzags go first, which saves a tenth of a prober's work.
 **The runs that passed the acceptance checks at full size mostly had a pace of about 80%.** By arithmetic the new lean pace is 5 to 10% more work than that. A machine that lacks it reads `partial` at every ToR, and its prober stays near its limit, which may make pages later.
 
 ## What it costs a small one
