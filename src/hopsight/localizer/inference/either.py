@@ -188,7 +188,8 @@ def _cut_off_alone(evidence: Evidence, in_groups: set[int], now: float) -> Itera
         is_proved = rates[in_use].max(initial=0) > ROUGHLY_ALL or (rates[tor] > LOUD and faults["mode"][tor] == EATEN)
         if not (is_proved or tor in in_groups) and _has_stopped(evidence, tor, is_gone[tor]):
             own = take(rows, tors == tor)[-LISTED:]
-            yield causes.cut_off_alone(site, tor, above, own, may_be_hosts=not _looped_to_the_end(evidence, tor))
+            may_be_hosts = bool(evidence.were_unlooped[tor]) or not _looped_to_the_end(evidence, tor)
+            yield causes.cut_off_alone(site, tor, above, own, may_be_hosts)
 
 
 def _ended_above_tors(evidence: Evidence, now: float) -> tuple[np.ndarray, np.ndarray]:

@@ -88,15 +88,20 @@ def strike(net, here, behind, ahead, leaving_at, now):
 
 
 @inner
-def eats_copy(net, here, fault, now):
-    """A dead switch mirrors nothing, whichever of its faults the drop is put down to."""
-    eats, slot = net.events[fault].eats_mirror != 0, 0
+def is_dead(net, here, now):
+    is_so, slot = False, 0
     while net.nodes[here].events >> slot:
         index, slot = event_in(net, here, slot), slot + 1
         if index != NONE and net.events[index].is_dead:
-            other = net.events[index]
-            eats = eats or other.every == 0 or (now - other.started_at) % other.every < other.active
-    return eats
+            death = net.events[index]
+            is_so = is_so or death.every == 0 or (now - death.started_at) % death.every < death.active
+    return is_so
+
+
+@inner
+def eats_copy(net, here, fault, now):
+    """A dead switch mirrors nothing, whichever of its faults the drop is put down to."""
+    return net.events[fault].eats_mirror != 0 or is_dead(net, here, now)
 
 
 @inner

@@ -8,7 +8,7 @@ from hopsight.wire.octets import copy_bytes, get32, get64, put32
 from hopsight_lab.network.dataplane.arrival import hand_over
 from hopsight_lab.network.dataplane.conditions import is_mark, lost_at_prober, pass_queue, policed_by, queue_of
 from hopsight_lab.network.dataplane.dice import happens, tries_until
-from hopsight_lab.network.dataplane.faults import corrupt, damage, eats_copy, only_damages, strike
+from hopsight_lab.network.dataplane.faults import corrupt, damage, eats_copy, is_dead, only_damages, strike
 from hopsight_lab.network.dataplane.headers import (
     IP_BYTES,
     IP_IN_IP,
@@ -274,9 +274,13 @@ def travel(net, sender, wire_at, now):
                 leaving_at += IP_BYTES
                 goal, flow = _route_of(net, leaving_at)
             elif goal == here:  # the reset then crosses the switch, and so meets the faults of both its ports
+                if _is_mirrored(net, here) and not node.traits & OFF and not is_dead(net, here, now):
+                    mirror(net, here, behind, False, now)
                 _forget_stored(net)
                 if not answer_as_switch(net, here):
                     break
+                if _is_marked(net):  # a switch gives its own packets no mark
+                    set_dscp(net.frame, 0, 0)
                 leaving_at, (goal, flow) = 0, _route_of(net, 0)
             ahead = _next_hop(net, here, goal, flow)
             if node.tier == PROBER:
