@@ -21,4 +21,4 @@ Seconds of losses are then set against a fraction of a second's probes, which is
 **Fix.** No probes are forgotten for a shut link. They are left out only of that fault's own test of whether it has ended, so the weighing keeps both its losses and its probes.
 On four unused seeds all 12 second faults were told within 6 s at about their true rates, and congestion never paged; before, it paged in two.
 
-**What is left** is another bug: loss on a whole ToR's way down was still listed as its last uplink in two of those four runs, and before in all four.
+Loss on a whole ToR's way down was then still listed as its last uplink in two of those runs, and before in all four. Since an alert's details come from one experiment, it is in none.
