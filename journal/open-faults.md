@@ -19,7 +19,7 @@ Counting every fault from the log would be simpler, but the weighing is what tel
 
 A new proof replaces an entry only in these cases (`fault_list._is_same_fault`):
 
-- it is on the same port, or the entry is congestion;
+- it is on the same port or line chip, or the entry is congestion;
 - probes still meet the entry, and it could have lost the new proof's probes. A fault of several links does not give way to one link;
 - the new fault could have lost the entry's probes, at no far lower rate, and the entry is wide or under 5 s old.
 
@@ -49,6 +49,7 @@ The code did not shrink: the list, its storing and the rule above take more line
   In the last, the ToR's alert for its second fault rightly resolved while its leaf's alert for the shut link stayed open; `no_blind_all_clear` counts that too.
 - **Which part comes first.** A reader of the event's own fields loses the far end of a link once the whole switch comes first. Giving the far end an alert of its own would serve such a reader fully, but pages a person twice for one link.
   So above the racks the louder link stays first. At a ToR the whole switch does, since no traffic can go round it.
+- **Two entries for one chip.** A policer that was met beside a bad chip was proved as a second fault there, and the alert widened and paged. The same chip is now always the same entry.
 - **LIFE3's first tracing was wrong.** The lost runs were in the log all along; the weighing had left them out.
 - **Following a black hole by the very flows that died** was not built. New flows meet it at the same share, so their passing shows the same. A black hole for one fixed address or port would need it.
 
@@ -65,6 +66,7 @@ The old code was not run on the 32, nor on those below. The 32 ran before the ex
 ## Late all-clears
 
 In 12 runs of `production` and `loud`, drawn out until every alert had resolved, the slowest of 196 took 58 s. It showed the lone losses' bias ([N966](bugs/N966.md)), which is mended.
+`may_go_on_unnamed` had a like fault: it set two stray probes against a black hole's runs, and so ended a spell of 31 s. They now count as parts of a run.
 
 With an analyzer failing every 25 s, all 106 alerts of 8 runs took 40 to 53 s. That is by design: after any gap a spell runs to its deadline of 50 s, lest a flapping fault have shown in the gap.
 It leaves 10 s of slack, so any unproved losses that restart a spell later than that make it late. This is the likely reason why late all-clears show mostly at full size, where nearly every spell has a gap.
@@ -72,5 +74,5 @@ Two changes might help, and neither was tried: to hand a fault's odds to the nex
 
 ## Limits
 
-- Two faults on the same port are one entry, followed as the later was proved.
+- Two faults on the same port or chip are one entry, followed as the later was proved.
 - An entry that no probe can reach holds the alert until one can, even if it was only an early name for a fault that is mended.

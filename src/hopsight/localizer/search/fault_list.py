@@ -96,7 +96,8 @@ def _is_same_fault(evidence: Evidence, old: Followed, proof: Proof, now: float) 
     """Whether probes that follow the proved fault will also show the end of the old one. In its first seconds a fault's
     place is still being worked out."""
     new, is_unsettled = proof.fault, now - old.proved_at < ACTIVE_S
-    if NONE != old.port == new["port"] or old.fault["pattern"] == QUEUE:
+    is_same_part = NONE != old.port == new["port"] or (is_narrow(new) and old.fault["place"] == new["place"])
+    if is_same_part or old.fault["pattern"] == QUEUE:
         return True
     if old.is_apart or not (is_unsettled or is_met(evidence, old, now)):
         return old.key == Followed(new, old.aim).key

@@ -17,7 +17,7 @@ from hopsight.localizer.inference.even_uplinks import needs_count_by_uplink
 from hopsight.localizer.inference.fit import probed_at_port, probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.odds import odds_against
-from hopsight.localizer.inference.patterns import OUTAGE
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
 from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.tuning import (
@@ -155,6 +155,12 @@ def may_go_on_unnamed(evidence: Evidence, trial: Trial, followed: Followed, now:
         is_there |= evidence.lost_below(fault, unplaced, now)
         is_below = evidence.lost_below(fault, logged, now)
     found = (unplaced, is_there), (logged, is_below)
-    events = sum(float(rows["loss"]["events"] @ is_so) for rows, is_so in found)
+    events = sum(float(_in_units_of(fault, rows["loss"]) @ is_so) for rows, is_so in found)
     is_beyond_chance = events > 1.5 and odds_against(events / max(probed, events), BACKGROUND, events) > CLEAR_ODDS
     return is_beyond_chance and any((rows["at"][is_so] > now - RECENT_S).any() for rows, is_so in found)
+
+
+def _in_units_of(fault: np.void, losses: np.ndarray) -> np.ndarray:
+    """A fault that takes whole runs is set against runs, and one stray probe is only a small part of one."""
+    share = losses["together"] / losses["arrived"].clip(1)
+    return losses["events"] * (share if fault["pattern"] in (OUTAGE, FLOWS) else 1)
