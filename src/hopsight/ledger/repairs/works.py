@@ -64,15 +64,24 @@ def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[W
     writes = {(work.switch, work.peer): put(_key(work.switch, work.peer), codec.to_json(work)) for work in started}
     writes |= {place: delete(_key(*place)) for place in ended}
     operations = [*writes.values(), *(put(keys.named(keys.MAINTENANCE_CHANGED, _name(*place))) for place in writes)]
-    operations += noting_ends(etcd, (read.in_force[it] for it in ended if it in read.in_force), read.alert_events)
+    ends = noting_ends(etcd, (read.in_force[it] for it in ended if it in read.in_force), read.alert_events)
+    untouched = unchanged_since(keys.MAINTENANCE_CHANGED, read.revision)
+    untouched.range_end = end_of(keys.MAINTENANCE_CHANGED)
+    if not etcd.txn([untouched], [*_nested([*operations, *ends[:MOST_PARTS]]), deadline]).succeeded:
+        return False
+    # No more fit into one request. Without its record, a link's alert only pages sooner.
+    for start in range(MOST_PARTS, len(ends), MOST_PARTS):
+        etcd.txn((), _nested(ends[start : start + MOST_PARTS]))
+    return True
+
+
+def _nested(operations: list[Message]) -> list[Message]:
     while len(operations) > OPERATIONS_IN_GROUP:
         operations = [
             rpc.RequestOp(request_txn=rpc.TxnRequest(success=operations[start : start + OPERATIONS_IN_GROUP]))
             for start in range(0, len(operations), OPERATIONS_IN_GROUP)
         ]
-    untouched = unchanged_since(keys.MAINTENANCE_CHANGED, read.revision)
-    untouched.range_end = end_of(keys.MAINTENANCE_CHANGED)
-    return bool(etcd.txn([untouched], [*operations, deadline]).succeeded)
+    return operations
 
 
 def forget_old_works(etcd: Etcd) -> None:
