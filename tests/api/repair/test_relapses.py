@@ -2,15 +2,22 @@
 
 import time
 from dataclasses import replace
+from types import SimpleNamespace
 
 import httpx
 import pytest
 
-from hopsight.api.repair.relapses import LossySpell
+from hopsight.api.repair.relapses import LossySpell, Relapses
 from hopsight.api.repair.verify_schema import VerifyReport
 from hopsight.base.records import Tally
 from hopsight.ledger import codec
 from hopsight.ledger.repairs import verifications
+
+
+def pass_after(seq: int) -> VerifyReport:
+    counts = {"at": time.time(), "seconds": 14, "under": 1e-3, "lost": 0, "of": 9000, "bound": 1e-4}
+    said = {"verdict": "passed", "answer": "Passed.", "legs": [], "untested": []}
+    return VerifyReport(id="a1", part="leaf-0-0:tor-0-1", by="ada", open_alerts={"leaf-0-0": seq}, **counts | said)
 
 
 def test_a_stray_loss_and_another_localizers_totals_are_no_relapse():
@@ -18,6 +25,26 @@ def test_a_stray_loss_and_another_localizers_totals_are_no_relapse():
     for total in (Tally(51, 9500), Tally(51, 10_000), Tally(3, 100), Tally(3, 600)):
         spell.look(total)
     assert spell.lossy_looks == 1
+
+
+def test_a_node_that_was_paused_while_the_part_was_clean_withdraws_the_pass_too(scene, monkeypatch):
+    def look_at_loss(times: int) -> None:
+        for _ in range(times):
+            total = picture.rechecks["leaf-0-0"]
+            picture.rechecks["leaf-0-0"] = Tally(total.lost + 5, total.of + 500)
+            relapses.watch()
+
+    fired, results, pages = scene.alert("leaf-0-0"), dict[str, bytes](), []
+    picture = SimpleNamespace(rechecks={"leaf-0-0": Tally()}, clean_s={})
+    ledger = SimpleNamespace(etcd=results, append_alert=lambda event, *_, **__: pages.append(event) or True)
+    relapses = Relapses(ledger, SimpleNamespace(picture=lambda: picture, alerts=scene.alerts))
+    monkeypatch.setattr(verifications, "results", dict.values)
+    monkeypatch.setattr(verifications, "revise", dict.__setitem__)
+    look_at_loss(10)
+    results["a1"] = codec.encode_model(pass_after(fired.seq))  # by another node, which is down since
+    look_at_loss(30)
+    assert codec.decode_model(VerifyReport, results["a1"]).verdict == "unknown"
+    assert [page.grew for page in pages] == ["relapse"]
 
 
 @pytest.mark.cluster
@@ -38,12 +65,7 @@ def test_the_pass_is_withdrawn_and_the_alert_pages_again_once(desk, client):
     follow(0, 5, 5)
     follow(9, 0, 3)
     taken = desk.ledger.latest_alerts()["leaf-0-0"]
-    counts = {"at": time.time(), "seconds": 14, "under": 1e-3, "lost": 0, "of": 9000, "bound": 1e-4}
-    said = {"verdict": "passed", "answer": "Passed.", "legs": [], "untested": []}
-    passed = VerifyReport(
-        id="a1", part="leaf-0-0:tor-0-1", by="ada", open_alerts={"leaf-0-0": taken.seq}, **counts | said
-    )
-    verifications.revise(desk.ledger.etcd, "a1", codec.encode_model(passed))
+    verifications.revise(desk.ledger.etcd, "a1", codec.encode_model(pass_after(taken.seq)))
     follow(9, 1, 4)
     assert result()["verdict"] == "passed"
 

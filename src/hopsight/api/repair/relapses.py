@@ -16,6 +16,7 @@ from hopsight.ledger.client import Ledger
 from hopsight.ledger.repairs import verifications
 
 LEAST_LOSSY_LOOKS = 3  # chosen: one may be a stray loss, and another the totals of a localizer that has taken over
+LOSSY_LOOKS_APART = 20  # chosen: the passes are read again, since a node that was paused may have missed a clean spell
 
 
 @dataclass
@@ -24,7 +25,7 @@ class LossySpell:
 
     total: Tally  # of those probes, at the last look
     lossy_looks: int = 0
-    is_handled: bool = False
+    due_at_look: int = LEAST_LOSSY_LOOKS
 
     def look(self, total: Tally) -> None:
         self.lossy_looks += 0 < total.lost - self.total.lost <= total.of - self.total.of
@@ -45,16 +46,13 @@ class Relapses:
         self._spells = {name: self._spells.get(name) or LossySpell(picture.rechecks[name]) for name in lossy}
         for name, spell in self._spells.items():
             spell.look(picture.rechecks[name])
-        due = {
-            name: spell
-            for name, spell in self._spells.items()
-            if spell.lossy_looks >= LEAST_LOSSY_LOOKS and not spell.is_handled
-        }
+        due = {name: spell for name, spell in self._spells.items() if spell.lossy_looks >= spell.due_at_look}
         if not due:
             return
         reports = [codec.decode_model(VerifyReport, result) for result in verifications.results(self._ledger.etcd)]
         for name, spell in due.items():
-            spell.is_handled = self._handle(alerts.last[name], reports, alerts.lineage.current.id)
+            if self._handle(alerts.last[name], reports, alerts.lineage.current.id):
+                spell.due_at_look = spell.lossy_looks + LOSSY_LOOKS_APART
 
     def _handle(self, alert: Alert, reports: list[VerifyReport], generation: int) -> bool:
         """False if the ledger has refused the page for now, as it does while the switch is in maintenance."""
