@@ -12,4 +12,4 @@
 To refuse every name that matches nothing would refuse every real inventory, which lists panels and BMCs too. Two names that could both be one host match nothing.
 Two spellings of a value are refused, and accents are normalised.
 
-**Left.** An import is not one commit. One that is cut short has removed no label yet, and can be run again.
+**Left.** An import is not one commit. If it is cut short, a host that it moves has its old label, both or neither. It then fails, says so, and can be run again.

@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Give hosts labels such as team=search or job=4711.", no_args_is_help=True)
 
+UNFINISHED = "The import is unfinished: a host that it moves may have its old label, both or neither. Run it again."
+
 Name = Annotated[str, typer.Argument(metavar="KEY=VALUE")]
 AllowRemovals = Annotated[
     bool, typer.Option("--allow-removals", help="Take labels off unlisted hosts, though some names match no host.")
@@ -133,13 +135,17 @@ def _replace(
                 f"nothing was changed: {listed(found.left_out)} would lose labels, and may be meant by a name that "
                 f"matches no host: {listed(found.unmatched)}. Correct the names, or give --allow-removals"
             )
-        for name, hosts in wanted.items():
-            hosts = [found.meant.get(host, host) for host in hosts]
-            try:
-                _show(repairs.set_label(name, LabelRequest(hosts=hosts, literal=True, by=login_name(), note=note)))
-            except Missing as refusal:
-                print(f"{name}: {refusal}", file=sys.stderr)
-        for old in repairs.labels():
-            if old.name.partition("=")[0] in keys and old.name not in wanted:
-                repairs.remove_label(old.name)
-                print(f"{old.name}: removed")
+        try:
+            for name, hosts in wanted.items():
+                hosts = [found.meant.get(host, host) for host in hosts]
+                try:
+                    _show(repairs.set_label(name, LabelRequest(hosts=hosts, literal=True, by=login_name(), note=note)))
+                except Missing as refusal:
+                    print(f"{name}: {refusal}", file=sys.stderr)
+            for old in repairs.labels():
+                if old.name.partition("=")[0] in keys and old.name not in wanted:
+                    repairs.remove_label(old.name)
+                    print(f"{old.name}: removed")
+        except BaseException:
+            print(UNFINISHED, file=sys.stderr)
+            raise

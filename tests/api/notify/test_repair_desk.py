@@ -362,6 +362,21 @@ def test_an_import_that_cannot_match_a_name_takes_no_label_away(run, tmp_path):
     assert imported("panel,b", "host-0-3-0,a", options="--allow-removals") == (0, {"squad=a": 1, "squad=b": 0})
 
 
+def test_an_import_that_is_cut_short_says_so_and_can_be_run_again(desk, tmp_path, monkeypatch):
+    def only_the_first(self, name, asked):
+        if name != "crew=a":
+            raise ApiUnavailable("no api node answers")
+        return set_label(self, name, asked)
+
+    (table := tmp_path / "crews.csv").write_text("host,crew\nhost-0-3-0,a\nhost-0-3-1,b\n")
+    words, set_label = ["labels", "import", str(table), "--config", str(desk.config_file)], RepairClient.set_label
+    with monkeypatch.context() as patched:
+        patched.setattr(RepairClient, "set_label", only_the_first)
+        cut_short = CliRunner().invoke(app, words)
+    assert cut_short.exit_code and "The import is unfinished" in cut_short.output
+    assert (again := CliRunner().invoke(app, words)).exit_code == 0 and "crew=b: 1 host" in again.output
+
+
 def test_an_inventorys_other_devices_give_their_owner_to_no_server(run, tmp_path):
     rows = ["name,tenant", "host-0-2-0,search", "tor-0-2,network", "host-0-2-1 bmc,plant", "panel [A],plant"]
     (table := tmp_path / "devices.csv").write_text("\n".join(rows))
