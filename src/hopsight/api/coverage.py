@@ -255,10 +255,6 @@ class Picture:
             stale=self.stale,
         )
 
-    def worst_floor(self, switches: list[int]) -> float:
-        """The least one-way loss that the probes were enough to show at all of those."""
-        return float(self._view.floors[switches].max())
-
     def port_floor(self, tor: int) -> float:
         """The bound on loss at each of its hosts' ports that no notice names; 1 if there is none."""
         return float(f"{self._port_floors[tor]:.2g}")

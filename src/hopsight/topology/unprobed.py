@@ -8,9 +8,10 @@ import numpy as np
 
 from hopsight.topology.cabling import Cabling
 from hopsight.topology.shortest import islands_of, links_among, neighbourhoods_of, relying_among
-from hopsight.topology.watchable import PEER_LINKS
+from hopsight.topology.watchable import PEER_LINKS, has_unprobed_hosts
 
 LINKS_LOST = "the stored topology does not say where its links that are not probed lie. Apply the topology again"
+PORTS_LOST = "the stored topology does not say which servers have ports that are not probed. Apply the topology again"
 
 
 class Unprobed:
@@ -40,6 +41,7 @@ class Unprobed:
         # Earlier releases stored only a sentence about such links.
         said = fabric.left_out or any(sentence.startswith(PEER_LINKS) for sentence in fabric.untested)
         self.are_links_lost = bool(said and not pairs)
+        self.are_ports_lost = bool(has_unprobed_hosts(fabric.untested) and not fabric.unprobed_peers)
 
     def link(self, one: str, other: str) -> int | None:
         """Only one that is not probed."""

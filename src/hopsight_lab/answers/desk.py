@@ -13,7 +13,6 @@ from hopsight.api.repair.absences import absences, mitigations
 from hopsight.api.repair.drain_schema import DrainReport
 from hopsight.api.repair.labels import Labels
 from hopsight.api.repair.parts import Parts
-from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.schema import BetweenReport
 from hopsight.api.repair.verify_plan import plan
@@ -70,10 +69,8 @@ class Desk(Simulation):
     def between(self, terms: list[str]) -> BetweenReport:
         if not len((chosen := self._labels.select(terms)).hosts):
             raise NotFound(terms)
-        paths = Paths(self._wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
         others = self._besides_alerts(self._now)
-        seen = Seen.at_present(self._picture, self._wiring, self._alerts, others, paths.meets, self._now)
-        return between.answer(self._labels, chosen, paths, seen, None, self._picture.blind)
+        return between.at_present(self._labels, chosen, self._picture, self._alerts, others, self._now)
 
     def mitigated(self) -> dict[str, str | None]:
         """For each open alert."""

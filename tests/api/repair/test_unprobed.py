@@ -137,6 +137,25 @@ def test_a_topology_that_an_earlier_release_stored_vouches_for_no_such_path(scen
         assert found.verdict == "unknown" and "Apply the topology again" in found.answer
 
 
+@pytest.mark.parametrize("others", ["spine1 spine2", "annex annex2"])
+def test_nor_for_a_server_that_may_have_a_port_which_is_not_probed(scene_of, tmp_path, others):
+    described = yaml.safe_load(LEAVES.read_text())
+    switches = {switch["name"]: switch | {"interfaces": []} for switch in described["switches"]}
+    for number, name in enumerate(sorted({*others.split()} - {*switches})):
+        own = {"address": f"10.9.1.{number + 1}", "mac": f"02:00:00:00:09:0{number}", "mirror": None}
+        switches[name] = own | {"name": name, "ports": ["leaf3"]}
+        switches["leaf3"]["ports"].append(name)
+    for name in (*others.split(), "leaf1"):
+        switches[name]["ports"].append("srv9")
+    described["hosts"]["srv9"] = ["10.9.0.2", "10.9.0.1", "10.9.0.1"][:: -1 if "spine" in others else 1]
+    (tmp_path / "t.yaml").write_text(yaml.safe_dump(described | {"switches": [*switches.values()]}))
+    scene = scene_of(tmp_path / "t.yaml")
+    assert now(scene, "srv9 srv1-1").verdict == "unknown"
+    scene.fabric = replace(scene.fabric, unprobed_switches=[], unprobed_interfaces=[], unprobed_peers=[])
+    scene.wiring = Wiring(scene.fabric)
+    assert (found := now(scene, "srv9 srv1-1")).verdict == "unknown" and "Apply the topology again" in found.answer
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_the_ways_over_any_further_links_are_those_of_a_plain_search(changed, seed):
     random, names = np.random.default_rng(seed), [*(f"leaf{n}" for n in "1234"), "spine1", "spine2"]

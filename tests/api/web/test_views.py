@@ -4,13 +4,17 @@ from scipy.stats import chi2
 
 from hopsight.api.coverage import Picture, Reading
 from hopsight.api.curves import MOST_POINTS, Curves
+from hopsight.api.repair.wiring import Wiring
 from hopsight.api.web.topology_index import TopologyIndex
 from hopsight.api.web.views import Views, ladders_of
 from hopsight.base.records import AlertEvent, Coverage, Evidence, Loss, Notice, Reason, Tally
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.topology.names import dotted
+from hopsight_lab.answers.traffic import with_traffic
+from tests.api.web.test_host import page_of
 
 NOTHING = np.zeros(0)
+LOSS = Loss.measured(20, 10_000)
 
 
 def found(topology_index, text):
@@ -56,19 +60,19 @@ def test_is_it_the_network(site, alerting, silent, overloaded, age_s, verdict):
     )
     view.reasons[[fabric.number[name] for name in silent]] = Reason.mirror_silent
     alerts = AlertState().followed_by(
-        [AlertEvent(switch=s, seq=1, state="firing", kind="loss", at=0) for s in alerting]
+        [AlertEvent(switch=s, seq=1, state="firing", kind="loss", at=0, loss=LOSS) for s in alerting]
     )
-    picture = Picture(fabric, Reading(view, 0), alerts.open, age_s)
-    assert Views(TopologyIndex(fabric), picture, alerts, 0).host("host-0-0-0").verdict == verdict
+    picture = Picture(fabric, Reading(with_traffic(view, Wiring(fabric)), 0), alerts.open, age_s)
+    assert page_of(Views(TopologyIndex(fabric), picture, alerts, 0), "host-0-0-0").verdict == verdict
 
 
 def test_a_fault_on_one_servers_port_is_not_its_neighbours(site):
     fabric = site.fabric
     view = Coverage(np.zeros(len(fabric), np.uint8), np.zeros(len(fabric), np.float32))
-    fired = AlertEvent(switch="tor-0-0", seq=1, state="firing", kind="loss", at=0, peer="host-0-0-0")
+    fired = AlertEvent(switch="tor-0-0", seq=1, state="firing", kind="loss", at=0, peer="host-0-0-0", loss=LOSS)
     alerts = AlertState().followed_by([fired])
     views = Views(TopologyIndex(fabric), Picture(fabric, Reading(view, 0), alerts.open, 0), alerts, 0)
-    assert [views.host(f"host-0-0-{n}").verdict for n in (0, 1)] == ["network", "unknown"]
+    assert [page_of(views, f"host-0-0-{n}").verdict for n in (0, 1)] == ["network", "unknown"]
 
 
 def test_a_ladder_turns_at_the_server_and_a_loopback_never_does():

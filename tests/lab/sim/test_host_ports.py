@@ -12,6 +12,7 @@ from hopsight.ledger.alerts.state import AlertState
 from hopsight_lab.checks.notices import notices_true
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
+from tests.api.web.test_host import page_of
 
 RAILS = on_topology(Path(__file__).parents[3] / "drills" / "topologies" / "rail-with-spines.yaml")
 FABRIC = {"pods": 1, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 1}
@@ -37,17 +38,17 @@ def test_a_host_with_one_dead_port_of_eight_is_not_off_and_the_port_is_named() -
     (notice,) = (notice for notice in views.picture.notices if "gpu4" in notice.text)
     assert (notice.kind, notice.switch, notice.ports) == ("host_port_silent", "rail2", {"10.12.0.4": "gpu4"})
     assert "gpu4 (port 5)" in notice.text
-    assert [views.host(host).verdict for host in ("gpu4", "gpu5", "gpu7")] == ["port", "clear", "hosts"]
+    assert [page_of(views, host).verdict for host in ("gpu4", "gpu5", "gpu7")] == ["port", "clear", "hosts"]
 
 
 @pytest.mark.parametrize("hosts", [8, 64])
 def test_a_cable_that_loses_half_a_percent_has_one_steady_notice_and_its_host_no_all_clear(hosts: int) -> None:
     cable = {"switch": "tor-0-1", "peer": "host-0-1-5", "rate": 0.005, "direction": "up", "eats_mirror": True}
     views = run(clos(hosts), 52, {"at": 5, "for": 40, "kind": "loss"} | cable)
-    before = views[5].host("host-0-1-5")
+    before = page_of(views[5], "host-0-1-5")
     assert before.verdict == "clear" and before.nics[0].floor < 1
     during = [each for at, each in views.items() if 25 <= at <= 45]
-    assert {each.host("host-0-1-5").verdict for each in during} == {"port"}
+    assert {page_of(each, "host-0-1-5").verdict for each in during} == {"port"}
     (told,) = {
         (notice.kind, *notice.ports.values(), notice.since) for each in during for notice in each.picture.notices
     }
@@ -66,7 +67,7 @@ def test_a_switchs_queue_is_not_blamed_on_the_hosts_below(switch: str) -> None:
     queue = {"direction": "down", "rate": 0.0000009, "drop": 0.000001, "queue_ms": 20, "burst_ms": 200}
     views = run(clos(8), 8, {"at": 0, "kind": "congestion", "switch": switch} | queue)
     assert {notice.kind for each in views.values() for notice in each.picture.notices} == {"slow_replies"}
-    assert views[8].host("host-0-1-0").verdict == "unknown"
+    assert page_of(views[8], "host-0-1-0").verdict == "maybe"
 
 
 def test_a_notice_keeps_the_time_at_which_it_began_when_another_localizer_takes_over() -> None:

@@ -1,7 +1,10 @@
 """Is it the network? The answer for a set of hosts, from what was seen on their paths. No I/O."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
+from hopsight.api.coverage import Picture
 from hopsight.api.repair.clocks import CLOCKS_DIFFER
 from hopsight.api.repair.happenings import is_in_service, within
 from hopsight.api.repair.labels import NO_IPV6, Labels, Selection
@@ -13,10 +16,11 @@ from hopsight.api.repair.slow_racks import LEAST_EXCESS_S, LEAST_RATIO, SLOW_RAC
 from hopsight.api.web import host as host_page
 from hopsight.api.wording import counted, duration, listed, percent
 from hopsight.base.records import PORT_MEMORY_S, Reason
+from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.ledger.repairs.stretch import LINK_UNSEEN, REWIRED
 from hopsight.topology.names import dotted, interface_of_nic
-from hopsight.topology.unprobed import LINKS_LOST
+from hopsight.topology.unprobed import LINKS_LOST, PORTS_LOST
 
 MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
 UNLOCATED = "ambiguous_loss", "unobserved_loss", "slow_replies", "standing_queue", SLOW_RACK
@@ -34,11 +38,20 @@ UNTESTED = [
     "loss that lasted only a few seconds, or began in the last ten",
     f"delay that is no standing queue, and makes no rack {LEAST_RATIO} times and {1000 * LEAST_EXCESS_S:.0f} ms slower "
     "than most racks, or than itself in another class; or that is too long for a queue: see `hopsight delay`",
-    *host_page.UNTESTED[1:],
+    *host_page.UNTESTED,
 ]
 _WHY = {1 << reason: (reason.name, reason.sentence) for reason in Reason if reason != Reason.watched}
 _WHY[int(LINK_UNSEEN)] = "link_unseen", "no traffic was seen on one of its uplinks, which may have been shut or dead"
 _WHY[int(REWIRED)] = "rewired", "the topology then lacked it, or gave it other uplinks or hosts"
+
+
+def at_present(
+    labels: Labels, chosen: Selection, picture: Picture, alerts: AlertState, others: Iterable[Happening], now: float
+) -> BetweenReport:
+    """`others` is all that now holds besides the alerts."""
+    paths = Paths(labels.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
+    seen = Seen.at_present(picture, labels.wiring, alerts, others, paths.meets, now)
+    return answer(labels, chosen, paths, seen, None, picture.blind)
 
 
 def answer(
@@ -75,6 +88,7 @@ def answer(
     )
     doubts = [*unprobed, *(_doubts_about_links(paths, seen, found) if is_whole else ())]
     doubts += [happening.text for happening in found if happening.kind == CLOCKS_DIFFER][:1]
+    report.doubts = doubts
     is_clear = report.floor < 1 and report.port_floor < 1 and not (chosen.unknown or doubts)
     if not is_stale:
         report.verdict = _trouble(paths, found, nics) or ("clear" if is_clear else "unknown")  # type: ignore[assignment]
@@ -92,6 +106,8 @@ def _doubts_about_ways(paths: Paths) -> list[str]:
         doubts.append("The topology has no path between {} and {}, so theirs is not known.".format(*pair))
     if paths.wiring.unprobed.are_links_lost and (len(paths.tors) > 1 or len(paths.hosts) == 1):
         doubts.append(f"Their paths are not all known: {LINKS_LOST}.")
+    elif paths.wiring.unprobed.are_ports_lost:
+        doubts.append(f"Their ports are not all known: {PORTS_LOST}.")
     return doubts
 
 

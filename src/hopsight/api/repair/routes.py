@@ -17,7 +17,6 @@ from hopsight.api.repair.labels import NO_IPV6, Labels
 from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.port_counters import ends_of
-from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.schema import (
     BetweenReport,
     CounterReport,
@@ -129,14 +128,12 @@ def is_it_the_network(
     known = node.repairs.fresh_labels(picture)
     if not len((chosen := known.select(hosts)).hosts):
         raise NotFound(_none_of(chosen.unknown))
-    paths, now = Paths(known.wiring, chosen.hosts, chosen.uppers, chosen.unprobed), time.time()
-    if span:
-        seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
-    else:
-        seen = Seen.at_present(
-            picture, known.wiring, alerts, node.repairs.besides_alerts(picture, now, now), paths.meets, now
-        )
-    return between.answer(known, chosen, paths, seen, span, picture.blind and not span)
+    if not span:
+        now = time.time()
+        return between.at_present(known, chosen, picture, alerts, node.repairs.besides_alerts(picture, now, now), now)
+    paths = Paths(known.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
+    seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
+    return between.answer(known, chosen, paths, seen, span, is_stale=False)
 
 
 def _span(node: ApiNode, since: str, until: str) -> tuple[float, float]:

@@ -87,6 +87,7 @@ class BetweenReport(BaseModel):
     stale: Stale
     verdict: Literal["network", "port", "maybe", "hosts", "unknown", "clear"]
     answer: str = Field(description="to the question: is it the network?")
+    doubts: list[str] = Field([], description="the answer's sentences on links, paths and clocks that bar `clear`")
     since: float | None
     until: float | None
     hosts: int

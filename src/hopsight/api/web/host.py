@@ -1,6 +1,7 @@
 """Is it the network? The answer for one server says what was measured, with its bound, and what was not. No I/O."""
 
 from hopsight.api.coverage import Picture
+from hopsight.api.repair.schema import BetweenReport
 from hopsight.api.web.schema import Nic
 from hopsight.api.wording import percent
 from hopsight.base.records import PORT_MEMORY_S, Notice
@@ -8,11 +9,12 @@ from hopsight.base.records import PORT_MEMORY_S, Notice
 SILENCES = "hosts_off", "hosts_silent"
 PORT_TROUBLE = "host_port_silent", "last_hop_loss"
 ANSWERS = {
-    "network": "Very likely. The switch that it is plugged into has an open alert.",
+    "network": "Very likely. An open alert names its own port, the switch that it is plugged into, or its uplink.",
     "port": "It may be. Probes vanish at one of its own ports: at the switch's end, in the cable, or in its NIC.",
-    "maybe": "It may be. Some of its traffic crosses a switch that has an open alert.",
+    "maybe": "It may be. Some of its traffic can cross a part that loses or delays probes.",
     "unknown": "hopsight cannot say. It knows of no fault on this server's paths, but does not see them all well.",
 }
+UNPROBED_PORTS = "It has a port whose loss is not measured, which is not listed here."
 NO_ANALYSIS = "hopsight cannot say: this api node has no ledger or no fresh analysis. Any alerts are as last known."
 OF_HOSTS = {  # the verdict `hosts`, by the kind of notice that leads to it
     "hosts_off": "hopsight cannot say. Nothing leaves the switch for this server: it is off, or its link is dead.",
@@ -21,8 +23,7 @@ OF_HOSTS = {  # the verdict `hosts`, by the kind of notice that leads to it
     "hosts_overloaded": "The delay is likely the servers' own: its rack answers later than a switch's queue would make "
     "it. Loss at its ports is hard to measure meanwhile.",
 }
-UNTESTED = [  # besides all that `healthy` says nothing about
-    "delay, unless most of a rack's replies are late",
+UNTESTED = [  # at a server's own port
     "packets of more than 1,500 bytes, RDMA, and pause frames",
     "loss while the server is slow to answer, and outages of its link of under 6 s, which look the same",
 ]
@@ -44,21 +45,14 @@ def measured(picture: Picture, tor: int, nic: Nic, notices: list[Notice], is_ale
     return nic.model_copy(update={"notice": notice, "floor": 1 if notice or is_alerted else picture.port_floor(tor)})
 
 
-def has_bad_port(nics: list[Nic]) -> bool:
-    """A localizer may watch only some of a server's ports, so a silent one is compared with the others here too."""
-    is_partly_silent = any(nic.notice in SILENCES for nic in nics) and any(nic.floor < 1 for nic in nics)
-    return is_partly_silent or any(nic.notice in PORT_TROUBLE for nic in nics)
-
-
-def answer(verdict: str, nics: list[Nic], notices: list[Notice], switch_floor: float) -> str:
-    """`switch_floor` is the least loss that would show at every switch on its paths."""
-    if verdict == "hosts":
-        return next(text for kind, text in OF_HOSTS.items() if any(notice.kind == kind for notice in notices))
-    if verdict != "clear":
-        return ANSWERS[verdict]
-    links, floor = "links" if len(nics) > 1 else "link", max(nic.floor for nic in nics)
-    return (
-        "No fault was found, within these bounds. Every switch above it is healthy, with probes enough to show "
-        f"{percent(switch_floor)} loss one way. Its own {links} lost under {percent(floor)} over about "
-        f"{PORT_MEMORY_S:.0f} s. Less loss than that is not ruled out."
-    )
+def answer(report: BetweenReport, nics: list[Nic]) -> str:
+    """The verdict of `between` for this host alone, in words for one server."""
+    if report.verdict == "clear":
+        return (
+            "No fault was found, within these bounds. Every switch above it is healthy, with probes enough to show "
+            f"{percent(report.floor)} loss one way. Its own {'links' if nics[1:] else 'link'} lost under "
+            f"{percent(report.port_floor)} over about {PORT_MEMORY_S:.0f} s. Less loss than that is not ruled out."
+        )
+    kinds = {event.kind for event in report.events}
+    lead = ANSWERS.get(report.verdict) or next(text for kind, text in OF_HOSTS.items() if kind in kinds)
+    return " ".join([lead, *[UNPROBED_PORTS] * bool(report.unknown_hosts), *report.doubts])

@@ -149,10 +149,11 @@ def _links(node: Node) -> tuple[Wiring, dict[Place, str]]:
     return wiring, maps.link_states(wiring, picture, node.tracker.alerts, repairs.works, queues)
 
 
-@from_memory.get("/host", responses=problems(404))
-async def host_view(views: Moment, name: str) -> HostView:
-    """Is it the network?"""
-    if view := views.host(name):
+@router.get("/host", responses=problems(404), dependencies=QUESTIONS.for_route)
+def host_view(node: Node, views: Moment, name: str) -> HostView:
+    """Is it the network? The verdict is that of `/between` for this host."""
+    others = node.repairs.besides_alerts(views.picture, views.now, views.now)
+    if view := views.host(name, node.repairs.labels(views.picture.fabric), others):
         return view
     raise HTTPException(404, f"the topology has no host {name}")
 

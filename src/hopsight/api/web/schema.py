@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from pydantic import BaseModel, Field
 
+from hopsight.api.repair.schema import Event
 from hopsight.api.schema import Lacking, Mitigated, Paused, Stale, State, SwitchCoverage, Untested
 from hopsight.base.inputs import Strict
 from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
@@ -104,6 +105,7 @@ class Ladder(BaseModel):
 
 
 class PartLine(BaseModel):
+    measured: list[str]
     fault: str
     severity: Severity
     peer: str | None
@@ -137,6 +139,7 @@ class AlertView(BaseModel):
     large_packets: bool
     congestion: str | None = Field(description="whether that was ruled out")
     loss: Loss | None = Field(description="as it last said")
+    measured: list[str] = Field(description="a line for each comparison behind its rate and details")
     curve: list[CurvePoint]
     ladders: list[Ladder]
     ruled_out: list[str]
@@ -175,6 +178,7 @@ class HostView(BaseModel):
     nics: list[Nic]
     alerts: list[AlertLine] = Field(description="open on its ToRs or above them")
     notices: list[Notice]
+    events: list[Event] = Field(description="what else is on its paths: queues, maintenance and other notices")
     gaps: list[SwitchCoverage] = Field(description="some of the switches on its paths that are not fully watched")
     untested: Untested
 

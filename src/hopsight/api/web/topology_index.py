@@ -58,10 +58,6 @@ class TopologyIndex:
             for nic in np.flatnonzero(self._nic_host == self._hosts.get(host, -1)).tolist()
         ]
 
-    def switches_over(self, tors: Iterable[str]) -> list[int]:
-        """The ToRs themselves and all that lies above them, the nearest first."""
-        return sorted(_reach({self.fabric.number[tor] for tor in tors}, self.fabric.above), reverse=True)
-
     def search(self, text: str) -> list[Match]:
         """By a probe's ID, an address, or any part of a name. Exact matches come first."""
         text, fabric = text.strip().lower(), self.fabric

@@ -1,12 +1,14 @@
 """What each of the console's pages says, from one moment's coverage and alerts. No I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import zip_longest
 
 from hopsight.api.coverage import Picture
 from hopsight.api.curves import Curves
+from hopsight.api.repair import between
 from hopsight.api.repair.happenings import scope_of
+from hopsight.api.repair.labels import Labels
 from hopsight.api.trace import outward_hops
 from hopsight.api.web import host as host_page
 from hopsight.api.web.schema import (
@@ -23,6 +25,7 @@ from hopsight.api.web.schema import (
 )
 from hopsight.api.web.topology_index import TopologyIndex
 from hopsight.api.wording import (
+    describe_arms,
     describe_congestion,
     describe_event,
     describe_fault,
@@ -34,6 +37,7 @@ from hopsight.api.wording import (
 )
 from hopsight.base.records import AlertEvent, Evidence, Loss, Reason
 from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
+from hopsight.ledger.repairs import happening
 from hopsight.topology.names import dotted
 
 CLAIMED = {"kind", "direction", "chip", "peer", "interface", "traffic_class", "large_packets", "loss", "ruled_out"}
@@ -82,11 +86,13 @@ class Views:
             parts=[
                 PartLine(
                     fault=describe_part(part),
+                    measured=describe_arms(part),
                     peer_is_switch=part.peer in self.topology_index.fabric.number,
                     **part.model_dump(include={"severity", "peer", "loss", "servers_affected"}),
                 )
                 for part in claim.parts
             ],
+            measured=describe_arms(claim),
             congestion=describe_congestion(claim),
             curve=[
                 CurvePoint(
@@ -127,42 +133,36 @@ class Views:
         found = [*self.alerts.alerts_of(name), *(alert for alert in others if name in _ends(alert.claim))]
         return sorted(found, key=lambda alert: alert.state == "resolved")
 
-    def host(self, host: str) -> HostView | None:
+    def host(self, host: str, labels: Labels, others: Iterable[happening.Happening]) -> HostView | None:
+        """Its verdict is that of `between`. `others` is all that now holds besides the alerts."""
         if not (nics := self.topology_index.nics_of(host)):
             return None
-        names, numbers, tors = (
-            self.topology_index.fabric.names,
-            self.topology_index.fabric.number,
-            {nic.switch for nic in nics},
-        )
-        over = self.topology_index.switches_over(tors)
-        above = [self.alerts.last[names[switch]] for switch in over if names[switch] in self.alerts.open]
-        # A fault on another server's port is not this one's.
-        alerts = [a for a in above if any(p.peer in (None, host) or p.peer in numbers for p in a.claim.all_parts)]
-        notices, alerted = host_page.notices_about(self.picture, host, nics), {alert.claim.switch for alert in alerts}
-        nics = [host_page.measured(self.picture, numbers[n.switch], n, notices, n.switch in alerted) for n in nics]
-        if (restricted := self.picture.restricted) and restricted.is_held_back(host):
+        picture, numbers, tors = self.picture, self.topology_index.fabric.number, {nic.switch for nic in nics}
+        report = between.at_present(labels, labels.select([host]), picture, self.alerts, others, self.now)
+        alerted = dict.fromkeys(event.switch for event in report.events if event.source == "alert")
+        notices = host_page.notices_about(picture, host, nics)
+        nics = [host_page.measured(picture, numbers[n.switch], n, notices, n.switch in alerted) for n in nics]
+        if (restricted := picture.restricted) and restricted.is_held_back(host):
             nics = [nic.model_copy(update={"floor": 1}) for nic in nics]  # that bound is for an equal share of probes
-        gaps = [switch for switch in over if self.picture.reasons[switch] not in (Reason.watched, Reason.alert_open)]
-        applies = {
-            "unknown": self.picture.stale,
-            "network": any(alert.claim.switch in tors for alert in alerts),
-            "port": host_page.has_bad_port(nics),
-            "maybe": alerts,
-            "hosts": any(notice.kind in host_page.OF_HOSTS for notice in notices),
-        }
-        is_measured = all(nic.floor < 1 for nic in nics)
-        otherwise = "unknown" if gaps or notices or not is_measured or len(alerts) < len(above) else "clear"
-        verdict = next((verdict for verdict, holds in applies.items() if holds), otherwise)
-        shown = [self.picture.switch(switch) for switch in gaps[:MOST_GAPS]]
-        parts = {"nics": nics, "alerts": [self._line(alert) for alert in alerts], "notices": notices, "gaps": shown}
-        text = host_page.answer(verdict, nics, notices, self.picture.worst_floor(over))
-        text = host_page.NO_ANALYSIS if self.picture.stale else text
+        text = host_page.NO_ANALYSIS if picture.stale else report.answer
+        text = text if report.stale else host_page.answer(report, nics)
         if restricted and (rule := restricted.rule_for(host, tors)):
             text += f" {describe_rule(rule)}."
-        answer = {"stale": self.picture.stale, "host": host, "verdict": verdict, "answer": text}
-        answer["alert_events"] = self.alerts.cursor
-        return HostView.model_validate(answer | parts | {"untested": host_page.UNTESTED + self.picture.untested})
+        gaps = {numbers[name] for gap in report.gaps for name in gap.switches if name not in alerted}
+        told = {(notice.switch, notice.text) for notice in notices}
+        return HostView(
+            stale=picture.stale,
+            alert_events=self.alerts.cursor,
+            host=host,
+            verdict=report.verdict,
+            answer=text,
+            nics=nics,
+            alerts=[self._line(self.alerts.last[switch]) for switch in alerted],
+            notices=notices,
+            events=[it for it in report.events if it.source != "alert" and (it.switch, it.text) not in told],
+            gaps=[picture.switch(switch) for switch in sorted(gaps, reverse=True)[:MOST_GAPS]],
+            untested=report.untested,
+        )
 
     def _line(self, alert: Alert) -> AlertLine:
         fired, claim, taken = alert.fired, alert.claim, alert.acknowledgement

@@ -13,8 +13,9 @@ const perSecond = (rate) => (rate === null ? "?" : rate ? h("strong", rate.toLoc
 function impactCard(name, { data: found, problem }) {
   if (!found) return card("Who is behind it", quiet(problem ? `Unknown: ${problem}.` : "Asking…"));
   const rest = found.count - found.servers.length;
-  return card(`Who is behind it: ${count(found.count, "server")}`,
-    labelLinks(found.labels) || quiet("None of them has a label."),
+  return card(`Who is behind it: ${count(found.count, "server")}${found.perhaps ? " for certain" : ""}`,
+    found.perhaps > 0 && h("p", `${found.perhaps.toLocaleString("en")} more may be: the topology's tiers and pods do not show which way is up.`),
+    labelLinks(found.labels) || (found.count > 0 && quiet("None of them has a label.")),
     links(found.servers.toSorted(byNumber), (host) => link("host", host)),
     rest > 0 && quiet(`And ${rest.toLocaleString("en")} more: `, h("code", `hopsight impact ${name}`), " lists them all."));
 }

@@ -25,7 +25,8 @@ export function boundaryWords({ last_point: point, last_seen: last, next, link: 
 export function evidenceLadder(ladder, { kind, line }) {
   const { forward, back, after_hop: lastHop, host } = ladder;
   const isFromHost = host !== null && ladder.link[0] === host; // then the server comes between that hop and the harm
-  const boundary = rung("boundary", kind === "corruption" ? "Corrupted here" : "Lost here", boundaryWords(ladder, kind));
+  const harm = kind === "corruption" ? "Corrupted here" : ladder.link.length ? "Lost here" : "Copies stop here";
+  const boundary = rung("boundary", harm, boundaryWords(ladder, kind));
   const state = (hop) => (hop <= lastHop ? "passed" : "beyond");
   const isShown = (hop) => forward.length + back.length <= LONG_HOPS || Math.abs(hop - lastHop) <= NEAR_HOPS;
   const hops = (names, first) => names.map((name, at) => {

@@ -45,6 +45,12 @@ const causesCard = ({ either }) => either && card("Possible causes",
   quiet("Each of these gives the same packets, so hopsight cannot tell which it is."),
   h("ul.rows", either.causes.map(({ text, switches }) => h("li", h("div", h("strong", text), quiet(switches.join(", ")))))));
 
+function measuredCard({ parts, measured }) {
+  const tables = (parts.length ? parts : [{ measured }]).filter((part) => part.measured.length);
+  return tables.length > 0 && card("What was measured", tables.map((part) =>
+    [part.fault && h("h3", capital(part.fault)), h("ul.rows", part.measured.map((line) => h("li", capital(line))))]));
+}
+
 function lossCard(alert) {
   return card("Loss over time",
     alert.history.some((event) => event.loss) && lossChart(alert),
@@ -103,7 +109,7 @@ export function alertView(name, seq) {
     hand.draw(alert.line);
     by.hidden = Boolean(later);
     around.draw(world, !by.hidden);
-    fill(left, causesCard(alert), !alert.either?.seen && lossCard(alert), laddersCard(alert));
+    fill(left, causesCard(alert), !alert.either?.seen && lossCard(alert), measuredCard(alert), laddersCard(alert));
     fill(ruledOut, alert.ruled_out.length > 0 && card("Ruled out", h("ul.rows", alert.ruled_out.map((text) => {
       const [what, ...why] = text.split(": ");
       return h("li", h("div", h("strong", capital(what)), quiet(capital(why.join(": ")))));

@@ -5,7 +5,7 @@ import { fill, h } from "../dom.js";
 import { hrefWith } from "../forms.js";
 import { hopName, legs, rung } from "../ladder.js";
 import { LINK_STATES } from "../map.js";
-import { alertRows, answer, card, facts, href, link, links, listCard, mark, noticeRows, quiet, table, unlessDoubted, untestedRows } from "../parts.js";
+import { alertRows, answer, card, eventRows, facts, href, link, links, listCard, mark, noticeRows, quiet, table, unlessDoubted, untestedRows } from "../parts.js";
 import { byNumber, capital, percent } from "../words.js";
 
 const OUTCOMES = {
@@ -87,6 +87,7 @@ export const hostView = (name) => plainView(name, withQuery("console/host", { na
   return [
     heading("Server", name),
     card("Is it the network?", answer(verdict, words), alertRows(alertsOf(world, host, host.nics.map((nic) => nic.switch))), noticeRows(host.notices),
+      host.events.length > 0 && eventRows(host.events),
       h("p.links", h("a", { href: hrefWith("between", { hosts: name, since: "1h" }) }, "Its past, or more servers"), h("a", { href: hrefWith("repair", { parts: name }) }, "Verify it"))),
     host.gaps.length > 0 && card("Not fully seen on its paths",
       h("ul.rows", host.gaps.map((gap) => h("li", markedSwitch(world)(gap.switch), capital(gap.why))))),
