@@ -58,6 +58,23 @@ Four small rules were kept, since fixed tests need them: turned-back loopbacks, 
 and that fault also explains the neighbours' losses. The table only decides whether the alert may say so. To delete them, the proof would have to be of the switch alone,
 with `evidence/known.py` taking its place from the table.
 
+## What it gains and costs
+
+Six faults at once on 23 switches, with two classes, on seeds 82200100 and 82200101, for 12 s. They have eight true details between them. Other changes lie between the two commits too.
+
+| loss | commit | details on the first page, of 16 | after 12 s | wrong | updates, for 12 alerts | rate against the truth |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1% | `ebbdb235` | 6 | 9 | 0 | 2 | 0.64 to 1.71 |
+| 0.1% | with arms | 2 | 14 | 0 | 11 | 0.76 to 1.25 |
+| 1% | `ebbdb235` | 9 | 11 | 0 | 2 | 0.69 to 1.05 |
+| 1% | with arms | 6 | 14 | 0 | 7 | 0.92 to 1.11 |
+
+So a first page says less, the alert ends up saying more, and most alerts get one more update. By design, a fault that takes only large packets is not said to go down.
+
+One sweep of `716d08d2`, on seeds from 82200000: four runs each of `production`, `loud` and `real-gear`, and two each of `links` and `bundles`.
+No rate, direction, class, size or link was false, and nothing paged twice. One run was false, for an alert that stayed open over 60 s. Of 164 due faults 148 were in time, and 11 never alerted; 52 of 54 bad links were named.
+The same seeds were not run on the code before. Nothing was measured at 12,000 switches: there each cell's arms are held to 6,000 probes a second, by reading.
+
 ## What failed on the way
 
 - **The experiment found its own loss.** With a leaf that polices IP-in-IP, a link that lost 0.4% read 45%: 20 of 43 loopbacks, which were the kind of probe that lost most.
@@ -69,4 +86,7 @@ with `evidence/known.py` taking its place from the table.
 - Replies that a dead spine took by an unknown link made a leaf's 0.1% read 34%, again as the kind that lost most. A loss with no known link is now left out if any link on that side is,
   and a whole switch keeps every way and kind that loses about what was proved.
 - Outages were said to take mainly large packets, while the table showed 3.7% for both sizes: few moments had both. The totals must now agree.
+- A chip with one link on each side was told as either link, since the other links of that side were spared. The chip's links on the other side are now an arm too. That was [DET1](bugs/DET1.md)'s cause.
+- East-west faults were said to go down, from one neighbour's losses or from their own with copies missing. Where east-west probes are lost, a way must lose about as much, and on more than one link.
+- Where packets are sprayed, a dead spine's losses made a ToR's rate four times too high. If most routed losses have no known next hop, the loopbacks give the rate.
 - The reshuffled probes showed an older fault: four halved repeats, from a spell of random loss, kept a black hole that followed from being named. They are now forgotten after deaths in eight moments with no survivor.

@@ -249,7 +249,7 @@ Not yet read by a second person. See [arms.md](arms.md).
 
 | test | change |
 | --- | --- |
-| `test_several_links.told`, `test_two_faults.parts_named`, three tests of `test_alert_life` | **looser:** they demanded that no update follows a page. They now pass over an update that changes only a direction, class or size (`added_details.py`) |
+| `test_several_links.told`, `test_two_faults.parts_named`, three tests of `test_alert_life`, one of `test_directions` | **looser:** they demanded that no update follows a page. They now pass over an update that changes only a direction, class or size (`added_details.py`) |
 | `test_two_faults::test_a_dead_links_alert_does_not_read_milder_for_a_second_fault` | it demanded the link's rate in the whole switch's part, which is [CLI11](bugs/CLI11.md). Some part must now give it |
 | `test_shown_details::test_only_damaged_probes_show_the_direction_of_corruption` | it probes for 4 s and not 2. Its first step demanded a direction from seven losses, which do not show the other way to be spared |
 | `test_undercount.py`, now `test_rate.py`; six tests of `test_what_is_said`; four of `test_rise_to_critical`; one each of `test_shown_details`, `test_uncopied`, `test_links_beside` and `test_new_topology` | they read or set `Extent`, `Undercount` or `Recount`, which are gone. Each now sends probes, and reads the alert or the table. Losses that may be a host's are left out wholly, where half were kept |

@@ -1,4 +1,5 @@
 import pytest
+from added_details import without_added_details
 
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
@@ -12,7 +13,7 @@ def test_loss_that_tours_met_first_is_not_said_to_spare_the_traffic_to_and_from_
     events = [loss | {"switch": f"leaf-{pod}-{pod}"} for pod in range(6)]
     simulation = Simulation(Scenario.model_validate({"seed": seed, "duration": 3, "fabric": FABRIC, "events": events}))
     simulation.run()
-    assert len(simulation.ledger.alerts) == len(events)
+    assert len(without_added_details([event for _, event in simulation.ledger.alerts])) == len(events)
     assert {alert.direction for _, alert in simulation.ledger.alerts} <= {"up", "any"}
 
 

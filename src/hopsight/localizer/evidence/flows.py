@@ -125,6 +125,8 @@ class Flows:
         holes = np.array([node for node, theirs in self._tallies.items() if theirs.is_black_hole], np.int64)
         counts = _count(self._known, fault, rows, holes, tally.until, until)
         passed, survived, halved, thinned, in_view, links, times = counts
+        if len(links) and self.has_stopped_killing(int(fault["node"])):
+            tally.died, tally.links, tally.moments = 0.0, set(), set()  # one stray death does not bring those back
         tally.went_on += _count_going_on(self._known, fault, rows, tally.until, until)
         tally.had_outages |= by_runs and not by_flows
         tally.died_in_view, tally.thinned = tally.died_in_view + in_view, tally.thinned + thinned

@@ -189,7 +189,9 @@ class Findings:
         if ways[UP][EVENTS].sum() < ways[DOWN][EVENTS].sum() + ways[ACROSS][EVENTS].sum() / 2:
             ways[UP][[PROBES, RUNS]] *= is_fair
         found = _compare("direction", ["going down", "going up"], [ways[DOWN], ways[UP]], ["down", "up"], ONE_WAY_ODDS)
-        if found.shown and self._may_be_one_neighbours(DOWN if found.shown == "down" else UP):
+        way = DOWN if found.shown == "down" else UP
+        # What goes east-west seems lost on another of its visits whenever copies go missing.
+        if found.shown and (_loses_far_less(ways[way], ways[ACROSS]) or self._may_be_one_neighbours(way)):
             found = Finding(None, [arm.model_copy(update={"verdict": "open"}) for arm in found.arms])
         if found.shown or self._fault["slot"] >= BY_CHIP or not ways[ACROSS][EVENTS].any():
             return found
@@ -232,7 +234,7 @@ def _compare(
         odds, lost, probed = _odds_of_sparing(arms[worst], arm), arm[LOST].sum(), arm[PROBES].sum()
         loses = at == worst or odds < ALIKE_ODDS or (not may_lose and _loses(arm[EVENTS].sum(), probed, CLEAR_ODDS))
         # The totals must show it too: most of an arm's losses may be from moments in which the other had no probes.
-        is_far_less = WIDE_MARGIN * lost * arms[worst][PROBES].sum() < arms[worst][LOST].sum() * probed
+        is_far_less = _loses_far_less(arm, arms[worst])
         verdict = "loses" if loses and lost else "spared" if odds > least_odds and is_far_less else "open"
         found.append(
             Arm(compares=comparison, probes=name, lost=round(lost), of=round(max(probed, lost)), verdict=verdict)
@@ -248,6 +250,10 @@ def _odds_of_sparing(hit: np.ndarray, other: np.ndarray) -> float:
     ratio = ratio.clip(max=MOST_RATIO) * (hit[PROBES] > 0)
     odds = (hit[EVENTS] + lost) * np.log((1 + ratio) / (1 + SPARED_SHARE * ratio)) + lost * math.log(SPARED_SHARE)
     return float(odds.sum())
+
+
+def _loses_far_less(arm: np.ndarray, other: np.ndarray) -> bool:
+    return bool(WIDE_MARGIN * arm[LOST].sum() * other[PROBES].sum() < other[LOST].sum() * arm[PROBES].sum())
 
 
 def _loses(events: float, probed: float, odds: float) -> bool:
