@@ -1,8 +1,8 @@
 # Ten doubts before an alert
 
 The check before an alert is a table of ten named doubts (`localizer/inference/doubts.py`), where it was some forty tests in one function and its helpers.
-Twelve vetoes were deleted, since none ever stood alone between a sound switch and a proof. Two others became one, and two now hold at every size.
-The code is only about 50 lines shorter: most vetoes do decide something, in at least one fixed test.
+Eleven vetoes were deleted, since none ever stood alone between a sound switch and a proof. Two others became one, and two now hold at every size.
+The code is only about 30 lines shorter: most vetoes do decide something, in at least one fixed test.
 
 ## The problem
 
@@ -31,7 +31,6 @@ A switch whose weighings met the same terms was looked into only every 0.25 s.
 | `may_be_twins`: losses bound for two switches that stopped together | 5 | `were_bound_for_the_dead`, and the controls for a hop that no copy shows (`is_side_clear`) |
 | `would_die_on_any_link`: loopbacks, where all links of that side stopped them at once | 14 | `is_switched_off`, and the far end's controls (`is_far_end_clear`) |
 | `may_be_bound_for_bad_uplink`: replies that the next switch's bad uplink may take ([N948](bugs/N948.md)) | 14 | the far end's controls, and `is_apart` |
-| `may_be_its_probers`: a top switch that one of several probers has to itself | 5 | the last rule of `is_placed`: if most losses may be one prober's, none counts |
 | `may_be_eaten_as_they_turn`: a ToR's only looped uplink, until it takes routed probes | 0 | `candidates.py` prefers the ToR itself there |
 | a link's far end has several dead links | 0 | `widened`, `is_unsettled`, and the far end's proved fault |
 | losses on a dead link say nothing of the port on the other side | 0 with any effect | `is_on_dead_links` and `widened` |
@@ -39,7 +38,7 @@ A switch whose weighings met the same terms was looked into only every 0.25 s.
 | a few losses lack the switch's egress copy, while most may be one neighbour's ([N410](bugs/N410.md), [N955](bugs/N955.md)) | 5 alone, all at faulty switches | `echoes.py`, which is the general form of this rule |
 | a few of a prober's own losses lack their last copy ([L1](bugs/L1.md)) | 6 alone, all at faulty switches | the same |
 
-The first ten never decided a verdict. The last two only put off the proof of a true fault. That some other rule held each time was measured; which rule it is, in the last column, is mostly from reading.
+The first nine never decided a verdict. The last two only put off the proof of a true fault. That some other rule held each time was measured; which rule it is, in the last column, is mostly from reading.
 
 ## What was folded
 
@@ -65,10 +64,18 @@ Here a switch counts as faulty if it, or its link's far end, has a fault at any 
 `is_padded`, `is_shut_the_other_way`, `is_like_an_overrun_policer`, `_met_known_link` and `is_apart` never held back a sound switch in a simulation, but each decides a hand-built test.
 `members.may_have_taken` decided one run, and `echoes.py` three, all at faulty switches. They stay, since each is the only rule of its principle.
 
+## A wrong guess
+
+That a veto which never decides in one run of the suite is not needed. `may_be_its_probers` was deleted on that ground. Other changes then moved every run's draws, and its own test
+paged a sound switch, so it is back. It had held in five runs, always beside another rule. The same may be true of others in the table, above all of those that held most often. They have had one more run of the suite, on the new draws.
+
 ## What it found
 
 The new seeds brought one false page that no veto held back ([W30](bugs/W30.md)), and twice a notice that was false for a second or two: `out_of_service` at `leaf1-2` in
 `test_fabric_files::test_a_switch_whose_only_uplink_is_shut_is_not_said_to_have_all_its_links_shut`, under `--reseed 823` and `824`. The notice was not traced.
+
+The table's other order of waiting moved the draws of `test_piled_up_trouble`'s case 63101012, and showed an older hole. A spine that is off, beside a faulty twin that the topology lacks, was held back only while replies went round it.
+Once it was back, its old losses paged it. They now count for nothing (`Evidence.gone_round_at`).
 
 ## Left to try
 

@@ -93,6 +93,7 @@ class Evidence:
         self.avoided_at = np.full(site.nodes, -np.inf)  # when routing last went round each node, or may have
         self.lifeless: list[int] = []  # switches that have passed no probe since all their links from above stopped
         self.lifeless_at = np.full(site.nodes, -np.inf)  # when each was last so
+        self.gone_round_at = np.full(site.nodes, -np.inf)  # and when replies were then last seen to avoid it
         # Each node's last fault that lost more than LOUD, and when it was last known to go on.
         self.heavy_faults, self.heavy_at = self.known.faults.copy(), np.full(site.nodes, -np.inf)
 
@@ -331,6 +332,7 @@ class Evidence:
         self.avoided_at[[*self.links.avoided(), *self.twins.nodes()]] = now
         self.lifeless = self._find_lifeless()
         self.lifeless_at[self.lifeless] = now
+        self.gone_round_at[[*filter(self.links.do_replies_go_round, self.lifeless)]] = now
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)

@@ -441,6 +441,19 @@ class Links:
         nodes, counts = np.unique(graph.peer[self.troubled[is_avoided & is_down]], return_counts=True)
         return nodes[counts > LARGE_SHARE * (graph.sides[2 * nodes + 1] - graph.sides[2 * nodes])]
 
+    def do_replies_go_round(self, node: int) -> bool:
+        """Whether replies are seen to avoid every link up to a switch, and those stopped loopbacks when the ones from
+        above did. A dead switch takes both. No copy shows where the probes went that die on their way down: it may be
+        to a switch that the topology lacks."""
+        graph = self._site.graph
+        if node >= self._site.fabric.first_tor or graph.level[node] == 0:
+            return False
+        down, up = (graph.far_port[ports_of(graph, node, side)] for side in (UPPER, LOWER))
+        below = self.table[up[~self.is_hostless[graph.owner[up]]]]
+        is_avoided = (below["deaths"] > 0) & (below["died_at"] > self.table["died_at"][down].max() - SILENT_S)
+        is_avoided &= (below["odds"] < -DEAD_ODDS / 2) & (below["shown"] >= LEAST_EVENTS)
+        return bool(len(below) > 1 and is_avoided.all())
+
     def cut_off(self, side: int) -> list[int]:
         """The switches that no loopback can reach from above (LOWER), or that none can leave upwards (UPPER), though no
         link there is dead."""

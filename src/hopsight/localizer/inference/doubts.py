@@ -20,6 +20,7 @@ from hopsight.localizer.inference.neighbours import is_apart, may_be_of_heavy_fa
 from hopsight.localizer.inference.odds import odds_against, odds_of_own
 from hopsight.localizer.inference.other_tops import are_lost_at_every_top
 from hopsight.localizer.inference.outages import is_no_policer
+from hopsight.localizer.inference.own_end import may_be_its_probers
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.shared_outages import shares_outages_with_far_end
 from hopsight.localizer.inference.unlisted import went_past_unseen
@@ -92,6 +93,7 @@ def _with_known_path(evidence: Evidence, weighing: Weighing, now: float) -> np.n
     losses = weighing.rows["loss"]
     is_so = (weighing.shares > SURE) & is_placed(evidence, weighing, now)
     is_so &= ~went_past_unseen(evidence, weighing) & (losses["flags"] & BY_NEW_SWITCH == 0)
+    is_so &= ~may_be_its_probers(evidence.site, int(weighing.fault["node"]), losses, weighing.shares)
     return np.asarray(is_so & ~evidence.members.may_have_taken(losses, now))
 
 

@@ -21,11 +21,10 @@ from hopsight.localizer.tuning import (
     LARGE_SHARE,
     LEAST_EVENTS,
     RECENT_S,
-    SILENT_S,
     SURE,
     WIDE_MARGIN,
 )
-from hopsight.topology.graph import ACROSS, DOWN, LOWER, NONE, UPPER, ports_of, side_of
+from hopsight.topology.graph import ACROSS, DOWN, NONE, ports_of, side_of
 
 
 def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
@@ -116,21 +115,7 @@ def is_switched_off(evidence: Evidence, fault: np.void) -> bool:
     # Below switches that end no IP-in-IP every link looks shut.
     avoided = [end for end in np.intersect1d(ends, links.avoided()).tolist() if not links.steady.lead_down_to(end)]
     is_avoided = np.isin(ends, [*avoided, *evidence.twins.nodes()]).any()
-    return bool(is_avoided) or any(_do_replies_go_round(evidence, end) for end in ends if end in evidence.lifeless)
-
-
-def _do_replies_go_round(evidence: Evidence, node: int) -> bool:
-    """Whether replies are seen to avoid every link up to a switch, and those stopped loopbacks when the ones from above
-    did. A dead switch takes both. No copy shows where the probes went that die on their way down: it may be to a switch
-    that the topology lacks."""
-    graph, links = evidence.site.graph, evidence.links
-    if node >= evidence.site.fabric.first_tor or graph.level[node] == 0:
-        return False
-    down, up = (graph.far_port[ports_of(graph, node, side)] for side in (UPPER, LOWER))
-    below = links.table[up[~links.is_hostless[graph.owner[up]]]]
-    is_avoided = (below["deaths"] > 0) & (below["died_at"] > links.table["died_at"][down].max() - SILENT_S)
-    is_avoided &= (below["odds"] < -DEAD_ODDS / 2) & (below["shown"] >= LEAST_EVENTS)
-    return bool(len(below) > 1 and is_avoided.all())
+    return bool(is_avoided) or any(links.do_replies_go_round(end) for end in ends if end in evidence.lifeless)
 
 
 def _ends_of(evidence: Evidence, fault: np.void) -> list[int]:
@@ -145,7 +130,9 @@ def died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     rows, losses = weighing.rows, weighing.rows["loss"]
     back_by_s = RECENT_S / 2 * (not is_on_dead_links(evidence, weighing))  # its return is told of a review late
     ends, partner = _ends_of(evidence, weighing.fault), evidence.site.fabric.partner
-    was_off = rows["sent_by"] < evidence.avoided_at[ends].max() + back_by_s
+    back = [end for end in ends if end not in evidence.lifeless]  # until then `is_switched_off` knows of its replies
+    off_at = max([*evidence.avoided_at[ends], *evidence.gone_round_at[back]])
+    was_off = rows["sent_by"] < off_at + back_by_s
     is_paired = any(end < len(partner) and partner[end] != end for end in ends)
     return np.asarray(was_off & ((losses["nic"] < 0) | is_paired) & (losses["together"] == losses["arrived"]))
 
