@@ -49,7 +49,8 @@ The code did not shrink: the list, its storing and the rule above take more line
   In the last, the ToR's alert for its second fault rightly resolved while its leaf's alert for the shut link stayed open; `no_blind_all_clear` counts that too.
 - **Which part comes first.** A reader of the event's own fields loses the far end of a link once the whole switch comes first. Giving the far end an alert of its own would serve such a reader fully, but pages a person twice for one link.
   So above the racks the louder link stays first. At a ToR the whole switch does, since no traffic can go round it.
-- **Two entries for one chip.** A policer that was met beside a bad chip was proved as a second fault there, and the alert widened and paged. The same chip is now always the same entry.
+- **A list keeps false proofs too.** A policer that began beside a bad chip was proved as a 38% fault of the sound chip. The next proof used to overwrite that; now it widened the alert and paged.
+  Taking two proofs of one chip for one fault was a wrong guess at the cause, though it stays. Beside a bad chip, heavy loss of loopbacks alone now waits.
 - **LIFE3's first tracing was wrong.** The lost runs were in the log all along; the weighing had left them out.
 - **Following a black hole by the very flows that died** was not built. New flows meet it at the same share, so their passing shows the same. A black hole for one fixed address or port would need it.
 

@@ -46,6 +46,7 @@ from hopsight.localizer.tuning import (
     CLEAR_ODDS,
     ENOUGH,
     LEAST_EVENTS,
+    LOUD,
     PRECISE_ODDS,
     QUEUE_DROPS,
     QUIET_S,
@@ -140,6 +141,8 @@ class Following:
         match verdict:
             case Wait() as wait:
                 trial.wait = wait
+            case Proof() as proof if _may_be_new_policer(trial, proof.fault):
+                trial.wait = Wait.rival
             case Proof() as proof if self._is_left_to_far_end(trial, proof.fault, now):
                 trial.wait = Wait.far_end
                 if self._leads_to_work(proof.fault):
@@ -226,6 +229,8 @@ class Following:
         match check(self._evidence, second, now):
             case Wait() as wait:
                 trial.wait = wait
+            case Proof() as proof if _may_be_new_policer(trial, proof.fault):
+                trial.wait = Wait.rival
             case Proof() as proof if is_further_link(self._evidence, trial, proof.fault, now):
                 if self._is_left_to_far_end(trial, proof.fault, now):
                     trial.wait = Wait.far_end
@@ -379,6 +384,13 @@ class Following:
             followed.spell.note_masking()
         elif is_going_on:
             followed.spell.end(trial.began_at, now)
+
+
+def _may_be_new_policer(trial: Trial, second: np.void) -> bool:
+    """Beside a bad chip, heavy loss elsewhere of loopbacks alone. The chip's own losses hide the shape by which a
+    policer of IP-in-IP is known, and a second fault would stay in the alert for good."""
+    chip, is_of_loopbacks = trial.bad_chip, second["sort"] & PINNED and second["rate"] > LOUD
+    return bool(chip is not None and is_of_loopbacks and second["port"] == NONE and second["place"] != chip["place"])
 
 
 def _weighed_losses(trial: Trial, followed: Followed) -> float:
