@@ -1,7 +1,7 @@
 # Ten doubts before an alert
 
 The check before an alert is a table of ten named doubts (`localizer/inference/doubts.py`), where it was some forty tests in one function and its helpers.
-Eleven vetoes were deleted, since none ever stood alone between a sound switch and a proof. Two others became one, and two now hold at every size.
+Ten vetoes were deleted, since none ever stood alone between a sound switch and a proof. Two others became one, and two now hold at every size.
 The code is only about 30 lines shorter: most vetoes do decide something, in at least one fixed test.
 
 ## The problem
@@ -33,12 +33,11 @@ A switch whose weighings met the same terms was looked into only every 0.25 s.
 | `may_be_bound_for_bad_uplink`: replies that the next switch's bad uplink may take ([N948](bugs/N948.md)) | 14 | the far end's controls, and `is_apart` |
 | `may_be_eaten_as_they_turn`: a ToR's only looped uplink, until it takes routed probes | 0 | `candidates.py` prefers the ToR itself there |
 | a link's far end has several dead links | 0 | `widened`, `is_unsettled`, and the far end's proved fault |
-| losses on a dead link say nothing of the port on the other side | 0 with any effect | `is_on_dead_links` and `widened` |
 | loopbacks that have just begun to pass do not clear earlier losses | 3 | `is_side_clear` |
 | a few losses lack the switch's egress copy, while most may be one neighbour's ([N410](bugs/N410.md), [N955](bugs/N955.md)) | 5 alone, all at faulty switches | `echoes.py`, which is the general form of this rule |
 | a few of a prober's own losses lack their last copy ([L1](bugs/L1.md)) | 6 alone, all at faulty switches | the same |
 
-The first nine never decided a verdict. The last two only put off the proof of a true fault. That some other rule held each time was measured; which rule it is, in the last column, is mostly from reading.
+The first eight never decided a verdict. The last two only put off the proof of a true fault. That some other rule held each time was measured; which rule it is, in the last column, is mostly from reading.
 
 ## What was folded
 
@@ -66,8 +65,9 @@ Here a switch counts as faulty if it, or its link's far end, has a fault at any 
 
 ## A wrong guess
 
-That a veto which never decides in one run of the suite is not needed. `may_be_its_probers` was deleted on that ground. Other changes then moved every run's draws, and its own test
-paged a sound switch, so it is back. It had held in five runs, always beside another rule. The same may be true of others in the table, above all of those that held most often. They have had one more run of the suite, on the new draws.
+That a veto which never decides in one run of the suite is not needed. Twelve were deleted on that ground. Other changes then moved every run's draws, and two fixed tests paged a sound switch.
+So two are back: `may_be_its_probers`, and that losses on a dead link say nothing of the port on the switch's other side. Each had held before, always beside another rule.
+The ten in the table have had that second run of the suite too, and no false statement was traced to them. That is weak evidence: those that held most often are the likeliest to be missed.
 
 ## What it found
 

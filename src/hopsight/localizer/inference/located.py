@@ -80,6 +80,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
             if is_far_end_clear(known, fault, rows, weighing.hops, share * events * is_shared, in_view, is_tor):
                 return is_located
         return np.zeros(len(rows), bool)
+    if fault["port"] != NONE:  # what vanished on a dead link says nothing of the port at the switch's other side
+        is_located &= ~(is_shared & (rows["is_on_dead_link"] > 0))
     # Policers cut runs on every link, and a share of those would make one neighbour's random loss seem spread.
     least = SURE * (may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM))
     # A loss that is as likely another's shows nothing: that neighbour may lose as much on all its links.
