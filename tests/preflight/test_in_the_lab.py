@@ -7,6 +7,7 @@ import pytest
 
 from hopsight.analyzer.decode import Decoder
 from hopsight.base.config import Probing
+from hopsight.cli.preflight import _show
 from hopsight.preflight.judge import judge
 from hopsight.preflight.report import Report
 from hopsight.preflight.survey import Survey
@@ -229,7 +230,9 @@ def test_so_is_one_that_lacks_it_for_one_class_or_port(
     ]
 
 
-def test_a_port_that_a_mirror_lacks_is_not_passed_without_ip_in_ip(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_port_that_a_mirror_lacks_is_not_passed_without_ip_in_ip(
+    monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
     def without_that_port(probes: list[bytes], seconds: float) -> tuple[list[bytes], list[bytes]]:
         answers, copies = Lab.exchange(lab, probes, seconds)
         read = ((packet, decoder.decode(0, packet)) for packet in copies)
@@ -238,7 +241,10 @@ def test_a_port_that_a_mirror_lacks_is_not_passed_without_ip_in_ip(monkeypatch: 
     lab = Lab({"kind": "decap_limit", "switch": "*", "per_second": 0})
     decoder, port = Decoder(Probing().port, build_fabric(lab.listed)), ("tor-0-1", lab.switches["leaf-0-1"].mac)
     monkeypatch.setattr(lab, "exchange", without_that_port)
-    assert "tor-0-1 from leaf-0-1" in untested_ports(lab.preflight()), "the port is missed"
+    report = lab.preflight()
+    assert "tor-0-1 from leaf-0-1" in untested_ports(report), "the port is missed"
+    _show(report)
+    assert "Nothing has to change" not in capsys.readouterr().out
 
 
 def untested_ports(report: Report) -> set[str]:

@@ -94,9 +94,10 @@ def test_safe_says_that_a_bundles_cables_are_not_known(scene, scene_of):
 
 def test_a_drain_that_one_dead_member_would_make_unsafe_is_not_safe(scene_of):
     assert (found := check(scene_of(parallel_links=2), LAST)).verdict == "unknown" and "members" in found.answer
-    for part, leaves in (("spine-0-0", 2), (LAST, 4)):  # one cable in each bundle is enough for a small share only
+    for part, leaves in (("spine-0-0", 2), (LAST, 4)):  # with one cable in two at three tiers, 3/32 of the paths stay
         scene = scene_of(parallel_links=2, leaves_per_pod=leaves)
-        assert [check(scene, part, least=least).verdict for least in (0.5, 0.05)] == ["unknown", "safe"]
+        verdicts = [check(scene, part, least=least).verdict for least in (0.5, 0.095, 0.093)]
+        assert verdicts == ["unknown", "unknown", "safe"]
 
 
 def test_an_excluded_rack_is_named_as_all_that_is_left_to_check(scene):

@@ -147,7 +147,7 @@ def check_servers_behind(fabric, switch: str, count: int, labels: str) -> None:
     wiring, naming = Wiring(fabric), Naming(Site.of(fabric, Promise(), Probing(), b"secret"))
     least, most = (sum(map(len, wiring.hosts_behind([wiring.place(switch, None)], it))) for it in (False, True))
     said = naming.servers_below(fabric.number[switch])
-    assert (least, most, said) == (count,) * 3 if labels == "labelled" else least <= count <= most and said is None
+    assert (least, most, said) == (count,) * 3 if labels == "labelled" else count in (least, most) and said is None
     assert least < most or labels == "labelled"
 
 
