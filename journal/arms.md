@@ -89,4 +89,5 @@ The same seeds were not run on the code before. Nothing was measured at 12,000 s
 - A chip with one link on each side was told as either link, since the other links of that side were spared. The chip's links on the other side are now an arm too. That was [DET1](bugs/DET1.md)'s cause.
 - East-west faults were said to go down, from one neighbour's losses or from their own with copies missing. Where east-west probes are lost, a way must lose about as much, and on more than one link.
 - Where packets are sprayed, a dead spine's losses made a ToR's rate four times too high. If most routed losses have no known next hop, the loopbacks give the rate.
+- Details and lower rates repeated a warning for a fault that was due a page. A warning is now updated by its experiment only if its whole interval lies below `alerting.critical`.
 - The reshuffled probes showed an older fault: four halved repeats, from a spell of random loss, kept a black hole that followed from being named. They are now forgotten after deaths in eight moments with no survivor.

@@ -1,8 +1,8 @@
 # DET1: A chip's or a switch's loss is put on single links
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_links_beside.py`; expected to fail: `tests/lab/sim/test_on_some_seeds.py::test_that_chip_is_not_told_as_one_of_its_links`
+- **Test:** `tests/lab/sim/test_on_some_seeds.py::test_that_chip_is_not_told_as_one_of_its_links`, `tests/localizer/test_links_beside.py`
 - **Found by:** a sweep of simulated campaigns
 
 **How it showed.** A bad chip was told as two links in `loud:61000001`, `:61000015` and `production:61000035`. In `bundles:62000016` a sound link was listed beside a bad bundle.
@@ -28,3 +28,5 @@ A first page for a link now waits, for up to 2.5 s, while the links beside it lo
 **What is left.** A first page can still name only a part of a switch, and page again as it widens: see [SRCH3](SRCH3.md).
 
 In [LOUD16](LOUD16.md)'s scenario that happened on one seed of 13, 65400007: the chip was paged as one of its two links, and again for the other. The expected failure tries 30 seeds from that one.
+
+**Since details are [measured](../arms.md).** That chip has one link on each side of its spine, and a link was compared only with its own side. It is now named alone only once the chip's links on the other side have been spared too. On the test's 30 seeds, 24 first pages named the chip, one the spine, one the link or its spine, and four had not come after 13 s.

@@ -10,3 +10,5 @@
 **Cause.** By reading: with no replies, only the numbers of a ToR's copies show a drop, and the analyzer does not trust those where copies of several probes are interleaved. Nearly no loss reached the localizer.
 
 **Left.** Not tried: to compare how many egress copies are missing for probes to hosts with how many are for loopbacks.
+
+**Since details are [measured](../arms.md).** Its test passes since every run's draws moved, which is luck: nothing was done about the miss. [DET3](DET3.md)'s test still shows it. A rate towards such hosts is now told as a least value.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (94)
+## Open, or partly fixed (93)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -18,7 +18,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR (partly fixed) | late or missed | `lab/sim/test_two_faults.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
-| [DET1](DET1.md) | A chip's or a switch's loss is put on single links (partly fixed) | wrong answer | `localizer/test_links_beside.py`, `lab/sim/test_on_some_seeds.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
@@ -102,7 +101,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (922)
+## Fixed (923)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -274,6 +273,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DAT4](DAT4.md) | One api node whose clock is ahead deletes the timeline, results of `verify` and loss curves | lost data | `ledger/test_ages.py` |
 | [DAT5](DAT5.md) | The defaults lose old alerts, known outcomes and a pause | lost data | `ledger/test_whole_backups.py`, `ledger/test_quota.py`, `ledger/test_controls.py`, `base/test_archive_settings.py`, `ledger/test_long_histories.py` |
 | [DAT6](DAT6.md) | A restore brings back a pause or rule that was ended over 50 changes ago | wrong answer | `ledger/test_controls.py` |
+| [DET1](DET1.md) | A chip's or a switch's loss is put on single links | wrong answer | `lab/sim/test_on_some_seeds.py`, `localizer/test_links_beside.py` |
 | [DET2](DET2.md) | A right rate is cut to a quarter | wrong answer | `localizer/test_rise_to_critical.py` |
 | [DET4](DET4.md) | A black hole changes its kind 33 times in ten seconds | other | `localizer/test_rise_to_critical.py` |
 | [DOC1](DOC1.md) | A step of the deployment guide exits 2, and the changelog lacks the client's move | other | `cli/test_guide.py` |
