@@ -66,12 +66,11 @@ class Parts:
         return said.model_copy(update=own[0].part_fields()) if own else said
 
     def is_untold(self, trial: Trial, said: AlertEvent) -> bool:
-        """Whether all that the alert names are the trial's other links, so that its own fault is a further one."""
-        return (
-            bool(trial.links)
-            and trial.aside is None
-            and all(self._events.port_of(trial.node, p) in trial.links for p in said.all_parts)
-        )
+        """Whether all that the alert names are the trial's other links, so that its own fault is a further one. A wide
+        fault is not, while a link that is still to be told has its losses in the weighing."""
+        told = {self._events.port_of(trial.node, part) for part in said.all_parts}
+        is_mixed = trial.faults[0].port == NONE and any(trial.links[at].has_changed for at in trial.links.keys() - told)
+        return trial.aside is None and told <= trial.links.keys() and not is_mixed
 
     def is_weighed(self, trial: Trial, part: Part) -> bool:
         return trial.fault is not None and self._events.port_of(trial.node, part) == trial.fault["port"]
