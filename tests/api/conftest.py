@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +22,8 @@ from hopsight.base.records import AlertEvent, Coverage, Evidence, Loss
 from hopsight.cluster.supervisor import ProcessGroup, Supervisor
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.lineage import Feed
+from hopsight.ledger.store.backup import back_up
+from hopsight.ledger.store.node import find_program
 from hopsight.topology.load import load_fabric
 from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.cluster.ports import Ports
@@ -49,8 +53,9 @@ class Desk:
         url = f"http://127.0.0.1:{etcd_port}"
         flags = [f"--data-dir={folder / 'etcd'}", f"--listen-peer-urls=http://127.0.0.1:{port()}"]
         flags += [f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
-        self.etcd = ProcessGroup(["etcd", *flags], folder / "etcd.log")
-        stack.callback(self.etcd.kill)
+        self._start_etcd = partial(ProcessGroup, ["etcd", *flags], folder / "etcd.log")
+        self.etcd, self._folder = self._start_etcd(), folder
+        stack.callback(lambda: self.etcd.kill())
         self.supervisor = stack.enter_context(Supervisor(self.config_file, folder))
         self.supervisor.start(*config.apis)
         self.ledger = stack.enter_context(closing(Ledger(config)))
@@ -94,6 +99,24 @@ class Desk:
 
     def cursor(self, feed: Feed, position: int) -> str:
         return self.ledger.rollbacks.check().cursor(feed, position)
+
+    def back_up(self) -> None:
+        back_up(load_config(self.config_file), self._folder / "backup")
+
+    def restore(self) -> None:
+        """With etcd's own tool, which leaves no trace in the ledger. The api nodes are left stopped."""
+        self.supervisor.kill("api-0", "api-1")
+        self.etcd.kill()
+        shutil.rmtree(data := self._folder / "etcd")
+        command = [find_program("etcdutl", "etcdctl"), "snapshot", "restore", self._folder / "backup"]
+        subprocess.run([*command, f"--data-dir={data}"], capture_output=True, check=True)
+        self.etcd = self._start_etcd()
+        self.until(self._has_ledger, 30)
+
+    def _has_ledger(self) -> bool:
+        with suppress(LedgerUnavailable):
+            return bool(self.ledger.revision())
+        return False
 
     def await_ready(self) -> None:
         self.supervisor.start("api-0", "api-1")

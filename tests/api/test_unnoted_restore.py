@@ -7,11 +7,13 @@ from contextlib import ExitStack
 import httpx
 import numpy as np
 import pytest
+from typer.testing import CliRunner
 
 from hopsight.api.client import WentBack
 from hopsight.api.tracker import SAVE_S
 from hopsight.base.config import load_config
 from hopsight.base.records import AlertEvent, Intent, LostWrites, Outcome, Seal, batch_id
+from hopsight.cli import stores
 from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import delete_under, get_under, put
 from hopsight.ledger.rollback import note_loss
@@ -79,6 +81,27 @@ def test_no_reader_skips_what_was_written_before_the_api_nodes_were_back(desk, c
         client.outcome_page(cursors[2])
     assert client.outcome_page(told.value.cursor).table["probe_id"].to_pylist() == batches
     assert bool(desk.ledger.rollbacks.check().last_loss) == has_folders
+
+
+@pytest.mark.parametrize("has_folders", [True, False], ids=["before the api nodes", "after them, with no folders"])
+@pytest.mark.parametrize("grown_by", [1, 3], ids=["shorter", "longer"])
+def test_nor_if_note_restore_is_run_only_then(desk, client, has_folders, grown_by):
+    time.sleep(2 * SAVE_S)
+    desk.back_up()
+    desk.append("tor-0-0"), desk.append("tor-0-1")
+    cursor = client.alerts().cursor
+    desk.restore()
+    new = [desk.append(f"tor-1-{n}") for n in range(grown_by)]
+    if not has_folders:
+        shutil.rmtree(load_config(desk.config_file).state_dir)
+        desk.await_ready()
+        time.sleep(2 * SAVE_S)
+    noted = CliRunner().invoke(stores.app, ["note-restore", "--after-probe=0", f"--config={desk.config_file}"])
+    assert noted.exit_code == 0
+    desk.await_ready()
+    with pytest.raises(WentBack) as told:
+        client.alert_page(cursor)
+    assert [*client.read_alerts(told.value.cursor)] == new
 
 
 def test_an_api_node_with_a_new_folder_costs_no_reader_its_place(desk, client):

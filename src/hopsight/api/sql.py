@@ -36,6 +36,10 @@ CONFINED = {
     "enable_external_access": "false",
     "lock_configuration": "true",
 }
+OTHERS_FILES = (
+    "the archive also has another ledger's outcomes, which are left out. If that was this cluster's former ledger, "
+    "and no other cluster uses the archive, run `hopsight adopt-archive`"
+)
 _NAMES_ALERTS = re.compile(r"\b(alerts|alert_events|evidence)\b", re.IGNORECASE)
 _NAMES_OUTCOMES = re.compile(r"\b(batches|outcomes|unanswered|_seals|_listed|_unlisted|_probes)\b", re.IGNORECASE)
 
@@ -98,7 +102,8 @@ class Query:
 
     @property
     def caveat(self) -> str | None:
-        return "; ".join(filter(None, [self._scan.caveat if self._scan else None, self._alerts_caveat])) or None
+        of_outcomes = [self._scan.caveat, OTHERS_FILES * bool(self._scan.files_of_others)] if self._scan else []
+        return "; ".join(filter(None, [*of_outcomes, self._alerts_caveat])) or None
 
 
 def _in_seconds(value: Any) -> Any:

@@ -103,7 +103,7 @@ def note_restore(config_file: ConfigFile, after_probe: AfterProbe = None) -> Non
     with closing(Ledger(config)) as ledger:
         try:
             controls, applied = ledger.read_controls(), ledger.read_applied()
-            last = note_loss(ledger.etcd, LostWrites(text=RESTORED, by_operator=True), known)
+            last = note_loss(ledger.etcd, LostWrites(text=RESTORED, by_operator=True), known, may_have_grown=True)
         except LedgerUnavailable as error:
             typer.echo(str(error), err=True)
             raise typer.Exit(1) from error

@@ -39,7 +39,13 @@ class Generation(BaseModel, frozen=True):
     alerts: int = 0  # where each feed ended when it began
     seals: int = 0
     lost: bool = False  # it began because writes are known to be lost
+    undated_alerts: int = 0  # the events after `alerts` that may be from before the loss, or from after it
     revision: int = Field(0, exclude=True)  # at which it began
+
+    @property
+    def restored_alerts(self) -> int:
+        """The last position that may be from before it. Readers go back to `alerts`, and pages are judged by this."""
+        return self.alerts + self.undated_alerts
 
 
 @dataclass(frozen=True)

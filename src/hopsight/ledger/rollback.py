@@ -54,11 +54,15 @@ def note_recovery(etcd: Etcd, occasion: str) -> None:
         _begin(etcd, current, last, [put(keys.GENERATION_OCCASION, occasion.encode()), *skip])
 
 
-def note_loss(etcd: Etcd, loss: LostWrites, last_epoch_at_least: int = 0) -> int:
-    """Returns the last epoch that will never be given. Raises LedgerUnavailable."""
+def note_loss(etcd: Etcd, loss: LostWrites, last_epoch_at_least: int = 0, may_have_grown: bool = False) -> int:
+    """Returns the last epoch that will never be given. Raises LedgerUnavailable.
+
+    In a ledger that `may_have_grown` since it went back, readers go on from the api nodes' last mark.
+    """
     while True:
-        (current,) = etcd.read(get(keys.GENERATION))
-        if last := _try_to_note(etcd, current, loss, last_epoch_at_least):
+        current, marks = etcd.read(get(keys.GENERATION), get_under(keys.REACHED))
+        sure = max((Reached.of(keys.number_held([mark])) for mark in marks if may_have_grown), default=None)
+        if last := _try_to_note(etcd, current, loss, last_epoch_at_least, sure=sure):
             return last
 
 
@@ -103,7 +107,8 @@ def _begin(
     last, now_ms = max(keys.number_held(current), after), time.time_ns() // 1_000_000
     new_id = now_ms if now_ms > last else last + random.SystemRandom().randint(1, ID_SPREAD)
     kept = (min(alerts, sure.alerts), min(seals, sure.seals)) if sure else (alerts, seals)
-    record = with_checksum(codec.to_json(Generation(id=new_id, alerts=kept[0], seals=kept[1], lost=lost)))
+    generation = Generation(id=new_id, alerts=kept[0], seals=kept[1], lost=lost, undated_alerts=alerts - kept[0])
+    record = with_checksum(codec.to_json(generation))
     unchanged = [
         holds(keys.GENERATION, current[0].value) if current else written(keys.GENERATION, 0),
         written(keys.ALERT_COUNTER, alerts),

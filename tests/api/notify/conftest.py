@@ -36,7 +36,8 @@ class Request:
 class Receiver:
     """Keeps every request. While `answering` is set it answers with `status`, unless the body has `rejects`.
 
-    If it `skips_greeting`, it accepts the first message to a new webhook, and only counts that.
+    If it `skips_greeting`, it accepts the first message to a new webhook, and only counts that. One that comes after
+    any other request is kept, since it would close alerts.
     """
 
     def __init__(self, port: int, stack: ExitStack) -> None:
@@ -53,7 +54,7 @@ class Receiver:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 body, status = self.rfile.read(int(self.headers["content-length"])), receiver.status
-                if receiver.skips_greeting and NEW.encode() in body:
+                if receiver.skips_greeting and NEW.encode() in body and not receiver.requests:
                     receiver.greetings += 1
                     self.send_response(204)
                     return self.end_headers()

@@ -25,7 +25,7 @@ def all_know_that_it_is_over(peers) -> bool:
     return all(page["annotations"]["summary"].startswith(OVER) for peer in peers for page in peer.alerts().values())
 
 
-def page_and_resolve(desk, tools, notify):
+def page(desk, tools, notify):
     def has_settled(peer) -> bool:
         cluster = httpx.get(f"{peer.url}/api/v2/status", timeout=30).json()["cluster"]
         return (cluster["status"], len(cluster["peers"])) == ("ready", 2)
@@ -38,6 +38,11 @@ def page_and_resolve(desk, tools, notify):
     desk.until(lambda: all(map(has_settled, peers)), 60)
     desk.append("tor-0-0", page=1)
     desk.until(lambda: pager.pages("tor-0-0"), 40)
+    return pager, peers
+
+
+def page_and_resolve(desk, tools, notify):
+    pager, peers = page(desk, tools, notify)
     time.sleep(PEER_TIMEOUT_S / 2)  # the second peer is in the middle of its wait
     desk.append("tor-0-0", "resolved", page=1)
     return pager, peers
@@ -59,4 +64,17 @@ def test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end(desk, too
     desk.supervisor.kill("api-0", "api-1")
     desk.until(lambda: "resolved" in pager.pages("tor-0-0"), 40)
     time.sleep(PEER_TIMEOUT_S / 2)
+    assert pager.pages("tor-0-0") == ["firing", "resolved"], "it came again"
+
+
+@pytest.mark.cluster
+def test_nor_if_the_api_nodes_come_back_to_find_it_over_and_another_alert_open(desk, tools, notify):
+    pager, _ = page(desk, tools, notify)
+    time.sleep(2.3 * PEER_TIMEOUT_S)  # the page is no longer owed, and the second peer is in another wait
+    desk.supervisor.kill("api-0", "api-1")
+    desk.append("tor-0-0", "resolved", page=1)
+    desk.append("tor-0-1", page=1)
+    desk.await_ready()
+    desk.until(lambda: pager.pages("tor-0-1") and "resolved" in pager.pages("tor-0-0"), 40)
+    time.sleep(PEER_TIMEOUT_S + 3)
     assert pager.pages("tor-0-0") == ["firing", "resolved"], "it came again"

@@ -123,3 +123,13 @@ def test_a_ledger_that_is_founded_anew_owns_the_files_of_the_one_before(clusters
         archive(new, 0)
     assert rows_in(new) == 3 * has_folder
     assert new.command("adopt-archive").returncode == 0 and rows_in(new) == 3
+
+
+def test_a_query_says_that_it_leaves_out_files_which_may_be_a_former_ledgers(clusters):
+    old, new = clusters
+    archive(old, 3)
+    with wrong_clock(100):
+        archive(new, 0)
+    assert "`hopsight adopt-archive`" in new.command("query", "select count(*) from outcomes").stderr
+    assert new.command("adopt-archive").returncode == 0
+    assert not new.command("query", "select count(*) from outcomes").stderr

@@ -69,7 +69,7 @@ def test_a_role_for_our_prefix_alone_stops_no_archiving(start_stores, tmp_path):
         flags = [f"--{use}-client-urls=https://127.0.0.1:{client}" for use in ("listen", "advertise")]
         flags += [f"--data-dir={stores.config.state_dir / 'own'}", f"--listen-peer-urls=http://127.0.0.1:{port()}"]
         flags += [f"--cert-file={files['certificate']}", f"--key-file={files['key']}"]
-        flags += [f"--trusted-ca-file={files['authority']}", "--client-cert-auth"]
+        flags += [f"--trusted-ca-file={files['authority']}", "--client-cert-auth", "--bcrypt-cost=4"]
         stack.callback(ProcessGroup([find_program("etcd"), *flags], tmp_path / "etcd.log").kill)
         stores.config = load_config(stores.config_file)
         etcd = (ledger := stack.enter_context(closing(Ledger(stores.config)))).etcd
@@ -88,3 +88,5 @@ def test_a_role_for_our_prefix_alone_stops_no_archiving(start_stores, tmp_path):
         stack.callback(archiver.start(stores.config, ledger).stop)
         stores.eventually(lambda: not ledger.room().unarchived_seals)
         assert stores.feed()[0] == sealed
+        refused = stores.command("backup-ledger", tmp_path / "backup")
+        assert refused.returncode == 1 and "`root` role" in refused.stderr

@@ -154,7 +154,7 @@ class AlertmanagerNotifier(Notifier):
         faults += _renewed([alert for alert in named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
         health = [*self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
         over = self._health_resolved_again(alerts, [*held, *health], peer_now)
-        waiting = self._put_off([*faults, *health], held, peer_now)
+        waiting = self._put_off([*faults, *health], held, alerts, peer_now)
         faults, health = ([each for each in own if key_of(each["labels"]) not in waiting] for own in (faults, health))
         ending = self._ends_dated_ahead([page for page in held if key_of(page["labels"]) in waiting], alerts, peer_now)
         faults, health = faults + named(FAULT, ending), health + named(BLIND, ending)
@@ -172,13 +172,16 @@ class AlertmanagerNotifier(Notifier):
         next_at = min(next_at, self._pages_at, self._all_clears.next_at)
         self._history.alerts(alerts.cursor, max(0.0, next_at - time.monotonic()), limit=1)
 
-    def _put_off(self, posts: list[Posted], held: list[Posted], peer_now: float) -> set[Key]:
+    def _put_off(self, posts: list[Posted], held: list[Posted], alerts: AlertState, peer_now: float) -> set[Key]:
         """The pages whose ends must wait: see `all_clears`. No new page waits while the peer is asked for its turn."""
         now, are_held = time.monotonic(), {key_of(alert["labels"]) for alert in held}
         ends = {key_of(page["labels"]): unix_s(page["endsAt"]) for page in (*named(FAULT, posts), *named(BLIND, posts))}
         firing = {key for key, end in ends.items() if end > peer_now}
         ended = are_held & ends.keys() - firing
         is_first = not self._knows_turn and named(FAULT, held)  # ahead of need, since a later chance may not come
+        if is_first and ended and (new := firing - are_held):  # the ends cannot go with them, before the turn is known
+            self._send(self._dressed([page for page in posts if key_of(page["labels"]) in new], alerts))
+            are_held |= new
         is_due = is_first or (self._all_clears.has_news(ended) and self._request_s <= SLOW_S)
         if is_due and firing <= are_held:
             self._knows_turn = True
@@ -192,10 +195,13 @@ class AlertmanagerNotifier(Notifier):
         pages = [page for page in waiting if not is_said_to_be_over(page)]
         if opened := without_ends(pages):
             with suppress(Undelivered):  # the ends are still posted when they fall due
-                body = json.dumps([*self._routing.dress(named(FAULT, opened), alerts), *named(BLIND, opened)])
+                body = json.dumps(self._dressed(opened, alerts))
                 self._call("POST", self._url, self._headers | {"content-type": "application/json"}, body.encode())
         exact_now, now = peer_now + self._rounded_off_s, time.monotonic()
         return [ending_at(page, exact_now + self._all_clears.left_s(key_of(page["labels"]), now)) for page in pages]
+
+    def _dressed(self, pages: list[Posted], alerts: AlertState) -> list[Posted]:
+        return [*self._routing.dress(named(FAULT, pages), alerts), *named(BLIND, pages)]
 
     def _confirmed(self, held: list[Posted]) -> AlertState:
         alerts = self._tracker.confirmed_alerts()
@@ -426,7 +432,8 @@ def _is_lost(pages: Pages, held: Posted, loss: Generation) -> bool:
     if (switch := labels.get("switch")) not in alerts.last:
         return True
     alert = alerts.last[switch]
-    if alerts.claimed.get(switch, 0) > loss.alerts or int(labels.get(ALERT_SEQ, alert.fired.seq)) < alert.fired.seq:
+    is_claimed_since = alerts.claimed.get(switch, 0) > loss.restored_alerts
+    if is_claimed_since or int(labels.get(ALERT_SEQ, alert.fired.seq)) < alert.fired.seq:
         return False
     ahead = int(held["annotations"].get("seq", 0)) - alert.last.seq
     if not loss.lost:

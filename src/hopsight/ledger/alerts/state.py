@@ -159,12 +159,12 @@ class AlertState:
 
     def loss_before(self, switch: str) -> int:
         """The last generation that began with lost writes before its alert fired, or 0."""
-        before = (each for each in self.lineage.generations if each.alerts < self.fired.get(switch, 0))
+        before = (each for each in self.lineage.generations if each.restored_alerts < self.fired.get(switch, 0))
         return max((generation.id for generation in before if generation.lost), default=0)
 
     def restored(self) -> set[str]:
         """The open alerts that have claimed nothing since writes were lost. Their resolution may have been one."""
-        kept = max((generation.alerts for generation in self.lineage.generations if generation.lost), default=0)
+        kept = max((each.restored_alerts for each in self.lineage.generations if each.lost), default=0)
         return {switch for switch in self.open if self.claimed[switch] <= kept}
 
     def ends_with(self, event: AlertEvent) -> bool:

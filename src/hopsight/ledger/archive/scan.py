@@ -52,6 +52,7 @@ class Scan:
             raise
         except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it
             self.caveat, owned = NO_LEDGER, owners.without_ledger(config, [segment.owner for segment in present])
+        self.files_of_others = sum(segment.owner not in owned for segment in present)
         present = [segment for segment in present if segment.owner in owned]
         self._segments = {segment.file: segment for segment in (*present, *listed)}
         # The newest file may be here too, if it is not trimmed yet. It repeats nothing, so nothing is left out of it.

@@ -40,6 +40,10 @@ FAILED_START_S, RETRY_S = 15.0, 1.0
 UNSEEN_GENERATIONS = 1000  # beyond the latest that is known; one that is not known is passed only by the clock
 NEWEST_FILES = 4  # of the archive: each has a batch of every prober that was running
 RESTORED = "the ledger was restored from a backup, without what was written after that"
+NEEDS_ROOT = (
+    "etcd gives a snapshot, which has all its users' keys, only to the `root` role: "
+    "use a certificate whose name has that, or have etcd's operator save one"
+)
 RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that each restore skipped
 
 
@@ -65,6 +69,7 @@ def back_up(config: Config, file: Path) -> None:
                 continue
             unfinished.rename(file)
             return sync(file.parent)
+    problems += [NEEDS_ROOT for problem in problems if "auth: permission denied" in problem]
     raise LedgerUnavailable("; ".join(dict.fromkeys(problems)))
 
 
