@@ -16,7 +16,7 @@ from hopsight.base.records import AlertEvent, Intent, LostWrites, Outcome, Seal,
 from hopsight.cli import stores
 from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import delete_under, get_under, put
-from hopsight.ledger.rollback import note_loss
+from hopsight.ledger.rollback import Rollbacks, note_loss
 from tests.api.conftest import Desk
 
 pytestmark = pytest.mark.cluster
@@ -113,6 +113,12 @@ def test_an_api_node_with_a_new_folder_costs_no_reader_its_place(desk, client):
     desk.await_ready()
     assert [*client.read_alerts(alerts)] == [new] and not desk.ledger.rollbacks.check().last_loss
     assert client.outcome_page(outcomes).table["probe_id"].to_pylist() == batches
+
+
+def test_a_new_node_that_restarts_at_once_begins_only_one_generation(desk, tmp_path):
+    (folder := tmp_path / "api-2").mkdir()
+    first, second = (Rollbacks(desk.ledger.etcd, reached_file=folder / "reached").check() for _ in range(2))
+    assert first == second, "every webhook gets `ledger.recovered` again"
 
 
 def test_a_plain_restart_is_no_loss(desk):

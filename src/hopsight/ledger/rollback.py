@@ -146,7 +146,7 @@ class Rollbacks:
 
     def _compare_ends(self) -> tuple[Reached, Message]:
         """Notes a loss if the ledger is short of what this node has seen. Also gives the condition for a new mark."""
-        if not (self._is_compared or self._reached.number):
+        if is_new := not (self._is_compared or self._reached.number):
             note_recovery(self._etcd, self._start)
         while True:
             earlier, wanted = self._reached, (keys.GENERATION, keys.ALERT_COUNTER, keys.SEAL_COUNTER, self._reached_key)
@@ -155,6 +155,8 @@ class Rollbacks:
             reached = Reached(keys.number_held(current), times_written(alerts), times_written(seals), marked.marks)
             is_noted = any(later.lost for later in _decode(records, ())[0].after(earlier.generation))
             if is_noted or not reached.is_short_of(earlier):
+                if is_new:  # or a restart before its first mark would begin another generation
+                    keep_number(self._reached_file, Reached(reached.generation, 0, 0).number)
                 self._is_compared = True
                 return reached, holds(self._reached_key, own[0].value) if own else written(self._reached_key, 0)
             loss, sure = LostWrites(text=UNNOTED_RESTORE), marked if earlier.marks else None

@@ -1,12 +1,16 @@
 """Real, clustered Alertmanagers with the shipped routes and their default flags."""
 
+import json
 import time
 
 import httpx
 import pytest
 
+from hopsight.api.notify.alertmanager import HEARTBEAT_LIFE_S, REPEAT_S
 from hopsight.api.notify.all_clears import OVER, AllClears, peers_after
-from hopsight.api.notify.posted import key_of
+from hopsight.api.notify.posted import LOST, key_of
+from hopsight.base.records import LostWrites
+from hopsight.ledger.rollback import note_loss
 
 PEER_TIMEOUT_S = 15
 
@@ -25,7 +29,7 @@ def all_know_that_it_is_over(peers) -> bool:
     return all(page["annotations"]["summary"].startswith(OVER) for peer in peers for page in peer.alerts().values())
 
 
-def page(desk, tools, notify):
+def start_peers(desk, tools, notify):
     def has_settled(peer) -> bool:
         cluster = httpx.get(f"{peer.url}/api/v2/status", timeout=30).json()["cluster"]
         return (cluster["status"], len(cluster["peers"])) == ("ready", 2)
@@ -36,6 +40,11 @@ def page(desk, tools, notify):
     peers = [tools._serve("prometheus-alertmanager", routes, "--storage.path", *own) for own in flags]
     notify(alertmanagers={name: {"url": peer.url} for name, peer in zip("ab", peers, strict=True)})
     desk.until(lambda: all(map(has_settled, peers)), 60)
+    return pager, peers
+
+
+def page(desk, tools, notify):
+    pager, peers = start_peers(desk, tools, notify)
     desk.append("tor-0-0", page=1)
     desk.until(lambda: pager.pages("tor-0-0"), 40)
     return pager, peers
@@ -78,3 +87,19 @@ def test_nor_if_the_api_nodes_come_back_to_find_it_over_and_another_alert_open(d
     desk.until(lambda: pager.pages("tor-0-1") and "resolved" in pager.pages("tor-0-0"), 40)
     time.sleep(PEER_TIMEOUT_S + 3)
     assert pager.pages("tor-0-0") == ["firing", "resolved"], "it came again"
+
+
+@pytest.mark.cluster
+def test_nor_does_the_page_for_lost_writes_once_it_has_lapsed(desk, tools, notify):
+    def told() -> list[str]:
+        bodies = (json.loads(request.body) for request in pager.requests)
+        return [body["status"] for body in bodies if body["groupLabels"]["alertname"] == LOST]
+
+    pager, _ = start_peers(desk, tools, notify)
+    note_loss(desk.ledger.etcd, LostWrites(text="two disks were lost"))
+    desk.until(told, 40)
+    time.sleep(3 * REPEAT_S)
+    desk.supervisor.kill("api-0", "api-1")  # nothing renews it, as when its hour is over
+    desk.until(lambda: "resolved" in told(), HEARTBEAT_LIFE_S + 40)
+    time.sleep(PEER_TIMEOUT_S + 3)
+    assert told() == ["firing", "resolved"], "it came again"

@@ -178,7 +178,7 @@ class AlertmanagerNotifier(Notifier):
         ends = {key_of(page["labels"]): unix_s(page["endsAt"]) for page in (*named(FAULT, posts), *named(BLIND, posts))}
         firing = {key for key, end in ends.items() if end > peer_now}
         ended = are_held & ends.keys() - firing
-        is_first = not self._knows_turn and named(FAULT, held)  # ahead of need, since a later chance may not come
+        is_first = not self._knows_turn and (named(FAULT, held) or named(LOST, held))  # a later chance may not come
         if is_first and ended and (new := firing - are_held):  # the ends cannot go with them, before the turn is known
             self._send(self._dressed([page for page in posts if key_of(page["labels"]) in new], alerts))
             are_held |= new
@@ -384,11 +384,12 @@ class AlertmanagerNotifier(Notifier):
         return [as_resolved(alert, peer_now) for alert in named(PAUSED, held)]
 
     def _loss(self, peer_now: float) -> list[Posted]:
-        """It lapses by itself. An operator who restored a backup need not be woken to hear of it."""
+        """It lapses by itself, at each peer in its turn. An operator who restored a backup need not be woken."""
         if not (loss := self._tracker.loss):
             return []
         severity = "warning" if loss.by_operator else "critical"
-        return [self._health_alert(LOST, severity, loss.text, peer_now, HEARTBEAT_LIFE_S)]
+        life_s = self._rounded_off_s + HEARTBEAT_LIFE_S + self._all_clears.wait_s
+        return [self._health_alert(LOST, severity, loss.text, peer_now, life_s)]
 
     def _health_resolved_again(self, alerts: AlertState, standing: list[Posted], peer_now: float) -> list[Posted]:
         """A peer that has restarted may have told the pager of hopsight's own trouble, and never of its end."""
