@@ -179,7 +179,7 @@ The EOS configurations of `test_switches` now close with `end`, as a switch's do
 
 ## When `as_of` became necessary
 
-Not yet read by a second person. These demanded that a request without `as_of` or `seq` replaces an earlier change, which is [U9](bugs/U9.md).
+A second reader found these as strict, but for the audit: it now sends no plain request, so only the tests show that one undoes nothing. These demanded that a request without `as_of` or `seq` replaces an earlier change, which is [U9](bugs/U9.md).
 
 | what | change |
 | --- | --- |
@@ -220,7 +220,10 @@ Not yet read by a second person.
 
 ## When the ledger's lost data was closed
 
-Not yet read by a second person.
+A second reader, who wrote none of them, found one weaker. The `Receiver` set aside that message at any time, so one that came late and closed alerts would have failed no test. It now does so only before any other request.
+RUN8's test is as strict: the message lists the same open alerts at the same place, and the manual gives both types the same meaning. U10's is stricter, but put keys back by hand; two new tests use etcd's own restore.
+No test now shows that an upgrade neither ends nor repeats a page; [a run from `ebbdb235`](checking-the-fixes-to-data.md) did. The others are as strict.
+The reader's own changes have had no second reader: that to the `Receiver`, and a cheaper password hash for the etcd of ETCD1's test, whose set-up timed out on a busy machine.
 
 | what | change |
 | --- | --- |

@@ -27,6 +27,9 @@ With the shipped `group_interval` of 1 s, it is always in such a wait.
 The earlier peer is now given its end at once, dated ahead. Alertmanager keeps the later of two ends unless the first was a time-out of its own, so the page is first posted without an end. It is never resolved in between.
 A node also asks for the peer's turn as soon as that holds a page, since it does not ask a slow or busy one at the end.
 
-**What is Alertmanager's own.** It promises each notification at least once. A repeat can come if a peer is down, slow or restarted as the alert ends, and the manual says so. Three peers were not tried.
+**What is Alertmanager's own.** It promises each notification at least once. A repeat can come if a peer is down, slow or restarted as the alert ends, and the manual says so.
 
 **The test was replaced.** It posted to the peers itself, so no change to hopsight could pass it. The new one has real api nodes, and allows exactly one page and one all-clear.
+
+**Two more ways,** found by an independent test, are mended and have tests in the same file. An api node that started with one alert over and another open did not yet know the peer's turn, and ended the first everywhere at once; it now posts the new page, and then asks.
+`HopsightLostWrites` lapsed at all peers together; it now lapses at each in its turn, as far as their last renewals came together. Three peers held in one run on real processes.
