@@ -49,7 +49,7 @@ class Cursors:
         return is_known or not self._read_witness or witness_in(cursor) is None
 
     def position(self, lineage: Lineage, feed: Feed, cursor: str) -> int:
-        """As `Lineage.position`. Unless a noted loss ended the cursor's generation, nothing of that is sure to stand."""
+        """As `Lineage.position`. Unless a noted loss ended the cursor's generation, none of that is sure to stand."""
         witness, generation = witness_in(cursor), generation_in(cursor)
         is_noted = any(following.lost for following in lineage.after(generation)[:1])
         if witness is None or is_noted or self._witness_at(lineage, feed, position_in(cursor)) in (None, witness):
