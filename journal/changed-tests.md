@@ -195,7 +195,7 @@ Not yet read by a second person. See [pings.md](pings.md).
 | test | change |
 | --- | --- |
 | `test_look_alikes::test_a_mirror_that_stops_just_as_its_hosts_drop_everything_is_listed_beside_a_death[sound]`, `test_last_tor_of_a_pod::test_a_page_for_one_without_ip_in_ip_lists_its_mirror_and_hosts`, and the two tests of those pairs in `test_same_packets` | each demanded the very page that N115's and NET6's tests forbid, in the same scenario. Each now has a ToR that answers no ping, and the same verdict |
-| `test_look_alikes::test_not_even_if_it_answers_no_ping` | new, so that the five cases of a ToR that still forwards are not made easier by its answers |
+| `test_not_even_if_it_answers_no_ping`, in `test_look_alikes` and `test_stopped_tors` | new, so that the seven cases of a ToR that still forwards are not made easier by its answers |
 | `test_sound_gear`'s test of ALR7's wording | it first had the dead members, which are paged only on some draws, and lost its page when the draws moved. It now has the ToR's own black hole, which gets the same page, and the same assertion |
 | `checks/either.py`, `test_either` | stricter: silent hosts and a stopped mirror excuse a page only if the ToR answers no ping. A rack that is off excuses one only if its ToR drops before it copies |
 | `test_look_alikes::test_nor_if_its_queue_drops_everything_while_it_is_full` | W2's expected failure, removed. It demanded no page for the bytes for which `test_one_that_drops_all_of_it_is_listed_beside_outages` demands one. `test_sound_gear` now demands that the page is true of a queue |

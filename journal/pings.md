@@ -34,6 +34,8 @@ A reply counts as a host's late reply does, which every rule that calls a ToR de
 - A ToR without IP-in-IP that stops forwarding and copying, while its processor still answers, is no longer paged. It reads `unobserved`, and its rack gets a notice.
 - The probes are taken from the allowance for follow-up, so `probe_budget` holds.
 
+No campaign draws a switch that answers no ping, since that would move the scenarios of their pinned seeds. The sweep's variant `unanswering` adds it.
+
 ## Where no packet differs
 
 | case | the page said | it now says |

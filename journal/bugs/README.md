@@ -22,6 +22,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
+| [FALS6](FALS6.md) | What one ToR of a bonded pair eats is put on the links to its partner | wrong answer | none yet |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [HID1](HID1.md) | An alert can have the wrong kind | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_unplaced_loss.py` |

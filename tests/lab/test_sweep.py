@@ -120,3 +120,9 @@ def test_a_sweep_that_is_cut_short_counts_the_runs_under_way(no_kernels, monkeyp
     assert result.findings.problems == [results.UNDER_WAY]
     assert [timing.never for timing in result.findings.timings] == [True] * 3
     assert results.load([whole, cut]) == [ended]
+
+
+def test_one_variant_has_no_switch_answer_for_itself() -> None:
+    *events, added = scenario_of(Job("innocent/unanswering", 1)).events
+    assert events == scenario_of(Job("innocent", 1)).events
+    assert (added.kind, added.switch, added.per_second) == ("processor_limit", "*", 0)

@@ -12,6 +12,7 @@ from hopsight_lab.scenario.conditions import (
     InBandCopies,
     MirrorMtu,
     ProberLoss,
+    ProcessorLimit,
     Rebalance,
     SwitchLimit,
     UniformDscp,
@@ -68,7 +69,7 @@ def row_of(event: LabEvent, targets: Targets) -> dict[str, float]:
             fields = {"rate": 1 if event.kind == "host_down" else event.drop} | _delays(event.delay_ms)
         case MirrorTrouble():
             fields = {"rate": event.rate} | _delays(event.delay_ms)
-        case HostPolicer() | SwitchLimit():
+        case HostPolicer() | SwitchLimit() | ProcessorLimit():
             fields = {"per_second": event.per_second, "burst": event.burst}
         case Congestion():
             fields = {"drop": event.drop, "queue_s": event.queue_ms / 1000, "queues": QUEUES[event.queue]}

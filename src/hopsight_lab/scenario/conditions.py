@@ -109,7 +109,7 @@ class Rebalance(Timed):
 
 
 class SwitchLimit(Policer):
-    kind: Literal["decap_limit", "mirror_limit", "processor_limit"]
+    kind: Literal["decap_limit", "mirror_limit"]
     switch: str
 
 
@@ -155,6 +155,13 @@ class UniformDscp(Timed):
     """A chip that copies the outer DSCP inward as it ends IP-in-IP. Only the variant `uniform` draws it."""
 
     kind: Literal["uniform_dscp"]
+    switch: str
+
+
+class ProcessorLimit(Policer):
+    """A switch that answers few probes for its own address, or none. Only the variant `unanswering` draws it."""
+
+    kind: Literal["processor_limit"]
     switch: str
 
 

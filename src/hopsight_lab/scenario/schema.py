@@ -25,6 +25,7 @@ from hopsight_lab.scenario.conditions import (
     PlannedWork,
     ProberLoss,
     ProbingRule,
+    ProcessorLimit,
     Queue,
     RackExcluded,
     RealGear,
@@ -315,7 +316,8 @@ class ProcessFailure(Timed):
         return self.only is not None or not self.is_total
 
 
-LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | UniformDscp | InBandCopies | Garbage
+OtherGear = UniformDscp | InBandCopies | ProcessorLimit
+LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | OtherGear | Garbage
 Event = Annotated[LabEvent | ProcessFailure | ProbingRule, Field(discriminator="kind")]
 
 
@@ -440,6 +442,7 @@ class Scenario(Strict):
                 | Congestion()
                 | Rebalance()
                 | SwitchLimit()
+                | ProcessorLimit()
                 | MirrorMtu()
                 | ChipDesign()
                 | UniformDscp()

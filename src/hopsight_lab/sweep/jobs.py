@@ -13,6 +13,7 @@ These take nothing away:
     cells-SIZE   the fabric is divided into cells of that size
     large-fleet  the localizers use the rules for a fleet of over 1,000 switches
     uniform      as they end IP-in-IP, switches copy the outer DSCP inward: all, all but the leaves, or one tier
+    unanswering  no switch answers a probe for its own address
 """
 
 from pathlib import Path
@@ -22,13 +23,13 @@ from typing import NamedTuple
 from hopsight.base.inputs import BadInput
 from hopsight_lab.network.event_rows import KINDS
 from hopsight_lab.record.record import PROBING_RULES
-from hopsight_lab.scenario.conditions import UniformDscp
+from hopsight_lab.scenario.conditions import ProcessorLimit, UniformDscp
 from hopsight_lab.scenario.schema import Event, Scenario, SwitchFault, load_scenario
 from hopsight_lab.sim.campaigns import CAMPAIGNS, draw_scenario
 
 EVENT_KINDS = {*KINDS, "host_off", "link_down", "switch_off", "maintenance", "garbage", "kill", "pause", "cut", "flaky"}
 EVENT_KINDS |= {*PROBING_RULES}
-VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE, large-fleet and uniform"
+VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE, large-fleet, uniform and unanswering"
 # SONiC on Broadcom chips is the first of these.
 UNIFORM = [("border-*", "spine-*", "tor-*"), ("border-*", "spine-*", "tor-*"), ("*",), ("spine-*",), ("leaf-*",)]
 APART_S = 1  # between two faults that are `alone`
@@ -92,6 +93,9 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     elif variant == "uniform":
         designs = [UniformDscp(at=0, kind="uniform_dscp", switch=switches) for switches in random.choice(UNIFORM)]
         kept = scenario.events = [*scenario.events, *designs]
+    elif variant == "unanswering":
+        filters = ProcessorLimit(at=0, kind="processor_limit", switch="*", per_second=0)
+        kept = scenario.events = [*scenario.events, filters]
     elif variant == "alone":
         kept = [*_apart(random.sample(faults, len(faults)), scenario.duration), *others]
     elif variant == "sound":

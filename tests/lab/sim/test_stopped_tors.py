@@ -31,14 +31,24 @@ def test_a_dead_tor_without_ip_in_ip_is_paged_though_a_few_of_its_copies_are_sec
     assert pages(BIG_RACKS, NO_IP_IN_IP, dead, noise=STRAGGLERS, duration=14, seed=2) == [TOR]
 
 
-@pytest.mark.parametrize(
+WORSE_MIRRORS = pytest.mark.parametrize(
     "mirror",
     [{"kind": "mirror_delay", "delay_ms": [4000, 5000]}, {"kind": "mirror_loss", "rate": 0.97}],
     ids=["lags", "loses"],
 )
+
+
+@WORSE_MIRRORS
 def test_a_sound_one_is_not_paged_if_its_hosts_go_off_as_its_mirror_gets_worse(mirror: dict) -> None:
     events = {"at": 3, "kind": "host_off", "rack": TOR}, mirror | {"at": 3, "switch": TOR}
     assert pages({}, NO_IP_IN_IP, *events, noise=STRAGGLERS, duration=14) == []
+
+
+@WORSE_MIRRORS
+def test_not_even_if_it_answers_no_ping(mirror: dict) -> None:
+    events = {"at": 3, "kind": "host_off", "rack": TOR}, mirror | {"at": 3, "switch": TOR}
+    unanswering = NO_IP_IN_IP | {"kind": "processor_limit"}
+    assert pages({}, NO_IP_IN_IP, unanswering, *events, noise=STRAGGLERS, duration=14) == []
 
 
 def test_nor_if_its_mirror_then_both_lags_and_loses_most_copies() -> None:

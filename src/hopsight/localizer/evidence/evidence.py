@@ -1,5 +1,7 @@
 """All that a localizer has heard, in the forms that the search and the two checks read."""
 
+import math
+
 import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel
@@ -25,7 +27,7 @@ from hopsight.localizer.evidence.pods import Pods
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
 from hopsight.localizer.evidence.starved import StarvedRacks
-from hopsight.localizer.evidence.stragglers import Stragglers
+from hopsight.localizer.evidence.stragglers import STRAGGLING_S, Stragglers
 from hopsight.localizer.evidence.twins import Twins
 from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
@@ -142,8 +144,12 @@ class Evidence:
         return rows
 
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
-        unlooped = [tor for tor in self.starved.newly_unreached() if not self.can_loop[tor]]
-        self.mirrors.hear(self._stragglers.left_out(analyzer, copies, unlooped, now), now)
+        newly, long = (
+            [tor for tor in self.starved.unreached(*seconds) if not self.can_loop[tor]]
+            for seconds in ((RECENT_S / 2, STRAGGLING_S), (STRAGGLING_S, math.inf))
+        )
+        in_time = self._stragglers.left_out(analyzer, copies, newly, now)
+        self.mirrors.hear(self._stragglers.lone_left_out(in_time, long), now)
         self.policers.hear(analyzer, copies)
         self.baselines.lapses.hear_analyzer(analyzer, bool(copies.any()), now)
 

@@ -8,9 +8,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import Mirrors
-from hopsight.localizer.tuning import ENOUGH, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
-
-STRAGGLING_S = 4.5  # chosen: copies that still come after that are those of a mirror that both lags and loses most
+from hopsight.localizer.tuning import ENOUGH, LEAST_EVENTS, SILENT_S, WIDE_MARGIN
 
 
 class StarvedRacks:
@@ -36,11 +34,10 @@ class StarvedRacks:
                 self._since[tor], self._runs[tor] = sent_at, 0
             self._until[tor], self._runs[tor] = max(self._until[tor], sent_at), self._runs[tor] + runs
 
-    def newly_unreached(self) -> list[int]:
-        """The ToRs that have copied no routed probe in time, while those ended just above them for a round or more, but
-        for less than STRAGGLING_S."""
+    def unreached(self, least_s: float, most_s: float) -> list[int]:
+        """The ToRs that have copied no routed probe in time, while those ended just above them for so long."""
         tors = [tor for tor in self._watched if self._reached_at[tor] < self._since[tor]]
-        return [tor for tor in tors if RECENT_S / 2 < self._until[tor] - self._since[tor] < STRAGGLING_S]
+        return [tor for tor in tors if least_s < self._until[tor] - self._since[tor] <= most_s]
 
     def review(self, now: float) -> None:
         """One that was found stays so until it copies such a probe again."""
