@@ -28,3 +28,5 @@ A lone reply to a follow-up probe now counts only if it was seen to leave the To
 **A fix that was undone.** To date a link's trouble from its start, across stray loopbacks, once it had been blocked for 3 s in all. With both changes, seeds 1 to 12 were paged after 3.3 to 9.2 s. But so was a sound ToR: see [RIP7](RIP7.md).
 
 **Left.** A stray loopback can still keep such a ToR from being paged.
+
+**Its expected failure is gone, but the bug is not closed.** The case `[a stray loopback]` passes since the draws moved; nothing is known to have mended it. No test now shows the bug.
