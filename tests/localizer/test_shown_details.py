@@ -44,7 +44,8 @@ def test_a_probe_that_is_lost_further_on_with_the_copies_between_looks_the_same_
     here.drops = [here.drops[0]._replace(rate=0.003)]
     here.probe(here.loopbacks("leaf-[01]-*"))
     display.show_evidence(said_of(here, LEAF))
-    assert "may have been lost further on" in " ".join(capsys.readouterr().out.split())
+    shown = " ".join(capsys.readouterr().out.split())
+    assert "may have been lost further on" in shown and "by kind of probe: " in shown
 
 
 def test_a_loss_that_ended_unproved_is_not_told_later_at_its_mean_with_a_few_strays(new_bench, monkeypatch) -> None:
