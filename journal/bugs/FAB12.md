@@ -12,3 +12,6 @@
 **Fix and cost.** As for [FAB5](FAB5.md).
 
 **What is left.** The page may still name the leaf, and not the link. Why was not traced. In the simulator 4 first pages of 8 do so, and an update names the link 1 to 3 s later (`tests/lab/sim/test_swept_seeds.py`).
+
+**Later.** With two ToRs below the leaf, every loopback of its trial met the bad port, and the link was named only if marked watches happened to cross the other: in 0 of 5 runs once those had become fewer.
+While a whole switch is paged for heavy corruption, probes now also go to the hosts below one of its links at a time. The link was then named within 5 s of the onset in 6 of 6 runs. Loopbacks aimed at one link did nothing, and a quarter as many probes named it in 3 of 6.

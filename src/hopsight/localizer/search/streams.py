@@ -36,6 +36,7 @@ from hopsight.localizer.tuning import (
     ENOUGH,
     FOCUS,
     FULL_RATE,
+    GROSS_LOSS,
     LEAST_EVENTS,
     LOUD,
     QUIET_S,
@@ -164,7 +165,17 @@ class Streams:
             streams += self._for_hidden_links(lead, aim, rate / 2, run, now)
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
             streams += self._following(trial, trial.faults[0], now)
-        return streams + self._for_repeats(trial, now)
+        return streams + self._for_repeats(trial, now) + self._over_one_link(trial, 2 * rate)
+
+    def _over_one_link(self, trial: Trial, rate: float) -> list[Stream]:
+        """Among few links every loopback meets a port that damages all, so the whole switch fits as well as that port.
+        While heavy damage is put on a whole switch, more probes than those go down one of its links at a time."""
+        graph, lead = self._site.graph, trial.lead
+        is_due = lead is not None and trial.is_corrupting and lead["port"] == NONE and lead["rate"] > GROSS_LOSS
+        ports = ports_of(graph, trial.node, LOWER) if is_due and trial.node < self._site.fabric.first_tor else ()
+        if not (ports := [port for port in ports if graph.far_port[port] != NONE]):
+            return []
+        return [self._routed_over(self._random.choice(ports), rate, trial.aim.cell & ~PINNED | LARGE)]
 
     def _may_be_by_size(self, trial: Trial, aim: Aim) -> bool:
         """A crowded fleet's ToRs get few small probes, so the screen's losses do not show that small ones are lost
