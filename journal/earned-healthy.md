@@ -86,3 +86,8 @@ Beside faults that no alert can name, more sound switches read `partial`: 55% an
 | a border's `ambiguous_loss`, held back only once the probers had their notice | such loss is always the probers' notice |
 | three passes over every cause, for each view | the causes are found once |
 | two abstract bases, each with one subclass | their subclasses |
+
+## Left over
+
+- `inference/other_tops.py` does for quiet loss what `do_top_switches_lose_alike` does for loud loss. The two should be one; the older reads only half a second of probes, which is too few for quiet loss.
+- With the new draws, `test_full_size_packets`' case of many on a link to a ToR is never paged. One seed of four missed it before too. The fault on that uplink is supposed, but does not win its weighing, and the whole ToR's then waits for known paths.

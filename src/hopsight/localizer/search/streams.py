@@ -172,8 +172,9 @@ class Streams:
         While heavy damage is put on a whole switch, more probes than those go down one of its links at a time."""
         graph, lead = self._site.graph, trial.lead
         is_due = lead is not None and trial.is_corrupting and lead["port"] == NONE and lead["rate"] > GROSS_LOSS
-        ports = ports_of(graph, trial.node, LOWER) if is_due and trial.node < self._site.fabric.first_tor else ()
-        if not (ports := [port for port in ports if graph.far_port[port] != NONE]):
+        if not is_due or trial.node >= self._site.fabric.first_tor:
+            return []
+        if not (ports := [port for port in ports_of(graph, trial.node, LOWER) if graph.far_port[port] != NONE]):
             return []
         return [self._routed_over(self._random.choice(ports), rate, trial.aim.cell & ~PINNED | LARGE)]
 
