@@ -13,6 +13,7 @@ Each had its own state and its own way of ending, and only `links` was stored. [
 
 `Trial.faults` is a list of `Followed`. Each has its own clean spell, odds and retest, and `Following._test` advances them all by the same steps. The first is the one that the trial weighs.
 The others differ only in how the alert tells of them: as a part, by naming the whole switch, or not at all.
+`Trial` had 71 fields. It now has about 20 of its own, and extends `Suspect`, which has the rest. So a suspect still carries the few that are of a switch with proved faults.
 
 One difference could not be removed. The losses of a listed link are kept out of the weighing, so that the next fault can be fitted, and are counted from the log instead.
 Counting every fault from the log would be simpler, but the weighing is what tells a full queue, a policer or a neighbour from the fault's return. That was not tried.
@@ -51,6 +52,8 @@ The code did not shrink: the list, its storing and the rule above take more line
   So above the racks the louder link stays first. At a ToR the whole switch does, since no traffic can go round it.
 - **A list keeps false proofs too.** A policer that began beside a bad chip was proved as a 38% fault of the sound chip. The next proof used to overwrite that; now it widened the alert and paged.
   Taking two proofs of one chip for one fault was a wrong guess at the cause, though it stays. Beside a bad chip, heavy loss of loopbacks alone now waits.
+- **A wide proof beside an untold link.** That link's losses made the whole switch fit best. Refusing such proofs did not mend the test of three cables; asking two of them did.
+  On 12 seeds before that change, 5 named the whole switch for some seconds, against 2 at `ebbdb235`. In three of the five the first proof was already wide, which the list does not touch.
 - **LIFE3's first tracing was wrong.** The lost runs were in the log all along; the weighing had left them out.
 - **Following a black hole by the very flows that died** was not built. New flows meet it at the same share, so their passing shows the same. A black hole for one fixed address or port would need it.
 

@@ -21,7 +21,8 @@ from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.retest import only_port
 from hopsight.localizer.search.screen import LOUDER, QUIETER
-from hopsight.localizer.search.trial import Aim, Trial, is_promising
+from hopsight.localizer.search.suspect import is_promising
+from hopsight.localizer.search.trial import Aim, Trial
 from hopsight.localizer.tuning import (
     CLEAR_ODDS,
     GROSS_LOSS,

@@ -1,88 +1,27 @@
-"""A trial counts one switch's marked probes from zero, until a fault is proved or it is cleared."""
+"""A trial: the count of a suspect's marked probes, with the faults that it has proved."""
 
 import math
 from dataclasses import dataclass, field
-from enum import Enum
 
 import numpy as np
 
-from hopsight.base.records import Wait
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
-from hopsight.localizer.inference.odds import odds_against
-from hopsight.localizer.inference.patterns import QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.aim import Aim
 from hopsight.localizer.search.clean_spell import CleanSpell
 from hopsight.localizer.search.followed import Followed
+from hopsight.localizer.search.suspect import Stage, Suspect
 from hopsight.localizer.tuning import (
     ACTIVE_S,
-    BACKGROUND,
-    CLEAR_ODDS,
-    HEALTHY_ODDS,
-    LEAST_EVENTS,
     LOUD,
     RECENT_S,
     SILENT_S,
-    SOUGHT,
 )
 from hopsight.topology.graph import NONE
 
 
-class Stage(Enum):
-    suspect = "it is probed hard, for the promised loss"
-    lingering = "it was cleared, but is a suspect too often: its loss may come and go"
-    quiet = "it is probed at leisure, for a warning's loss"
-    proved = "it is probed hard, until the fault's extent and severity are settled too"
-    followed = "it is probed just enough to see its fault change or end"
-
-
-NEXT_STAGES = {  # any of the first three may also end
-    Stage.suspect: {Stage.lingering, Stage.quiet, Stage.proved, Stage.followed},
-    Stage.lingering: {Stage.suspect, Stage.quiet, Stage.proved, Stage.followed},
-    Stage.quiet: {Stage.suspect, Stage.proved, Stage.followed},
-    Stage.proved: {Stage.followed},
-    Stage.followed: {Stage.proved},
-}
-
-
-def is_promising(lead: np.void) -> bool:
-    return bool(lead["events"] > 1.5 and odds_against(lead["rate"], BACKGROUND, lead["events"]) > CLEAR_ODDS)
-
-
 @dataclass
-class Trial:
-    node: int
-    stage: Stage
-    aim: Aim
-    staged_at: float
-    cost_s: float = 0.0  # the work of its last weighing
-    spent: float = 0.0  # marked probes a second, lately
-    outage_at: float = -math.inf  # when it last seemed to have one, if they come often enough to be due a page
-    is_screened: bool = True  # whether the screen still suspects it
-    was_screened: bool = False  # and whether it ever did: a trial may be opened for a dead link instead
-    is_strong: bool = False  # whether it does so far past its bar
-    sighted: Aim | None = None  # where the shadows show a loss at its switch that may be due a page
-    was_recounted: bool = False  # it has seemed clear once, against the signs
-    aimed_until: float = -math.inf  # its aim is not the screen's to change
-    surest: tuple[int, float] = (NONE, 0.0)  # a lead's place, and the most that it has surely lost: see `has_fallen`
-    arms: list[tuple[Aim, float]] = field(default_factory=list)  # of its alert's experiment, with their probes a second
-    arms_until: float = -math.inf
-    # Since its counts began
-    began_at: float = 0.0
-    first_row: int = 0
-    weighed: float = 0.0  # of `Evidence.news`
-    weighed_at: float = -math.inf
-    lead: np.void | None = None  # the FAULT that fits best
-    wait: Wait = Wait.losses
-    rival: int = NONE
-    is_explained: bool = False  # its lead, by other switches' known faults
-    is_masked: bool = False  # a full queue, a policer or another switch's fault explains its lead's losses better
-    queue_shown_at: float = -math.inf  # when long runs last showed a full queue at its switch
-    promising_since: float = math.inf
-    crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
-    was_dark: bool = False  # its mirror seemed to have stopped
-    steady_at: float = -math.inf  # when its mirror was last known to have had no gap
-    # Once a fault has been proved
+class Trial(Suspect):
     faults: list[Followed] = field(default_factory=list)  # that which is weighed comes first
     adopted: set[tuple[int, ...]] = field(default_factory=set)  # the keys of those that are stored with its alert
     spread_at: float = -math.inf  # when its losses last fitted the whole switch best, whichever way they went
@@ -97,9 +36,12 @@ class Trial:
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     was_critical: bool = False  # by a proof of this localizer
     was_proved: bool = False  # by this localizer, and as more than congestion
-    tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed; see `Trials.tally_of`
+    tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed; see `Following.tally_of`
     tally_before: np.ndarray = field(default_factory=lambda: np.zeros(2))  # in the counts that are over
-    _judged: tuple[np.void | None, bool] = field(default=(None, False), repr=False)  # a lead, and `is_promising`
+    arms: list[tuple[Aim, float]] = field(default_factory=list)  # of its alert's experiment, with their probes a second
+    arms_until: float = -math.inf
+    is_masked: bool = False  # a full queue, a policer or another switch's fault explains its lead's losses better
+    queue_shown_at: float = -math.inf  # when long runs last showed a full queue at its switch
 
     @property
     def fault(self) -> np.void | None:
@@ -125,44 +67,10 @@ class Trial:
         """The shortest clean spell of any of its faults."""
         return min((followed.spell for followed in self.faults), key=lambda spell: spell.seconds, default=CleanSpell())
 
-    def move(self, stage: Stage, now: float) -> None:
-        if stage is not self.stage:
-            assert stage in NEXT_STAGES[self.stage]
-            self.stage, self.staged_at = stage, now
-
     def note_sighting(self, aim: Aim | None, now: float) -> None:
         self.sighted = None if self.is_loud else aim
         if aim and self.fault is None and not self.is_promising:
             self.aim, self.aimed_until = aim, now + RECENT_S
-
-    def has_fallen(self, lead: np.void) -> bool:
-        """Whether its count spans the end of a louder loss. The mean would pass for a quiet fault that goes on."""
-        place, least = self.surest if self.surest[0] == lead["place"] else (int(lead["place"]), 0.0)
-        if lead["pattern"] == RANDOM and lead["rate"] < min(least / 2, SOUGHT[0]):
-            self.surest = NONE, 0.0
-            return True
-        if lead["pattern"] == RANDOM and lead["events"] > 2 * LEAST_EVENTS:
-            self.surest = place, max(least, lead["rate"] * (1 - 2 / math.sqrt(lead["events"])))
-        return False
-
-    @property
-    def is_promising(self) -> bool:
-        if self._judged[0] is not self.lead:  # a pass asks a dozen times
-            self._judged = self.lead, self.lead is not None and is_promising(self.lead)
-        return self._judged[1]
-
-    @property
-    def is_loud(self) -> bool:
-        return bool(self.lead is not None and self.is_doubted and self.lead["rate"] > LOUD)
-
-    @property
-    def is_sighted(self) -> bool:
-        return self.sighted is not None
-
-    @property
-    def is_likely(self) -> bool:
-        """To turn out faulty, by its own marked probes or by the baseline."""
-        return self.is_promising or (self.stage is Stage.suspect and self.is_screened)
 
     @property
     def main_fault(self) -> np.void | None:
@@ -192,19 +100,6 @@ class Trial:
         """Whether it is likely to end in a new page. Where probes are short, such trials come first."""
         is_open = self.stage in (Stage.suspect, Stage.proved) and (self.needs_proof or not self.was_critical)
         return is_open and not self.is_everyday and (self.is_strong or self.is_promising)
-
-    @property
-    def is_doubted(self) -> bool:
-        """It has lost too much to read healthy."""
-        return self.lead is not None and self.lead["events"] > LEAST_EVENTS - 1 and self._odds_of_lead() > HEALTHY_ODDS
-
-    def _odds_of_lead(self) -> float:
-        assert self.lead is not None
-        return odds_against(self.lead["rate"], BACKGROUND, self.lead["events"])
-
-    @property
-    def is_congested(self) -> bool:
-        return self.lead is not None and self.lead["pattern"] == QUEUE
 
     @property
     def is_everyday(self) -> bool:

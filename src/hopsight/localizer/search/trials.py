@@ -48,7 +48,8 @@ from hopsight.localizer.search.stopping import (
     odds_of_loss,
     probes_through,
 )
-from hopsight.localizer.search.trial import Aim, Stage, Trial, is_promising
+from hopsight.localizer.search.suspect import Stage, is_promising
+from hopsight.localizer.search.trial import Aim, Trial
 from hopsight.localizer.search.turns import claim_of, is_due_weighing, is_lapsing, rest_s
 from hopsight.localizer.tuning import (
     ACTIVE_S,
