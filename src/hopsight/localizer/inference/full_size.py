@@ -14,7 +14,15 @@ from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
 from hopsight.localizer.evidence.places import BY_PORT, BY_WAY, ENTERING, LEAVING, PROBES, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.weigh import Weighing, weigh
-from hopsight.localizer.tuning import LARGE_SHARE, LEAST_EVENTS, RIVAL_ODDS, SMALL_SHARE, TINY_SHARE, WIDE_MARGIN
+from hopsight.localizer.tuning import (
+    LARGE_SHARE,
+    LEAST_EVENTS,
+    RARE_COST,
+    RIVAL_ODDS,
+    SMALL_SHARE,
+    TINY_SHARE,
+    WIDE_MARGIN,
+)
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, first_tor_of, ports_of
 
 FULL_SIZE = LARGE | UNPINNED  # as a fault's `sort`
@@ -38,7 +46,8 @@ def weigh_as_full_size(known: Known, node: int, rows: np.ndarray, work: np.ndarr
             # Losses that only a count puts on it are not among the probes of the links to it, which then fit too well.
             links = places.of_port[graph.far_port[ports_of(graph, node, UPPER)], 0] + LEAVING
             found = weigh(known, fault[0], rows, work, links)
-            return found if found and (found.margin > 0 or takes_only_full_size(known.faults[node])) else None
+            least = -RARE_COST * is_tor  # its leaf fits as well until it has had controls, which only a rival gets
+            return found if found and (found.margin > least or takes_only_full_size(known.faults[node])) else None
     return None
 
 
