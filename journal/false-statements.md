@@ -21,6 +21,7 @@ Twenty checks were run on the records of all 978 tests in `tests/lab/sim/` that 
 | the simulator numbered the wire's switches by the topology as told, so with a switch missing from that it blamed the wrong one | mended |
 
 Within the hour it caught a regression: sound borders were paged in L13's test, which went on failing for lateness as expected.
+In the first whole run after that, with the decider being changed in four places, 15 tests failed for a false statement. Five of those paged a sound switch.
 
 ## What the checks were told
 

@@ -18,7 +18,7 @@ The timed tests lease about 20,000 core-seconds, which is 10.4 minutes of 32 cor
 | --- | --- |
 | one BLAS thread, as the command has. Long dot products in the shadows' code woke 32 threads, which then spun | 346 s of CPU became 48 in one test, and 267 became 48 in another |
 | 88 tests end where they stop reading | not measured in all. Each loses up to 13 s of virtual time, of 20 to 75 |
-| 17 tests of whole days moved to `make days` | about 1,800 s of CPU |
+| 16 tests of whole days moved to `make days` | about 1,800 s of CPU |
 | four tests of many seeds were cut; see below | about 530 s |
 | the two installs, and the system's packages, run side by side | 24 s and 18 s now overlap |
 | lint and the stores' tests run while the kernels compile | the localizer's kernels take 105 s on one core, during which no test ran |
@@ -50,7 +50,7 @@ Those tests were read one by one, and were not run with their fixes taken out. T
 | `test_stutters`, faults beside a lossy prober | its last three seeds end when the pages are due | fails without [N460](bugs/N460.md)'s |
 | `test_old_leads`, two working days | one small run, in which the counts are made to suggest the sound leaf. The days are in `days/` | fails without [K16](bugs/K16.md)'s, on four seeds of four. Of the two days, one did |
 | `test_on_some_seeds`, a chip behind policed mirrors | each seed ends at its page, or when that is due | still fails for lateness, at the same seed ([LOUD16](bugs/LOUD16.md)) |
-| `test_on_some_seeds`, that chip is not told as a link | the same 30 seeds, beginning with one that fails today | still fails for its link ([DET1](bugs/DET1.md)) |
+| `test_on_some_seeds`, that chip is not told as a link | the same 30 seeds, beginning with one that failed | it still failed for its link. [DET1](bugs/DET1.md) has since been mended, so all 30 run |
 
 A cut of `test_two_faults`' six seeds of a chip was taken back: one seed's alert widens only after second 14, so the test would have asked for more.
 Small runs of a dead leaf showed K16 on half of their seeds at one commit, and on none 30 commits later. So that test forces the state.
@@ -68,6 +68,10 @@ Small runs of a dead leaf showed K16 on half of their seeds at one commit, and o
 
 **Fixes that no test was seen to guard,** before or after these changes: those of ALR10 and N960, that rule of PILE1, and [N624](bugs/N624.md)'s, whose two tests pass without it.
 Of the two scenarios for a count that is misled, only `leaf-known-on-one-link` fails without its fix.
+
+## One whole run
+
+`make test` ran in a fresh clone of `716d08d2`, beside a full-size drill and at a load of 130: 5,100 tests in 30 min 39 s. That shows that the overlapped set-up works, and nothing about the time.
 
 ## Not cut
 
