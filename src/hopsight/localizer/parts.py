@@ -121,6 +121,8 @@ class Parts:
 
     def _is_to_be_listed(self, trial: Trial, link: Followed) -> bool:
         """Whether it is a bad link beside a quieter fault of the whole switch."""
+        if link.is_part and _is_explained(link, trial):
+            return False  # it is just being dropped
         return link.widens_alert and bool(self._events.cost_of_link(link.fault, trial.weighed_at))
 
     def _others(self, trial: Trial, said: AlertEvent, now: float) -> list[Part]:
