@@ -21,7 +21,7 @@ from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.campaigns.wirings import bond_servers
 from tests.localizer.conftest import SHAPE
-from tests.localizer.test_crowding import LARGE, suspect
+from tests.localizer.test_crowding import LARGE, report, suspect
 
 TOR = "tor-3-1"
 
@@ -50,16 +50,22 @@ def sighted_in(watch: Watch, shadowed: Shadowed, now: float) -> set[str]:
     return {watch.evidence.site.name_of(node) for node in watch.trials.sighted}
 
 
-@pytest.mark.parametrize(("policed", "shadowed"), [(0, 0), (1, 1), (40, MOST_SHADOWED)])
-def test_a_large_fleet_shadows_only_its_likeliest_suspects(new_bench, policed, shadowed):
+@pytest.mark.parametrize(
+    ("policed", "do_lose", "pace_percent", "shadowed"),
+    [(0, True, 100, 0), (1, True, 100, 1), (40, True, 100, MOST_SHADOWED), (40, True, 15, 2), (40, False, 100, 0)],
+)
+def test_a_large_fleet_shadows_only_its_likeliest_suspects(new_bench, policed, do_lose, pace_percent, shadowed):
     bench = new_bench(searching=True, **LARGE)
+    report(bench, pace_percent)
     trials = [suspect(bench, f"tor-{number % 20}-{number // 20}") for number in range(40)]
-    trials[-1].is_strong = True
+    trials[-1].is_strong, bench.watch.trials.sighted.likely = True, {trial.node for trial in trials if do_lose}
     bench.evidence.policers.limits[COPIES, [trial.node for trial in trials[:policed]]] = 20_000
     shadows = bench.watch.dispatcher.orders([], bench.now).shadows
-    tors = {*(bench.site.fabric.first_tor + shadows["first"][shadows["kind"] == RACKS]).tolist()}
+    rates = shadows["runs"] * shadows["run"]
+    is_main = (shadows["kind"] == RACKS) & (rates > 0.75 * rates.max(initial=0))  # the controls have half as many
+    tors = {*(bench.site.fabric.first_tor + shadows["first"][is_main]).tolist()}
     assert len(tors) == shadowed and (not tors or trials[-1].node in tors)
-    assert shadows["runs"] @ shadows["run"] <= bench.watch.trials.budget.shadow_rate
+    assert rates.sum() <= bench.watch.trials.budget.shadow_rate
 
 
 def test_a_cell_reads_shadows_in_the_fleets_numbers():

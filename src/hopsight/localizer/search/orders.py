@@ -139,9 +139,10 @@ class Dispatcher:
 
     def _give_shadows(self, now: float) -> np.ndarray:
         """They cost the analyzers nothing, so they have an allowance of their own. Most of it, and of what is left at
-        the other policers, is for the switches that seem to lose."""
-        allowance = self._trials.budget.shadow_rate
-        rows, left, shares = [], allowance, ((1 - STEADY_SHARE, FOCUS), (1, STEADY_SHARE / 2))
+        the other policers, is for the switches that seem to lose. In a crowded fleet all of it is: each shadow costs
+        a decider work to read."""
+        allowance, for_others = self._trials.budget.shadow_rate, 1 - self._trials.budget.crowding
+        rows, left, shares = [], allowance, ((1 - STEADY_SHARE, FOCUS), (for_others, STEADY_SHARE / 2))
         for wanted, (share, of_room) in zip(self._shadows.wanted(now), shares, strict=False):
             scale = min(1.0, share * left / (sum(stream.rate for stream in wanted) + 1e-9))
             streams = [stream._replace(rate=scale * stream.rate) for stream in wanted]

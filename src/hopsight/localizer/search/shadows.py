@@ -19,7 +19,7 @@ from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of
 
 SHADOW_RATE = FULL_RATE / 2  # derived: through one switch; it is cleared in half a second, or sighted in one
-MOST_SHADOWED = 8  # derived: switches at a time in a crowded cell; its allowance does for two that lose and six more
+MOST_SHADOWED = 8  # derived: switches at a time in a crowded cell; of those, its allowance does for four that lose
 MOST_HUNCHES = 8  # derived: together they take less than suspicions of quiet loss may
 HUNCH_S = 2.0  # chosen: for so long, shadows that got through count against a hunch
 
@@ -42,7 +42,7 @@ class ShadowStreams:
                 aims[node] = trial.sighted or Aim(trial.aim.way, trial.aim.cell | LARGE, trial.aim.port)
         hunches = self._hunches(odds, [*aims]) if trials.sighted or self._evidence.known.faults["rate"].any() else {}
         wanted = hunches | aims
-        for node in self._likeliest([*wanted], is_policed):
+        for node in self._likeliest([*wanted], is_policed, now):
             aim = wanted[node]
             is_losing = node in aims and (trials[node].is_promising or odds[node].max() > CLEAR_ODDS)
             if not (is_losing or node in trials.sighted.likely):
@@ -56,8 +56,9 @@ class ShadowStreams:
             losing += [stream._replace(rate=share * stream.rate) for stream in streams]
         return [[it._replace(marked=False) for it in each if it.kind != HOMEWARD] for each in (losing, others)]
 
-    def _likeliest(self, nodes: list[int], is_policed: np.ndarray) -> list[int]:
-        """As many as the budget has places for, in the order given. Each policed mirror earns one place."""
+    def _likeliest(self, nodes: list[int], is_policed: np.ndarray, now: float) -> list[int]:
+        """As many as the budget has places for, in the order given. Each policed mirror earns one place, and most
+        are given up while the localizer or a prober is short of CPU."""
 
         def need(node: int) -> tuple[bool, ...]:
             trial = self._trials.get(node)
@@ -65,7 +66,8 @@ class ShadowStreams:
             return may_page, may_page and is_promising, bool(is_policed[node]), bool(trial and not trial.is_everyday)
 
         places = self._trials.budget.slack * min(int(is_policed.sum()), MOST_SHADOWED)
-        chosen = {*sorted(nodes, key=need, reverse=True)[: int(min(places, len(nodes)))]}
+        places /= SEARCH_STEP if self._trials.is_overloaded(now) or self._trials.is_starved(now) else 1
+        chosen = {*sorted(nodes, key=need, reverse=True)[: math.ceil(min(places, len(nodes)))]}
         return [node for node in nodes if node in chosen]
 
     def _hunches(self, shadowed: np.ndarray, but: list[int]) -> dict[int, Aim]:
