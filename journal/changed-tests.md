@@ -278,3 +278,14 @@ Not yet read by a second person. [The journal](earned-healthy.md) has the reason
 ## Shortened for time
 
 [shorter-tests.md](shorter-tests.md) lists each cut and each test that left `make test`, and [false-statements.md](false-statements.md) what the checkers were told. Neither has had a second reader.
+
+## When size came to set only a budget
+
+Not yet read by a second person. [The journal](one-set-of-rules.md) has the reasons.
+
+| what | change |
+| --- | --- |
+| `test_listing::test_they_are_of_different_moments`, `test_rate::test_so_does_the_estimate` and the test of late losses after it, `test_all_clear::test_one_stray_...` | each set a flag for a large fleet, which is gone. They assert the same without it |
+| `test_like_for_like` | it passes a crowding of 0 and 1 where it passed a flag |
+| `test_other_wirings::test_a_small_fabric_gets_a_large_fleets_budget_only_for_that_run` | it reads the crowding where it read the threshold |
+| `test_shadows_everywhere::test_a_large_fleet_shadows_only_its_likeliest_suspects` | it is new. Its first form demanded shadows for suspects that had lost nothing, which a crowded fleet no longer sends |

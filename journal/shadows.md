@@ -3,7 +3,7 @@
 **Decision:** once a mirror is known to be policed, suspects also get unmarked probes, called shadows, which cost no copy. Their losses are explained by their paths alone.
 That rules out rivals and settles severity, so three marked losses do for a page in place of about twelve. [ARCHITECTURE.md](../ARCHITECTURE.md#where-mirrors-are-policed) has the parts.
 
-It mends about a third of the misses where every mirror is policed. The rest are [N5](bugs/N5.md).
+It mends about a third of the misses where every mirror is policed. The rest are [N5](bugs/N5.md). They are now sent [in every fabric](#in-every-fabric), but gain little in a large one.
 
 ## The misses, by cause
 
@@ -62,6 +62,62 @@ Those runs send about 1.7 times as many probes, and a simulation takes 1.4 to 1.
 
 ## What is left
 
-- No shadows are sent in a fabric of over 1,000 switches or of several cells, since their paths are not folded for a cell and their cost there is not measured. Nor with bundles or bonded servers, where loopbacks cannot clear the way of a routed probe.
 - Most remaining misses are at ToRs, where only probes to hosts meet the fault: stalled or policed hosts answer too few shadows, and a black hole or an outage takes only one run in a thousand.
 - Beside a prober that loses 1%, most lost shadows are the prober's.
+
+## In every fabric
+
+At first none were sent in a fabric of over 1,000 switches or of several cells, nor with bundles or bonded servers.
+
+| where | what it took |
+| --- | --- |
+| cells | A prober tells each cell of the shadows that it ordered, and the cell puts their paths into its own numbers |
+| bundles | Loopbacks may all take one member. So routed shadows rule out no switch that has a bundle, and add nothing to the odds for a page; and a sighting never tells such a switch from its links |
+| bonds | A routed shadow counts half at each ToR of its server, so only loopbacks can sight one of the two |
+| a crowded fleet | At most eight switches of a cell get them, 120,000 a second in all, and only two while CPU is short. A window keeps counts only for places that have had a loss |
+
+Three seeds of each campaign from 82400100, with every mirror policed at 10,000 copies a second:
+
+| faults in time | due | without shadows | with them | probes |
+| --- | --- | --- | --- | --- |
+| `bundles` | 8 | 5 | 6 | 1.4 times |
+| `bonds` | 10 | 6 | 7 | 1.7 times |
+| `cells` | 21 | 7 | 10 | 1.8 times |
+
+So few faults show no gain beyond chance. None named a sound switch. With shadows, `bonds:82400111` called a dead ToR a black hole on one link, which was not traced.
+
+### At size they gain little
+
+`larkfield-plain-mirrors` on real processes, three alternate runs each on a full machine, with shadows for every likely suspect:
+
+| | in time, of 300 | p50 s | p99 s | the system's cores |
+| --- | --- | --- | --- | --- |
+| ebbdb235 | 284, 278, 279 | 4.9, 4.9, 4.9 | 16.8, 15.8, 16.4 | 18.3, 18.9, 17.8 |
+| 3e5fef26 | 275, 289, 266 | 5.2, 4.7, 5.2 | 15.0, 14.3, 15.8 | 20.2, 19.7, 19.0 |
+
+Neither had a false alert. Only 3e5fef26 had one rate that was four times too low, one alert that stayed open, and two ToRs that were never paged.
+The rise of 1.4 cores was all in the analyzers' machines, where the localizers run.
+
+A third of that fleet was then simulated: 4,300 switches in three cells, with 18 faults in 22 s, on seeds 82400301 and 82400302. Every fault was in time.
+
+| shadows | median s | slowest s | the localizers' CPU, s | million probes | million copies a second |
+| --- | --- | --- | --- | --- | --- |
+| none | 3.0, 2.8 | 8.6, 9.6 | 23.5, 27.2 | 315, 315 | 2.6, 2.6 |
+| for every likely suspect | 3.8, 3.8 | 6.8, 8.9 | 38.6, 39.3 | 317, 316 | 2.6, 2.8 |
+| **only for those that seem to lose** | 3.6, 3.4 | 7.8, 5.9 | 28.8, 29.3 | 309, 317 | 2.5, 2.8 |
+
+The last was kept. It has not been run at full size, nor has the cut while CPU is short. Shadows seem to shorten the tail and to lengthen the median, and why they do the second was not found.
+A sighted ToR's own stream may take its mirror from the controls.
+
+### Several cells still miss what one finds
+
+In the scenario of [CELL1](bugs/CELL1.md), on unused seeds, one cell paged 8 faults of 10 in time, and several cells 1 of 16. The shadows sight the leaf within 3 s, but it gets about one marked loss a second.
+
+| tried, on six of those seeds | in time, of 12 |
+| --- | --- |
+| nothing | 1 |
+| a cell that sights another's switch keeps to 15% of the mirrors beside it | 0 |
+| a sighted switch comes before another cell's suspect at that one's mirror ([patch](patches/sighted-before-other-cells.patch)) | 3 |
+| both | 4 |
+
+Neither was kept. Each cell also sends its own probes through the spines as if it were alone, and their mirrors miss about nine copies in ten.

@@ -26,4 +26,4 @@ in one run the greediest cell kept 19 to 29% at the median. So every cell's quie
 against 51 without it, and it was taken back. The commit is "Let every cell's quiet suspicions give way to any cell's suspects".
 On the six of those seeds that were new (9500010-5), cells and one cell both paged 28 of 33.
 
-**Since [shadows](../shadows.md)** the gap is wider, since only a fabric of one cell sends them. In the expected failure's three seeds, several cells paged none of six faults, and one cell paged four; with a later mend, it paged the other two as well.
+**Since [shadows](../shadows.md)** the gap is wider. Cells now send them too, which has not closed it: [that file](../shadows.md#several-cells-still-miss-what-one-finds) has the figures and two attempts. While only one cell sent them, in the expected failure's three seeds, several cells paged none of six faults, and one cell paged four; with a later mend, it paged the other two as well.

@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_working_day.py`; what is left: `tests/lab/sim/test_quiet_loss_still_missed.py::test_tors_whose_hosts_police_their_replies_are_paged_in_time_for_black_holes_under_policed_mirrors`
-- **Known issue:** Among many faults and routine events, some quiet faults are paged late or never; where every mirror is policed at 20,000 copies a second or less, about one in four, and one in three if the fabric has over 1,000 switches, several cells, bundles or bonded servers.
+- **Known issue:** Among many faults and routine events, some quiet faults are paged late or never; where every mirror is policed at 20,000 copies a second or less, about one in four, and more if the fabric has several cells, bundles or bonded servers.
 
 **How it showed.** 73 of 481 due faults in `production:3700000-3700027`, in 24 of the 28 runs, on ee956b2.
 

@@ -11,7 +11,7 @@ A variant takes part of a campaign's scenario away, which shows what a miss or a
 These take nothing away:
 
     cells-SIZE   the fabric is divided into cells of that size
-    large-fleet  the localizers use the rules for a fleet of over 1,000 switches
+    large-fleet  the localizers have the budget of a fleet of 1,000 switches or more
     uniform      as they end IP-in-IP, switches copy the outer DSCP inward: all, all but the leaves, or one tier
     unanswering  no switch answers a probe for its own address
 """

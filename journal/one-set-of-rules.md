@@ -1,0 +1,87 @@
+# One set of rules, and a budget that follows the fleet's size
+
+**Decision:** the flag for a large fleet is gone. Its size sets one number, `crowding`, which rises from 0 at 250 switches to 1 at 1,000, and the budgets follow from that (`localizer/budget.py`).
+Eleven rules that held at only one size now hold at all, and [shadows](shadows.md#in-every-fabric) are sent in every fabric.
+**It is not finished:** several rules of the screen still have a weight of 0 in a small fabric. [A patch](patches/screen-rules-in-every-fabric.patch) makes most of those hold everywhere, at a small cost.
+
+## The problem
+
+A flag on 45 lines gave a fleet of over 1,000 switches other rules than the fabrics of 40 that the sweeps search. Some of those rules decided what an alert says, and when it ends.
+
+| option | why not, or why |
+| --- | --- |
+| the large fleet's rules and numbers everywhere | a small fabric would ration probes that it has. An earlier sweep of that had late pages in [8 runs of 8](wider-search.md) |
+| the small fabric's everywhere | at 12,000 switches those paged [201 faults of 300](suspects-at-size.md) in time |
+| turn the rules on when suspects ask for more than the allowance | not built. A small fabric amid many faults does ask for more, and a large one would flip back and forth |
+| derive them from the real allowance for each switch, so that `probing.budget` turns them on too | tried for three rules, and taken back: see below |
+| **numbers that follow the size, with no step** | at 12,000 switches they are the old ones, and small fabrics' runs are mostly the same |
+
+## What became of each rule
+
+These now hold at every size.
+
+| rule | it held only in |
+| --- | --- |
+| A localizer that falls behind drops its quiet suspects, and says so | large |
+| While the baseline is shed, probes that are in no hurry give way | large |
+| A loud fault that would lapse is weighed first | small |
+| One lost run of loopbacks counts once in the screen | large |
+| A trial begins again after a gap in its mirror whose looks all came at once | large |
+| Losses of another sort that a faulty neighbour may have had need a proof to keep an alert open | large |
+| One stray does not end a clean spell | large |
+| A full queue at a switch does not thin the rate of its fault | large |
+| An alert lists probes of different moments | large |
+| The rate allows for the last probes of runs | large |
+| Behind policers, a suspect that has lost a probe is not withdrawn, and one with too few probes is not cleared | small |
+
+These are budgets. Each is given for 250 switches or fewer, and for 1,000 or more.
+
+| number | roomy | crowded |
+| --- | --- | --- |
+| weak suspects at a time | as many as the allowance has room for | one for each 300 switches |
+| marked probes a second for a need that is in no hurry | 120,000 | 30,000 |
+| for a top switch; a suspect that has had its dose; a congested one | no limit | 2,000; 8,000; 6,000 |
+| probes after which a congested switch's trial ends | no limit | 20,000 |
+| what is set aside for new pages and open alerts | nothing | all that they need |
+| a cell's part of the allowance | all | its even share |
+| the rest between two weighings, or two looks at an alert's kind | none | 0.08 to 5 s |
+| rows of one kind for a far rival; starts of a fit | 40; 3 | 2; 1 |
+| routes that wait for a boost; losses over which noise is measured | 16; 40 | 64; 240 |
+| looks that are read as one | none | those of 80 ms |
+
+These are rules with a weight, which is 0 in a small fabric. So only the sweep variant `large-fleet` searches them, and it stays.
+
+| rule | with the patch |
+| --- | --- |
+| A strong suspect has places of its own, a higher bar to be cleared, and a second count | everywhere |
+| Losses that are spread over a rack make a suspect despite its noise; a rack's run of losses is no noise above it | everywhere |
+| A route's marked boost inherits the odds of its unmarked one; a late round's losses are read ahead of its probes | everywhere |
+| A trial keeps to large probes while it loses far more of those; long runs tell a deep queue from an outage | everywhere |
+| Six rules that withdraw needless suspects (`are_probes_scarce`). They turn on above 250 switches, or behind policers | everywhere |
+| A ToR's trial adds large probes; a congested one has no controls; a leaf that is merely suspected explains little | still weighted |
+
+A prober that is busy (`Rates.is_busy`) or works in long rounds (`Site.batching`) still plans otherwise, and a few checks allow for that. Those were not touched.
+
+## Measured
+
+All in the simulator, one run for each seed, from 82400001.
+
+| against ebbdb235 | result |
+| --- | --- |
+| 16 small runs of six campaigns, cut to 24 s | 12 had the same count of probes, so they are the same runs. The others had the same faults in time, and the same sorts of problem |
+| 1,200 switches, 14 faults in 20 s | 14 in time for both; medians 1.3 and 1.3 s; slowest 3.1 and 3.6 s; 3.0 and 3.2 million copies a second; the localizers' CPU 18.7 and 18.8 s |
+
+The three runs that differed and were traced met the rule for a full queue, or that for a faulty neighbour's losses. No simulation had between 250 and 1,000 switches.
+
+| 16 small runs, cut to 26 s | without the patch | with it |
+| --- | --- | --- |
+| faults in time, of 122 | 112 | 111 |
+| runs whose median page was later than in the other | 3 | 12 |
+| of 129 fixed simulations, those that failed | 2 | 3 others |
+
+So the patch costs a small fabric about 0.3 s at the median, and which of its rules does that was not found. It changes every run's luck, and there was no time left to mend the tests that this would fail.
+
+## What failed
+
+Under `probing.budget` a small fabric is really short of probes, so three rules were made to follow the real allowance and the baseline's share of small probes. Of 30 faults on six seeds, four were then late, against none or one.
+The two rules that split a trial's probes by size did most of that, since they halve an allowance that is tiny. With only the third, one fault was late: two idle suspects held both places, and the faulty ToR had no trial.
