@@ -204,7 +204,14 @@ def test_small_replies_give_no_all_clear_for_an_uplink_that_loses_large_packets(
     assert [event.state for _, event in alerts if event.state != "updated"] == ["firing"]
 
 
-def test_nor_for_large_packets_on_links_that_are_named_from_their_tors() -> None:
+def test_nor_for_large_packets_on_links_that_are_named_from_their_tors(monkeypatch) -> None:
+    """Either end may be the first to prove a link, so here the leaves are held back for the first seconds."""
+
+    def check_tors_first(evidence, weighing, now: float):
+        is_held = now - ZERO < 7 and evidence.site.name_of(weighing.fault["node"]).startswith("leaf")
+        return Wait.far_end if is_held else check(evidence, weighing, now)
+
+    monkeypatch.setattr("hopsight.localizer.search.trials.check", check_tors_first)
     large, events = UPLINK | {"at": 3, "rate": 0.05, "min_bytes": 1000}, []
     for tor, leaf in (("tor-0-1", "leaf-0-0"), ("tor-1-1", "leaf-1-1")):
         events += [large | {"switch": tor, "peer": leaf}, NO_IP_IN_IP | {"at": 12, "switch": leaf}]
