@@ -25,6 +25,7 @@ Each cluster had 16 switches, two api nodes, real Alertmanagers and a webhook. A
 
 - Pages were cleared or repeated if the backup had no recent mark, and a late `note-restore` made readers skip events: [REST2](bugs/REST2.md).
 - A page came again if an api node started with it over and another open: [BRP11](bugs/BRP11.md). The first two tries of that test passed, probably since the page was still owed and so kept for a step.
+- The test of `HopsightLostWrites` passed alone after the first fix, and failed after other tests at idle priority. A node asked for the peer's turn only once, perhaps before its cluster had formed. It now asks at each renewal, and the test passed in that order. Renewals that reach the peers seconds apart can still bring a repeat.
 - A new api node that restarted within a second began a second generation. That may be why a webhook's test once got a message that it did not expect; four more runs did not repeat it.
 
 ## Drills
@@ -33,7 +34,10 @@ Each cluster had 16 switches, two api nodes, real Alertmanagers and a webhook. A
 | --- | --- |
 | `store-failures` and `crashes`, before these changes | passed, also by a second checker |
 | the audit's `restores`, seed 80889 | no check broken. The checkout was updated during it, so its last restart ran newer code |
+| `rolling-upgrade` from `ebbdb235` | **failed** for one traceback: the old api node refused the new one's record of a file. The changelog says to stop them all, and the drill does not. All five promises held |
+| the same, with both api nodes restarted together, at a load of 80 | no traceback. **It failed** for one alert that was open 60 s after its fault; the cause was not sought |
+| the audit's `singles`, seed 562493, on four cores at a load of 110 | **8 checks broken.** Nothing was lost or false, and all 48 faults were alerted. Outcomes, one alert, one all-clear and some pages were late, and it was blind at times. A webhook got all 163 events, but two after other switches' later ones. It needs a run on a quiet machine |
 
 ## Not tried
 
-Expired certificates (CERT1), ROLL2 and the compaction of a shared etcd (U11) were only read, beside their own tests. No archive was on S3, and no outside etcd had several members.
+Expired certificates (CERT1), ROLL2 and the compaction of a shared etcd (U11) were only read, beside their own tests. The drill `routine` was not run. The manual's `curl` example exited 0, but on a switch that was not in maintenance. No archive was on S3, and no outside etcd had several members.

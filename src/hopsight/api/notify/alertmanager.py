@@ -178,11 +178,12 @@ class AlertmanagerNotifier(Notifier):
         ends = {key_of(page["labels"]): unix_s(page["endsAt"]) for page in (*named(FAULT, posts), *named(BLIND, posts))}
         firing = {key for key, end in ends.items() if end > peer_now}
         ended = are_held & ends.keys() - firing
-        is_first = not self._knows_turn and (named(FAULT, held) or named(LOST, held))  # a later chance may not come
+        is_first = not self._knows_turn and named(FAULT, held)  # ahead of need, since a later chance may not come
         if is_first and ended and (new := firing - are_held):  # the ends cannot go with them, before the turn is known
             self._send(self._dressed([page for page in posts if key_of(page["labels"]) in new], alerts))
             are_held |= new
-        is_due = is_first or (self._all_clears.has_news(ended) and self._request_s <= SLOW_S)
+        sets_an_end = self._all_clears.has_news(ended) or named(LOST, held)
+        is_due = is_first or (sets_an_end and self._request_s <= SLOW_S)
         if is_due and firing <= are_held:
             self._knows_turn = True
             with suppress(Undelivered, ValueError):  # a proxy may pass only the alerts
