@@ -73,7 +73,8 @@ So a first page says less, the alert ends up saying more, and most alerts get on
 
 One sweep of `716d08d2`, on seeds from 82200000: four runs each of `production`, `loud` and `real-gear`, and two each of `links` and `bundles`.
 No rate, direction, class, size or link was false, and nothing paged twice. One run was false, for an alert that stayed open over 60 s. Of 164 due faults 148 were in time, and 11 never alerted; 52 of 54 bad links were named.
-The same seeds were not run on the code before. Nothing was measured at 12,000 switches: there each cell's arms are held to 6,000 probes a second, by reading.
+On the eight runs of `production` and `real-gear`, 95 of 109 were in time, against 96 at `ebbdb235`, which left the same alert open.
+At 12,000 switches, two rates were far too high in one run of three ([REG4](bugs/REG4.md)). The arms' cost there was not measured: each cell's arms are held to 6,000 probes a second, by reading.
 One reading of a table took 2.3 ms on a hand-built fleet of 1,100 switches. An experiment reads its table four times a second while it sends arms, and then once a second until 9.5 s after the page.
 
 A second lossy link is told as its whole switch if every other link on that side is shut or dead, since nothing can then be compared with it.

@@ -104,3 +104,19 @@ def test_the_interval_for_outages_is_as_wide_as_their_number_makes_it(bench):
     loss = told(bench, SPINE)
     assert 0.25 < loss.low / loss.estimate < 0.4
     assert 2 < loss.high / loss.estimate < 3
+
+
+def test_losses_whose_probes_went_uncounted_are_not_told_as_nearly_total_loss(bench, monkeypatch):
+    routes = bench.loopbacks("spine-0-*")
+    bench.drop(SPINE, 0.02, behind="border-*")
+    bench.probe(routes, 2)
+    add = bench.evidence.passages.add
+
+    def add_few(crossings, *times: float) -> None:
+        few = crossings.copy()
+        few["probes"] /= 40
+        add(few, *times)
+
+    monkeypatch.setattr(bench.evidence.passages, "add", add_few)
+    bench.probe(routes, 1)
+    assert told(bench, SPINE).estimate == pytest.approx(0.02, rel=0.5)

@@ -12,7 +12,16 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, W
 from hopsight.localizer.experiment.table import CLASS, EVENTS, HERE, LOOPED, LOST, MOMENT, PLACE, PROBES, SIZE, Table
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import RANDOM
-from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, LEAST_EVENTS, RIVAL_ODDS, SMALL_SHARE
+from hopsight.localizer.tuning import (
+    BACKGROUND,
+    CLEAR_ODDS,
+    GROSS_LOSS,
+    LEAST_EVENTS,
+    RIVAL_ODDS,
+    SMALL_SHARE,
+    SURE,
+    WIDE_MARGIN,
+)
 from hopsight.topology.graph import NONE, WAYS
 
 
@@ -25,7 +34,7 @@ class Rate(NamedTuple):
 
 
 def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
-    """None if the table has too few of its losses. `first_place` is its switch's."""
+    """None if the table has too few of its losses, or cannot be trusted. `first_place` is its switch's."""
     counts, losses = table.counts[:, :, HERE], table.losses[table.losses["cell"][:, PLACE] == HERE]
     is_taken = _supposed(table, first_place)
     on_its_ways = is_taken.any(axis=(1, 2, 3), keepdims=True)
@@ -48,6 +57,9 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
         return None
     loss = Loss.measured(samples, samples * probed[is_taken].sum() / lost[is_taken].sum())
     loss.lost, loss.of = round(lost[is_taken].sum()), round(probed[is_taken].sum())
+    is_unproved = loss.estimate > max(GROSS_LOSS, WIDE_MARGIN**2 * table.fault["rate"])
+    if is_unproved and loss.lost < SURE * counts[LOST].sum():
+        return None  # its proof does not bear out that part of the table, which may lack probes
     if len(np.unique(losses["cell"][:, MOMENT])) == 1:
         loss.high = 1.0  # it may have begun at the very end of that moment
     lost, probed = ((each * is_taken.any(axis=(1, 2, 3), keepdims=True)).sum(axis=0) for each in (lost, probed))
