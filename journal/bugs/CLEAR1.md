@@ -12,4 +12,7 @@ A loud link gets few probes, so the spine's quiet loss fitted best, and its proo
 
 **Fix.** A proof replaces only a fault that was a name for the same losses ([open-faults.md](../open-faults.md)). Above the racks, the louder link stays the event's first part.
 
+**The first fix did not work.** Its order of parts read the list from inside `list.sort`, where that is empty, and its test passed because the leaf named the link. Three runs at full size showed it.
+The test now makes the spine name the link. In 60 pods with cells, 4 of 4 simulations failed before the second fix, and 2 of 2 pass. It has not been run at full size since.
+
 **What is left.** If a ToR names its uplink and then loses as a whole, the link is only in `parts`. A reader of the event's own fields alone then no longer sees the leaf.

@@ -99,7 +99,7 @@ class Parts:
             return self._events.of_whole_switch(event, trial.node).model_copy(update={"parts": []})
         if len(parts) == 1:
             return event.model_copy(update={"parts": []})
-        parts.sort(key=lambda part: self._gravity(trial, part, parts, now), reverse=True)
+        parts = sorted(parts, key=lambda part: self._gravity(trial, part, parts, now), reverse=True)
         whole = {"parts": parts, "servers_affected": self._events.servers_of(trial.node, parts)}
         return event.model_copy(update=parts[0].part_fields() | whole)
 

@@ -2,6 +2,8 @@
 
 import pytest
 
+from hopsight.base.records import Wait
+from hopsight.localizer.inference.proof import check
 from hopsight_lab.checks.detection import no_false_all_clear
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
@@ -16,15 +18,20 @@ def simulation(seed: int, seconds: float, *events: dict, **fabric: int) -> Simul
     return Simulation(Scenario.model_validate(fields | {"events": events}))
 
 
-def test_a_loud_link_keeps_its_alert_when_the_spine_that_names_it_begins_to_lose_a_little() -> None:
-    """The link may be named from either end. Here the leaf's own mirror makes it the spine's."""
+def test_a_loud_link_keeps_its_alert_when_the_spine_that_names_it_begins_to_lose_a_little(monkeypatch) -> None:
+    """The link may be named from either end. Here the leaf is held back, so that it is the spine."""
+
+    def check_spine_only(evidence, weighing, now: float):
+        is_held = evidence.site.name_of(weighing.fault["node"]) == "leaf-1-0"
+        return Wait.far_end if is_held else check(evidence, weighing, now)
+
+    monkeypatch.setattr("hopsight.localizer.search.trials.check", check_spine_only)
     link = {"at": 1, "kind": "loss", "switch": "leaf-1-0", "peer": "spine-0-0", "rate": 0.02, "stage": "egress"}
     spine = {"at": 7, "kind": "loss", "switch": "spine-0-0", "rate": 0.001, "direction": "up", "stage": "egress"}
     for seed in range(82100000, 82100002):
-        run = simulation(seed, 15, link, spine, pods=4, tors_per_pod=1)
+        run = simulation(seed, 15, link, spine, pods=4, tors_per_pod=1, spines_per_plane=2)
         assert not list(no_false_all_clear(run.run(until=15)))
-        parts = [(event.switch, part.peer) for event in run.ledger.latest_alerts().values() for part in event.all_parts]
-        assert ("spine-0-0", None) in parts and {("spine-0-0", "leaf-1-0"), ("leaf-1-0", "spine-0-0")} & {*parts}
+        assert [part.peer for part in run.ledger.latest_alerts()["spine-0-0"].parts] == ["leaf-1-0", None]
 
 
 def test_a_new_localizer_knows_of_an_earlier_fault_that_no_probe_can_meet() -> None:
