@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** wrong answer
-- **Test:** those that `tests/known_failures/HID4.txt` lists, in `tests/lab/sim/test_two_faults.py`, `test_beneath_an_alert.py` and `tests/api/repair/test_simulated.py`
+- **Test:** those that `tests/known_failures/HID4.txt` lists, in `tests/lab/sim/test_two_faults.py` and `test_beneath_an_alert.py`
 - **Found by:** [the checks for false statements](../false-statements.md)
 
 **How it showed.** A ToR's alert names one link or port. Ten seconds after a second fault began on that ToR, the alert still names only the first, so it sends the repair to one cable.
