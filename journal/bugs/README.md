@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (94)
+## Open, or partly fixed (93)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -22,7 +22,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
-| [FALS6](FALS6.md) | What one ToR of a bonded pair eats is put on the links to its partner | wrong answer | none yet |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [HID1](HID1.md) | An alert can have the wrong kind | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_unplaced_loss.py` |
@@ -103,7 +102,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (923)
+## Fixed (924)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -299,6 +298,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FALS3](FALS3.md) | Sound spines are named for their leaves' quiet black holes | wrong answer | `lab/sim/test_swept_seeds.py` |
 | [FALS4](FALS4.md) | A right page gives a wrong direction, class, rate or link | wrong answer | `lab/sim/test_swept_seeds.py`, `lab/sim/test_experiments.py` |
 | [FALS5](FALS5.md) | Sound spines are paged for the replies that a dead border takes | wrong answer | `lab/sim/test_sound_gear.py` |
+| [FALS6](FALS6.md) | What one ToR of a bonded pair eats is put on the links to its partner | wrong answer | `lab/sim/test_sound_gear.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |

@@ -107,3 +107,8 @@ def test_a_queue_that_drops_everything_while_it_is_full_is_never_said_to_be_rule
 def test_replies_for_a_dead_border_are_not_put_on_the_bundles_to_the_other() -> None:
     scenario = draw_scenario("bundles", 81000004)
     assert {alert.switch for alert in Simulation(scenario).run(until=13).firing} <= {"border-0", "tor-1-3"}
+
+
+def test_what_one_tor_of_a_pair_eats_is_not_put_on_the_links_to_its_partner() -> None:
+    record = Simulation(draw_scenario("bonds", 82500100)).run(until=10)
+    assert not [*map(str, evidence.false_alerts(record))]

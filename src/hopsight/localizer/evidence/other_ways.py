@@ -7,7 +7,8 @@ a bundle is among the others, since one of its members may be dead, or if the li
 import numpy as np
 
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.tuning import BLOCKING_DEATHS, SHUT_S, SILENT_S, WIDE_MARGIN
+from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.tuning import BLOCKING_DEATHS, LOUD, SHUT_S, SILENT_S, WIDE_MARGIN
 from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, Graph, port_towards, ports_of
 
@@ -28,6 +29,20 @@ def may_be_partners(site: Site, table: np.ndarray, node: int, rows: np.ndarray) 
     links = table[site.graph.far_port[ports_of(site.graph, partner, UPPER)]]
     is_guessed = _is_tor_guessed(site.graph, rows["loss"])
     return np.asarray(is_guessed & ((links["deaths"] > 0) & (links["state"] != State.shut)).any())
+
+
+def may_be_eaten_by_partner(site: Site, faults: np.ndarray, fault: np.void, rows: np.ndarray) -> np.ndarray:
+    """For each loss on the way to one ToR of a pair, whose partner is proved to eat many probes with their copies:
+    whether it may be one of those, or is of a loopback on a link that those make seem dead. `faults` are the proved."""
+    if not site.fabric.has_bonds:
+        return np.zeros(len(rows), bool)
+    ahead = rows["path"]["node"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
+    tors = np.where((ahead >= 0) & (ahead < len(site.fabric)), ahead, 0)
+    theirs = faults[partners := site.fabric.partner[tors]]
+    is_so = (partners != tors) & (partners != fault["node"]) & (theirs["mode"] == EATEN) & (theirs["rate"] > LOUD)
+    is_so &= (tors != fault["node"]) | (fault["port"] != NONE)  # the whole ToR's fault shows on all its links
+    is_looped = (rows["loss"]["nic"] < 0) & (rows["is_on_dead_link"] > 0)
+    return np.asarray(is_so & (_is_tor_guessed(site.graph, rows["loss"]) | is_looped))
 
 
 def without_guesses(site: Site, rows: np.ndarray) -> np.ndarray:

@@ -13,6 +13,7 @@ import numpy as np
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import BY_NEW_SWITCH
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.other_ways import may_be_eaten_by_partner
 from hopsight.localizer.inference import link_faults, look_alikes, policed, stopped
 from hopsight.localizer.inference.listing import surest
 from hopsight.localizer.inference.located import for_neighbours, is_placed
@@ -94,6 +95,7 @@ def _with_known_path(evidence: Evidence, weighing: Weighing, now: float) -> np.n
     is_so = (weighing.shares > SURE) & is_placed(evidence, weighing, now)
     is_so &= ~went_past_unseen(evidence, weighing) & (losses["flags"] & BY_NEW_SWITCH == 0)
     is_so &= ~may_be_its_probers(evidence.site, int(weighing.fault["node"]), losses, weighing.shares)
+    is_so &= ~may_be_eaten_by_partner(evidence.site, evidence.known.faults, weighing.fault, weighing.rows)
     return np.asarray(is_so & ~evidence.members.may_have_taken(losses, now))
 
 
