@@ -94,7 +94,8 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     is_spread |= BY_CHIP <= fault["slot"] < BY_PORT and fault["rate"] > LOUD and lose_alike(known, weighing)
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
-        is_spread &= _are_far_ends_probed(evidence, weighing, events * (is_shared & ~unnamed), step)
+        if np.count_nonzero(by_neighbour > LEAST_EVENTS) < 3:  # a third link would take a third fault
+            is_spread &= _are_far_ends_probed(evidence, weighing, events * (is_shared & ~unnamed), step)
     is_wide = bool(weighing.sighting and weighing.sighting.is_wide)
     at_prober = beside["node"] >= len(evidence.site.fabric)
     if is_spread and own_events @ at_prober > own_events.sum() / 2:
