@@ -245,6 +245,7 @@ Not yet read by a second person. See [open-faults.md](open-faults.md).
 | `test_two_faults::test_a_dead_links_alert_does_not_read_milder_for_a_second_fault` | it demanded that the whole switch's part gives the dead link's rate, which `test_the_whole_switchs_part_has_its_own_rate_beside_a_bad_uplink` forbids. Both passed only by their seeds. It now demands that rate of one of the parts |
 | `test_beside_a_shut_link::test_a_fault_of_the_other_uplink_is_listed_with_its_true_rate`, LIFE2's expected failure | it read only the parts that name a ToR's last uplink, and so needed one. That link is no longer named, since its ToR would lose the same packets. It now demands that all four faults are told, and bounds the rate of every part but the shut link's |
 | `test_alert_life::test_nor_for_large_packets_on_links_that_are_named_from_their_tors` | it relied on its seed for which end proves each link first, though either may. It now holds the leaves back for 4 s of the fault, as the test of a black hole there does with a ToR. Its events and verdict are the same |
+| `test_alert_life::test_a_warning_does_not_become_a_page_while_its_switch_is_in_maintenance` | it needed a congestion warning within 4 s, which nothing promises. That takes two proofs of at least 1.5 s each, and the second now comes at 4.0 s, as the maintenance begins. It passed at `ebbdb235`. One case now tells the warning at its first proof, and has the same events, seed and verdict. A second runs the product as it is, and demands the same of the page |
 | hand-made trials in `tests/localizer` | they hold a list of faults, and read `trial.spell.seconds` for `trial.clean_s`. The assertions are the same |
 
 ## When details came to be measured
