@@ -19,4 +19,9 @@ Their replies take 2 to 4 s to make a suspect, and the trial's take as long agai
 
 **Cost.** A rack that stalls for only a second or two now gets a watch too: 2,000 marked probes a second in each class, from the same allowance as the other watches.
 
-**Left.** Two round trips of 4 s leave little of the 10 s, so the page can still be late, as on the test's seed. There the fault takes only 3 of the watch's probes, where about 16 are due, and no alert comes at all. A ToR without egress copies is watched no sooner than before.
+**Left.** Two round trips of 4 s leave little of the 10 s, so the page can still be late, as it was on the test's seed at `ebbdb235`. There the fault took only 3 of the watch's probes, where about 16 were due, and no alert came at all.
+That seed now pages in time, but only because the draws have moved, so no test shows what is left. A ToR without egress copies is watched no sooner than before.
+
+**A second cause, fixed.** With the new draws the test failed `outcomes_decided`: 1,441 probes that the hosts had dropped read `insufficient_evidence`, where 1,373 are allowed.
+A reply that came home just before the prober's report had no copy yet, so nothing dated it, and its copies counted as missed. Up to 23% of one kind seemed missing, from a mirror that loses 1%.
+Such a reply is now dated by the report (`with_late_replies_dated`). The probing is unchanged.

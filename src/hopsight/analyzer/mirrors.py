@@ -81,6 +81,16 @@ class Mirrors:
             self._usual = share if self._usual == np.inf else self._usual + weight * (share - self._usual)
 
 
+def with_late_replies_dated(traces: np.ndarray, late: np.ndarray, reported_beat: int) -> np.ndarray:
+    """A late reply with no copy yet may have come just before the prober's report, so its copies are not yet missed."""
+    late = late[late < len(traces)]
+    uncopied = late[traces["seen"][late] >> 2 * traces["outward_hops"][late] == 0]
+    if len(uncopied):
+        traces = traces.copy()
+        traces["reply_beat"][uncopied] = reported_beat
+    return traces
+
+
 @step
 def _add(count, due, seen):
     """Bit 0 is a hop's ingress, and bit 1 its egress."""
