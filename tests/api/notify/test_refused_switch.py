@@ -65,7 +65,7 @@ def test_nor_do_requests_that_hang(desk, tools, notify):
 
     def accepted(switch: str) -> list[int]:
         told = (json.loads(request.body)["data"] for request in receiver.requests if request.status == 204)
-        return [*dict.fromkeys(data["seq"] for data in told if data["switch"] == switch)]
+        return [*dict.fromkeys(data["seq"] for data in told if data.get("switch") == switch)]
 
     for switch in (f"tor-1-{rack}" for rack in range(8)):
         desk.append(switch)
