@@ -28,6 +28,39 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 716d08d2, against ebbdb235, at full size
+
+`larkfield-production` with [CLEAR1](bugs/CLEAR1.md)'s two faults added, alternately on one machine of 32 EPYC cores. The seeds were new, and the faults' places were not.
+**Every run of both fails the judge, and the new code is worse for `partial`.** None had a false alert.
+
+| seed | commit | host withheld, s | in time, of 302 | p50, p99 s | `partial` | million probes a second | cores | it also failed for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 81201 | ebbdb235 | 273 | 300 | 3.7, 9.7 | 67% | 21.6 | 18.9 | CLEAR1 |
+| 81201 | 716d08d2 | 1 | 301 | 3.1, 7.1 | 82% | 31.7 | 19.9 | CLEAR1; two links of 2% given as 71% and 98% |
+| 81202 | ebbdb235 | 1 | 301 | 2.7, 6.6 | 2.5% | 31.5 | 18.9 | CLEAR1; one wrong rate |
+| 81202 | 716d08d2 | 3 | 297 | 3.2, 11.2 | 86% | 27.4 | 20.2 | CLEAR1; two late pages that count as false all-clears |
+| 81203 | ebbdb235 | 4 | 301 | 3.0, 8.0 | 20% | 26.9 | 19.7 | CLEAR1 |
+| 81203 | 716d08d2 | 43 | 300 | 3.4, 7.3 | 90% | 27.4 | 19.7 | CLEAR1 |
+
+The likely cause of the rise in `partial` is [FULL1](bugs/FULL1.md)'s fix, which was not run by itself: a ToR is now healthy only on 9,210 probes, and this machine sends under nine tenths of the plan.
+We kept it, since the old `healthy` passed a due fault once in 400. The cure is cheaper probes: see [cheaper-design.md](cheaper-design.md).
+
+CLEAR1's first fix had passed its small test by luck, and only these runs showed that. Its second fix, a guard on heavy rates, and serving boosts before top-ups all came afterwards.
+One run of 2478e7b9, on seed 81201, shows nothing about time: the host withheld 2,115 s, and 218 of 302 faults were paged in time, with no false alert.
+
+### 3e5fef26, against ebbdb235, on plain mirrors at full size
+
+This is [one set of rules](one-set-of-rules.md), with shadows in every fabric. `larkfield-plain-mirrors` ran alternately, as above. Every run of both fails the judge, and none had a false alert.
+The shadows cost about 1.4 cores, and gained nothing that three runs can show. They were cut back afterwards, and that has not run on this drill.
+
+| seed | host withheld, s | in time, of 300 | p50 s | p99 s | `partial` | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 81101 | 451 / 270 | 284 / 275 | 4.9 / 5.2 | 16.8 / 15.0 | 81 / 73% | 18.3 / 20.2 |
+| 81102 | 116 / 138 | 278 / 289 | 4.9 / 4.7 | 15.8 / 14.3 | 58 / 69% | 18.9 / 19.7 |
+| 81103 | 304 / 438 | 279 / 266 | 4.9 / 5.2 | 16.4 / 15.8 | 71 / 79% | 17.8 / 19.0 |
+
+Each cell is old / new. The new code also gave one rate four times too low, and left one alert open.
+
 ### aef21aa7, against 37749f4b, in the simulator
 
 Unused seeds from 65500000, each commit with its own lab and checks. **Two sound switches were named, and two overdue faults read healthy;** none was traced.
