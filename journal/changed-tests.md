@@ -291,3 +291,16 @@ Not yet read by a second person. [The journal](one-set-of-rules.md) has the reas
 | `test_like_for_like` | it passes a crowding of 0 and 1 where it passed a flag |
 | `test_other_wirings::test_a_small_fabric_gets_a_large_fleets_budget_only_for_that_run` | it reads the crowding where it read the threshold |
 | `test_shadows_everywhere::test_a_large_fleet_shadows_only_its_likeliest_suspects` | it is new. Its first form demanded shadows for suspects that had lost nothing, which a crowded fleet no longer sends |
+
+## A partial second reading of the decider's changed tests
+
+One reader, who wrote none of them, read the changes to the checkers, to `test_alert_life` and to `test_unheard_losses`. The other tests that are marked as unread above are still unread.
+
+| what | verdict |
+| --- | --- |
+| `added_details.py` | looser, as stated. An update that changes a page, part, kind or severity still counts, and the checks for false statements judge the details |
+| `test_unheard_losses` | looser: one healthy reading now passes. It should demand a share again |
+| the warning in maintenance | as strict only with the product patched. A congestion warning that passed at `ebbdb235` now comes later, and no test bounds that |
+| `checks/notices.py` | looser: `unreachable` is accepted for a last uplink that is shut, where `out_of_service` was false. That follows the kind's new meaning |
+| `checks/coverage.py`, `matching.py`, `precision.py` | they pass over switches that have left the topology, and over times after a run was cut short. Both are things that the record could not say before |
+| `checks/either.py` | stricter for mirrors, and it accepts the new cause `rack_off` |

@@ -46,6 +46,8 @@ The likely cause of the rise in `partial` is [FULL1](bugs/FULL1.md)'s fix, which
 We kept it, since the old `healthy` passed a due fault once in 400. The cure is cheaper probes: see [cheaper-design.md](cheaper-design.md).
 
 CLEAR1's first fix had passed its small test by luck, and only these runs showed that. Its second fix, a guard on heavy rates, and serving boosts before top-ups all came afterwards.
+One run of e0a54e55, with all of those, on seed 81201 and with 21 s withheld: 302 of 302 in time, p50 3.1 s, p99 7.1 s, 19.7 cores, 29.4 million probes a second, and no false alert or all-clear.
+It failed for 87% `partial`, and for 0.1% on `tor-40-46` given as 8.4% ([REG4](bugs/REG4.md)). The spine's own loss was told only once the link's had ended, 13.6 s after it began ([HID4](bugs/HID4.md)).
 One run of 2478e7b9, on seed 81201, shows nothing about time: the host withheld 2,115 s, and 218 of 302 faults were paged in time, with no false alert.
 
 ### 3e5fef26, against ebbdb235, on plain mirrors at full size
