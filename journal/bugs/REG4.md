@@ -14,6 +14,7 @@
 A quiet fault now explains losses only while it is seen to go on ([the journal](../earned-healthy.md); `tests/localizer/test_healthy.py::test_a_known_fault_explains_losses_only_while_it_is_seen_to_go_on`).
 
 **At full size,** in one run of three at `716d08d2`, two links that lost 2% were given as 71% and 97.5%. Their tables were not kept, so the cause is unknown. A few moments or kinds of probe with losses and few counted probes give just that, by hand
-(`tests/localizer/test_rate.py::test_losses_whose_probes_went_uncounted_are_not_told_as_nearly_total_loss`). A rate of over a quarter, and 16 times the proof's, is now given only if it has nearly all of the table's losses. It was not run again at full size.
+(`tests/localizer/test_rate.py::test_losses_whose_probes_went_uncounted_are_not_told_as_far_heavier_loss`). A rate of 16 times the proof's is now given only if it has nearly all of the table's losses.
+At first that held only above a quarter, and the next run at full size gave 0.1% as 8.4%. It now holds at any rate, which has not run at full size.
 
 **Since details are [measured](../arms.md).** The low rate's test passes, but that may be luck: it still failed with the first version of the table, every run's draws have moved since, and its cause was never traced. Most rates are now read from probes and losses of one set; one that only a proof gives is not.

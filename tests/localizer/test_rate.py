@@ -106,9 +106,10 @@ def test_the_interval_for_outages_is_as_wide_as_their_number_makes_it(bench):
     assert 2 < loss.high / loss.estimate < 3
 
 
-def test_losses_whose_probes_went_uncounted_are_not_told_as_nearly_total_loss(bench, monkeypatch):
+@pytest.mark.parametrize("rate", [0.02, 0.004])
+def test_losses_whose_probes_went_uncounted_are_not_told_as_far_heavier_loss(bench, monkeypatch, rate):
     routes = bench.loopbacks("spine-0-*")
-    bench.drop(SPINE, 0.02, behind="border-*")
+    bench.drop(SPINE, rate, behind="border-*")
     bench.probe(routes, 2)
     add = bench.evidence.passages.add
 
@@ -119,4 +120,4 @@ def test_losses_whose_probes_went_uncounted_are_not_told_as_nearly_total_loss(be
 
     monkeypatch.setattr(bench.evidence.passages, "add", add_few)
     bench.probe(routes, 1)
-    assert told(bench, SPINE).estimate == pytest.approx(0.02, rel=0.5)
+    assert told(bench, SPINE).estimate == pytest.approx(rate, rel=0.5)

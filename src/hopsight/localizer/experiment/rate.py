@@ -15,7 +15,6 @@ from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.tuning import (
     BACKGROUND,
     CLEAR_ODDS,
-    GROSS_LOSS,
     LEAST_EVENTS,
     RIVAL_ODDS,
     SMALL_SHARE,
@@ -57,7 +56,7 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
         return None
     loss = Loss.measured(samples, samples * probed[is_taken].sum() / lost[is_taken].sum())
     loss.lost, loss.of = round(lost[is_taken].sum()), round(probed[is_taken].sum())
-    is_unproved = loss.estimate > max(GROSS_LOSS, WIDE_MARGIN**2 * table.fault["rate"])
+    is_unproved = loss.estimate > WIDE_MARGIN**2 * table.fault["rate"]
     if is_unproved and loss.lost < SURE * counts[LOST].sum():
         return None  # its proof does not bear out that part of the table, which may lack probes
     if len(np.unique(losses["cell"][:, MOMENT])) == 1:
