@@ -304,3 +304,8 @@ One reader, who wrote none of them, read the changes to the checkers, to `test_a
 | `checks/notices.py` | looser: `unreachable` is accepted for a last uplink that is shut, where `out_of_service` was false. That follows the kind's new meaning |
 | `checks/coverage.py`, `matching.py`, `precision.py` | they pass over switches that have left the topology, and over times after a run was cut short. Both are things that the record could not say before |
 | `checks/either.py` | stricter for mirrors, and it accepts the new cause `rack_off` |
+
+## A repeated request in the tests of maintenance's end
+
+Not yet read by a second person. `test_countdown`'s set-up demanded that `change_works` returns true, and failed once on a busy machine. That call may return false for its own repeated request,
+and nothing else wrote to that store. The set-up now demands that just that maintenance is in force.

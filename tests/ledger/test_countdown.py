@@ -27,7 +27,8 @@ class Machines:
     def begin(self, ahead_s: float = 0) -> None:
         read = read_works(etcd := self.ledger.etcd, self.now)
         work = read.begun(Work(switch="a", by="ada", at=self.now + ahead_s, for_s=60))
-        assert change_works(etcd, read, etcd.deadline(), [work], ())
+        change_works(etcd, read, etcd.deadline(), [work], ())  # False if a slow store had the request sent twice
+        assert [*read_works(etcd, self.now).in_force.values()] == [work]
 
     def lasts(self, seconds: int) -> bool:
         for _ in range(seconds):
