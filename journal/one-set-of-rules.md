@@ -1,8 +1,8 @@
 # One set of rules, and a budget that follows the fleet's size
 
 **Decision:** the flag for a large fleet is gone. Its size sets one number, `crowding`, which rises from 0 at 250 switches to 1 at 1,000, and the budgets follow from that (`localizer/budget.py`).
-Eleven rules that held at only one size now hold at all, and [shadows](shadows.md#in-every-fabric) are sent in every fabric.
-**It is not finished:** several rules of the screen still have a weight of 0 in a small fabric. [A patch](patches/screen-rules-in-every-fabric.patch) makes most of those hold everywhere, at a small cost.
+The rules of the screen and of trials hold at every size, and [shadows](shadows.md#in-every-fabric) are sent in every fabric.
+That costs a small fabric about 0.3 s at the median. A few budgets are still zero or unlimited at one end, and [two checks](#what-still-goes-by-size) go by how busy the probers are.
 
 ## The problem
 
@@ -49,18 +49,24 @@ These are budgets. Each is given for 250 switches or fewer, and for 1,000 or mor
 | routes that wait for a boost; losses over which noise is measured | 16; 40 | 64; 240 |
 | looks that are read as one | none | those of 80 ms |
 
-These are rules with a weight, which is 0 in a small fabric. So only the sweep variant `large-fleet` searches them, and it stays.
+These had a weight of 0 in a small fabric, or were off there. They now hold everywhere, as they did in a large fleet.
 
-| rule | with the patch |
-| --- | --- |
-| A strong suspect has places of its own, a higher bar to be cleared, and a second count | everywhere |
-| Losses that are spread over a rack make a suspect despite its noise; a rack's run of losses is no noise above it | everywhere |
-| A route's marked boost inherits the odds of its unmarked one; a late round's losses are read ahead of its probes | everywhere |
-| A trial keeps to large probes while it loses far more of those; long runs tell a deep queue from an outage | everywhere |
-| Six rules that withdraw needless suspects (`are_probes_scarce`). They turn on above 250 switches, or behind policers | everywhere |
-| A ToR's trial adds large probes; a congested one has no controls; a leaf that is merely suspected explains little | still weighted |
+| rule |
+| --- |
+| A strong suspect has places of its own, a higher bar to be cleared, and a second count |
+| Losses that are spread over a rack make a suspect despite its noise; a rack's run of losses is no noise above it |
+| A route's marked boost inherits the odds of its unmarked one; a late round's losses are read ahead of its probes |
+| Each loss of a route's boost earns another, until the marked one |
+| A trial keeps to large probes while it loses far more of those; a ToR's trial adds large probes; long runs tell a deep queue from an outage |
+| Six rules that withdraw needless suspects |
+| A suspect that is taken for congested gets no controls |
+| A standby leaves weak and quiet suspects to the owner |
 
-A prober that is busy (`Rates.is_busy`) or works in long rounds (`Site.batching`) still plans otherwise, and a few checks allow for that. Those were not touched.
+## What still goes by size
+
+- Budgets that are zero or unlimited at one end, as in the table above. A crowded fleet has no shadows for mere hunches. The sweep variant `large-fleet` searches that end, and stays.
+- A busy prober (`Rates.is_busy`) plans otherwise. Its links get too few loopbacks for `coverage/uneven_links.py`, and only its racks need `search/top_ups.py`.
+- A lossy prober leaves its racks to the others only if there are more racks than marked probes can watch (`search/lossy_probers.py`).
 
 ## Measured
 
@@ -73,13 +79,23 @@ All in the simulator, one run for each seed, from 82400001.
 
 The three runs that differed and were traced met the rule for a full queue, or that for a faulty neighbour's losses. No simulation had between 250 and 1,000 switches.
 
-| 16 small runs, cut to 26 s | without the patch | with it |
+| 16 small runs, cut to 26 s | with the screen's rules in large fleets only | in every fabric |
 | --- | --- | --- |
 | faults in time, of 122 | 112 | 111 |
 | runs whose median page was later than in the other | 3 | 12 |
 | of 129 fixed simulations, those that failed | 2 | 3 others |
 
-So the patch costs a small fabric about 0.3 s at the median, and which of its rules does that was not found. It changes every run's luck, and there was no time left to mend the tests that this would fail.
+So those rules cost a small fabric about 0.3 s at the median, and which of them does that was not found. They change every run's luck: of 150 fixed simulations drawn at random, seven then failed.
+Those seven were run on four other seeds, where they fail only for a false statement:
+
+| test | false runs of 4, before | after | mended by |
+| --- | --- | --- | --- |
+| a ToR beside a black hole at a leaf without IP-in-IP | 0 | 4 | when the leaf began to end IP-in-IP, its new loopbacks cleared it of 13 s of earlier losses. A loss now counts only if its controls were passing then |
+| a silent ToR whose mirror lags by 4 s, without IP-in-IP or pings | 0 | 3 | it had passed because a needless trial was still probing the ToR. Such a ToR now gets a trial at once |
+| the other five | 5 of 20 | 4 of 20 | older faults, which their own seeds had missed |
+
+So the first two false pages were possible in a large fleet all along. Both tests now pass on their own seeds, and on the three others that were run again.
+An analyzer counts no copy that comes after its round has been released, so a mirror that lags by much more than 5 s still reads as silent.
 
 ## What failed
 

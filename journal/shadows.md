@@ -117,7 +117,7 @@ In the scenario of [CELL1](bugs/CELL1.md), on unused seeds, one cell paged 8 fau
 | --- | --- |
 | nothing | 1 |
 | a cell that sights another's switch keeps to 15% of the mirrors beside it | 0 |
-| a sighted switch comes before another cell's suspect at that one's mirror ([patch](patches/sighted-before-other-cells.patch)) | 3 |
+| a sighted switch comes before another cell's suspect at that one's mirror | 3 |
 | both | 4 |
 
-Neither was kept. Each cell also sends its own probes through the spines as if it were alone, and their mirrors miss about nine copies in ten.
+The second is kept. Each cell also sends its own probes through the spines as if it were alone, and their mirrors miss about nine copies in ten.

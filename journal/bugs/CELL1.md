@@ -27,3 +27,5 @@ against 51 without it, and it was taken back. The commit is "Let every cell's qu
 On the six of those seeds that were new (9500010-5), cells and one cell both paged 28 of 33.
 
 **Since [shadows](../shadows.md)** the gap is wider. Cells now send them too, which has not closed it: [that file](../shadows.md#several-cells-still-miss-what-one-finds) has the figures and two attempts. While only one cell sent them, in the expected failure's three seeds, several cells paged none of six faults, and one cell paged four; with a later mend, it paged the other two as well.
+
+A sighted switch now comes before another cell's suspect at that one's mirror. On six unused seeds that paged 3 faults of 12 in time, against 1.

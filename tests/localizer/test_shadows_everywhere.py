@@ -12,7 +12,9 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.shadows.vouched import weigh_as_sighted
 from hopsight.localizer.inference.work import allowance
+from hopsight.localizer.search.room import Room
 from hopsight.localizer.search.shadows import MOST_SHADOWED
+from hopsight.localizer.search.streams import BOUNCED, Stream
 from hopsight.localizer.watch import Watch
 from hopsight.plan.rounds import RACKS, RUN
 from hopsight.plan.site import Site
@@ -93,3 +95,14 @@ def test_routed_shadows_do_not_settle_the_severity_of_a_fault_below_a_bundle(new
     alone = best_weighing(evidence.known, node, rows := bench.rows_near(TOR))
     helped = weigh_as_sighted(evidence, node, bench.watch.trials.sighted[node], alone, rows, allowance())
     assert (helped.sighting.critical_odds > 0) == (members == 1)
+
+
+def test_a_sighted_switch_comes_before_another_cells_suspect_at_that_ones_mirror(new_bench):
+    bench = new_bench(searching=True)
+    room, spine = Room(bench.evidence), bench.number["spine-0-0"]
+    bench.evidence.policers.limits[COPIES, spine] = 10_000
+    streams, given = [Stream(BOUNCED, bench.number["leaf-0-0"], 6000, 0)], []
+    for tried_elsewhere in ([], [spine]):
+        room.reset([], tried_elsewhere)
+        given.append(room.share_first(streams).sum())
+    assert given[1] == pytest.approx(given[0]) and given[0] > 0

@@ -14,7 +14,6 @@ from hopsight.plan.site import Site
 ROOMY = 250  # derived: switches; the least allowance can try each of so many once within the promised time
 CROWDED = 1000  # measured: switches; with more, background keeps every trial that is in no hurry open
 SWITCHES_PER_WEAK = 300  # chosen: in a crowded fleet, for each trial at a time of a weak suspect
-STRONG_ODDS = 2.0  # chosen: about one more loss
 SHADOWS_RATE = 120_000  # chosen: for each cell of a crowded fleet; 3% of what its baseline sends
 EVERYDAY_PROBES = 20_000  # derived: the promised loss takes 20 of them
 
@@ -25,7 +24,6 @@ class Budget(NamedTuple):
     crowding: float  # 0 up to ROOMY switches, and 1 from CROWDED
     slack: float  # how many times a crowded fleet's limits it can afford
     weak_places: float  # how many weak suspects are tried at a time
-    strong_odds: float  # by so much a suspect must pass the screen's bar to be tried ahead of those
     quiet_rate: float  # for each need that is in no hurry
     shadow_rate: float  # unmarked, for all shadows together
     top_rate: float  # for a top switch that has lost nothing; the census and all other trials cross it too
@@ -43,7 +41,6 @@ class Budget(NamedTuple):
             crowding,
             slack,
             weak_places=between(1 + site.rates.marked / FULL_RATE, fewest_places, crowding),
-            strong_odds=slack * STRONG_ODDS,
             quiet_rate=between(QUIET_RATE, QUIET_RATE / SEARCH_STEP, crowding),
             shadow_rate=between(site.rates.marked, min(SHADOWS_RATE, site.rates.follow_up / 2), crowding),
             top_rate=slack * WATCH_RATE,

@@ -144,14 +144,15 @@ class Evidence:
         return rows
 
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
-        newly, long = (
-            [tor for tor in self.starved.unreached(*seconds) if not self.can_loop[tor]]
-            for seconds in ((RECENT_S / 2, STRAGGLING_S), (STRAGGLING_S, math.inf))
-        )
-        in_time = self._stragglers.left_out(analyzer, copies, newly, now)
+        long = [tor for tor in self.starved.unreached(STRAGGLING_S, math.inf) if not self.can_loop[tor]]
+        in_time = self._stragglers.left_out(analyzer, copies, self.newly_unreached(), now)
         self.mirrors.hear(self._stragglers.lone_left_out(in_time, long), now)
         self.policers.hear(analyzer, copies)
         self.baselines.lapses.hear_analyzer(analyzer, bool(copies.any()), now)
+
+    def newly_unreached(self) -> list[int]:
+        """The ToRs that no loopback tests, and whose hosts and mirrors have both just fallen silent."""
+        return [tor for tor in self.starved.unreached(RECENT_S / 2, STRAGGLING_S) if not self.can_loop[tor]]
 
     def has_no_copies(self, now: float) -> bool:
         """From any switch. Probes are still counted then, but no loss is put on a switch."""

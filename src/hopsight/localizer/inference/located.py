@@ -118,6 +118,7 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
             since - RECENT_S, peers[known.beside[peers, side] > LOUD / WIDE_MARGIN]
         )
         is_even = is_wide or (side == UPPER and is_on_every_uplink(known, weighing))
+        is_located[those] &= is_even or _had_controls(evidence, node, side, rows["sent_by"][those])
         is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since, is_even)
     # A fault of the port that they came in by does not show where they were going either.
     going_up = (unnamed | (is_shared & (fault["port"] != NONE))) & (own["way"] == UP) & (rows["loss"]["nic"] != NONE)
@@ -132,6 +133,15 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     # If most of them may be one prober's own, so may the rest, with a copy missing.
     is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
     return is_located & ~(at_prober & is_probers)
+
+
+def _had_controls(evidence: Evidence, node: int, side: int, sent_by: np.ndarray) -> np.ndarray:
+    """For losses at those times: whether the links of that side that now pass loopbacks were passing them then. One
+    that has only just begun to is not cleared of what it may have lost before."""
+    graph, ports = evidence.site.graph, np.array(ports_of(evidence.site.graph, node, side), np.int64)
+    ports = ports[graph.far_port[ports] != NONE]
+    links = evidence.links.table[np.array([ports, graph.far_port[ports]])]
+    return np.asarray(sent_by > links["blocked_at"][:, (links["deaths"] == 0).all(axis=0)].max(initial=0))
 
 
 def _are_beyond_hosts(weighing: Weighing, own: np.ndarray, by_host: np.ndarray, logged: np.ndarray) -> np.ndarray:

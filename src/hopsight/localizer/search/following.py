@@ -272,7 +272,7 @@ class Following:
             self._evidence.flows.count_afresh(trial.node, now)
             self._trials.reopen_links_beside(trial.node, now)
         has_made_suspects = is_new and fault["pattern"] != QUEUE and fault["rate"] > SOUGHT[LOUDER] / 2
-        if has_made_suspects and self._screen.are_probes_scarce:
+        if has_made_suspects:
             self._trials.withdraw_suspects_beside(trial.node)
         self._screen.tables.suspected[trial.node], self._trials.changes = 0, self._trials.changes + 1
         is_settled = is_sure and is_precise and may_rest

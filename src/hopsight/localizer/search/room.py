@@ -43,7 +43,8 @@ class Room:
         self._left[COPIES] *= LIMIT_SHARE / self._copies
         self._is_suspect = np.zeros(len(graph.level), bool)
         self._is_suspect[[*suspects, *tried_elsewhere]] = True
-        self._left[COPIES, list(tried_elsewhere)] *= GUEST_SHARE
+        self._tried_elsewhere = list(tried_elsewhere)
+        self._left[COPIES, self._tried_elsewhere] *= GUEST_SHARE
         self._is_avoided = self._evidence.policers.limits[LOOPBACKS] < LEAST_LOOPED
         self._is_limited = np.isfinite(self._left.min(axis=0))
         self._left, limited = self._left.clip(0), np.flatnonzero(self._is_limited)
@@ -79,13 +80,16 @@ class Room:
         return given
 
     def share_first(self, streams: list[Stream]) -> np.ndarray:
-        """For those that may fill their own mirrors. What is then still left there is the margin in those limits."""
+        """For those that may fill their own mirrors. What is then still left there is the margin in those limits.
+        They come before another cell's suspects, as they do before this one's."""
         if not streams:
             return np.zeros(0)
         before = self._left.copy()
+        self._left[COPIES, self._tried_elsewhere] /= GUEST_SHARE
         self._left[[LOOPBACKS, REPLIES]] /= 2
         given = self.share(streams, 1, heeded=NEAR_MIRRORS)
         self._left[[LOOPBACKS, REPLIES]] += before[[LOOPBACKS, REPLIES]] / 2
+        self._left[COPIES, self._tried_elsewhere] *= GUEST_SHARE
         self._left[COPIES] = np.maximum(self._left[COPIES], SMALL_SHARE * before[COPIES])
         return given
 

@@ -22,7 +22,7 @@ from hopsight.cluster.messages import (
     TAIL,
     UNMARKED,
 )
-from hopsight.localizer.budget import STRONG_ODDS, Budget, between
+from hopsight.localizer.budget import Budget, between
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.link_counts import worst_link
@@ -47,8 +47,9 @@ LEAST_SUSPECT_ODDS = 4  # chosen: the bar for a suspect in the smallest fabrics
 LOUDER, QUIETER = range(2)
 MOST_LEADS = 16, 64  # chosen: routes that wait for a boost, in a roomy fabric and in a crowded one
 MOST_ODDS = 4  # chosen: times those that make a suspect
+STRONG_ODDS = 2.0  # chosen: about one more loss
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
-BUSY_MARKED_AFTER = 3  # derived: the same from busy probers, whose boosts are smaller; each loss before earns another
+BUSY_MARKED_AFTER = 3  # derived: the same from busy probers, whose boosts are smaller
 AGAINST_CREDIT = 5  # derived: with so many of their losses counted, those do a faulty ToR no good on average
 LOOPED_SHARE = 0.6  # measured: of a lost loopback's odds, towards a strong suspect; its boosts will show where
 ROUTE_ODDS = 6.5  # derived: for each loss of that one, so that one makes a weak suspect and two a strong one
@@ -78,12 +79,9 @@ class Tables(NamedTuple):
     suspicions: np.ndarray  # by node and sought loss
     suspected: np.ndarray  # for each node, the loss that it may turn out to have
     needed: float
-    handicap: float  # taken off `spread` where it is held against that bar
     noise_memory: float  # the losses over which noise is measured
-    least_share: float  # of a loss, that counts at a switch above its rack: see `_share`
     at_nics: np.ndarray  # for each NIC, its unmarked losses, fading with those of its rack
     is_tor: np.ndarray  # for each node
-    are_probes_scarce: bool = False  # as in `Screen`
 
 
 class Screen:
@@ -94,21 +92,16 @@ class Screen:
         self.tables = Tables(
             np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
             np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(LEAST_SUSPECT_ODDS)),
-            budget.strong_odds - STRONG_ODDS, ENOUGH * between(1, LONGER_MEMORY, crowding), 1 - crowding,
+            ENOUGH * between(1, LONGER_MEMORY, crowding),
             np.zeros(len(evidence.site.graph.nic_port), np.float32),
             np.isin(range(nodes), range(evidence.site.fabric.first_tor, len(evidence.site.fabric))),
         )  # fmt: skip
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
         self._read_at, self._batch_s = now, BATCH_S
-        self._most_leads = round(between(*MOST_LEADS, crowding))
-        self._longest_batch_s = between(BATCH_S, LONGEST_BATCH_S, crowding)
-        self.can_be_strong = (MOST_ODDS - 1) * self.tables.needed > budget.strong_odds
-
-    @property
-    def are_probes_scarce(self) -> bool:
-        """Whether a needless suspect keeps another waiting: behind policers, or where the budget has few places."""
-        return self.budget.crowding > 0 or self._evidence.policers.are_any_known
+        self._most_leads, is_busy = round(between(*MOST_LEADS, crowding)), evidence.site.rates.is_busy
+        self._marked_after = BUSY_MARKED_AFTER if is_busy else MARKED_AFTER
+        self._against_credit = AGAINST_CREDIT * is_busy  # only a busy prober's boosts of routes count towards `healthy`
 
     def add(self, rows: np.ndarray, now: float) -> np.ndarray:
         """Returns which rows count against `healthy`. What a route's boost loses would make a suspect of every switch
@@ -119,25 +112,22 @@ class Screen:
         for number in np.flatnonzero((losses["nic"] < 0) & (losses["flags"] == UNMARKED)).tolist():
             if (key := keys[number]) in self._boosted:
                 is_steady[number], self._boosted[key] = False, self._boosted[key] + 1
-                is_busy, lost = self._evidence.site.rates.is_busy, self._boosted[key]
-                is_marked = lost == (BUSY_MARKED_AFTER if is_busy else MARKED_AFTER)
-                if is_marked or (is_busy and lost < BUSY_MARKED_AFTER):
-                    self.leads.append((losses[number], is_marked))
-                takes_credit[number] = is_busy and lost <= AGAINST_CREDIT
+                if (lost := self._boosted[key]) <= self._marked_after:  # each loss earns the route another boost
+                    self.leads.append((losses[number], lost == self._marked_after))
+                takes_credit[number] = lost <= self._against_credit
             else:  # or one run that a shut link took would make suspects of its whole route
                 is_same_run[number] = key in runs
                 runs.add(key)
         priors, most_leads = self._odds_of_routes(losses), self._most_leads
         if now > self._read_at:  # a localizer that is behind reads many rounds at one moment
-            self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), self._longest_batch_s)
+            self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
         seconds = now - self._reviewed_at
         counted = is_steady & ~is_same_run
-        if self._evidence.unreachable and self.are_probes_scarce:
+        if self._evidence.unreachable:
             counted &= ~_were_bound_for(np.array(self._evidence.unreachable, np.int64), rows)
         if self._evidence.policers.are_any_known:
             counted &= ~_may_be_policed(self._evidence.policers.dropping_at, rows, now)
-        tables = self.tables._replace(are_probes_scarce=self.are_probes_scarce)
-        _add(self._evidence.known, tables, rows, counted, priors, seconds, self._batch_s, now, is_lead)
+        _add(self._evidence.known, self.tables, rows, counted, priors, seconds, self._batch_s, now, is_lead)
         for number in np.flatnonzero(is_lead)[: max(most_leads - len(self.leads), 0)].tolist():
             self.leads.append((losses[number], False))
             self._boosted[keys[number]] = 0
@@ -155,7 +145,7 @@ class Screen:
         now the switch's. A large fleet's bar is higher than the few losses of one marked boost can reach."""
         odds, marked = np.zeros(len(losses)), np.flatnonzero((losses["nic"] < 0) & (losses["flags"] & UNMARKED == 0))
         odds[marked] = [self._boosted.get(key, 0) >= MARKED_AFTER for key in losses["key"][marked].tolist()]
-        return self.budget.crowding * ROUTE_ODDS * odds
+        return min(ROUTE_ODDS, self.tables.needed) * odds
 
     def review(self, marked: np.ndarray, now: float) -> None:
         """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and
@@ -176,16 +166,12 @@ class Screen:
         """The way and cell of its worst test, if that still points to the promised loss, with the probes since its last
         loss taken off."""
         odds, way, cell, spread = _worst_test(self.tables.tests, self.tables.probes, int(node))
-        return (way, cell) if max(odds, spread - self.tables.handicap) > self.tables.needed else None
+        return (way, cell) if max(odds, spread) > self.tables.needed else None
 
     def is_strong(self, node: int) -> bool:
-        """Whether it is so far past the bar that it is tried ahead of other suspects."""
-        return self.is_well_past_bar(node, self.budget.strong_odds)
-
-    def is_well_past_bar(self, node: int, odds: float = STRONG_ODDS) -> bool:
-        """Whether it is past the bar by those odds, by losses all over the switch. Boosts take a fault there
-        within a second. Background and full queues seldom do: a queue takes its probes from one port or a few."""
-        return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + odds)
+        """Whether it is well past the bar, by losses all over the switch. Boosts take a fault there within a second.
+        Background and full queues seldom do: a queue takes its probes from one port or a few."""
+        return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + STRONG_ODDS)
 
     def forget_loopbacks(self, nodes: np.ndarray) -> None:
         """Of switches at a link that has turned out to be blocked. Their odds would take half a minute to fade."""
@@ -321,7 +307,7 @@ def _suspected(known, tables, node):
     """The loss that it may turn out to have. A fault is proved on the way and class that were tried, and often takes
     others too. What it takes there would make suspects of its whole pod, for as long as it lasts."""
     fault = known.faults[node]
-    may_be_wider = tables.are_probes_scarce and fault["port"] == NONE and fault["pattern"] != QUEUE
+    may_be_wider = fault["port"] == NONE and fault["pattern"] != QUEUE
     return max(tables.suspected[node], min(fault["rate"], SOUGHT[LOUDER]) * may_be_wider)
 
 
@@ -356,10 +342,10 @@ def _gap_at_lowest(graph, tables, row):
 
 
 @inner
-def _share(tables, test, gap):
+def _share(test, gap):
     """Of a loss, for a switch above its rack. A large fleet always has racks that lose many probes in a row. Were those
     also noise at the borders and probers, they would hide every other rack's losses."""
-    return min(max(WIDE_MARGIN * gap * max(test["noise"], SOUGHT[LOUDER]), tables.least_share), 1.0)
+    return min(WIDE_MARGIN * gap * max(test["noise"], SOUGHT[LOUDER]), 1.0)
 
 
 @inner
@@ -412,9 +398,9 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                         test, others = tables.tests[node, way, traffic, size], noise + causes
                         if not turn:
                             its_loss = _suspected(known, tables, node)
-                            own = _weight_at(row, node) if tables.are_probes_scarce and its_loss else weight
+                            own = _weight_at(row, node) if its_loss else weight
                             others += max(suspected - own * its_loss, 0)
-                            share = _share(tables, test, gap) if known.places.graph.level[node] < lowest else 1.0
+                            share = _share(test, gap) if known.places.graph.level[node] < lowest else 1.0
                             test["odds"][tier] += share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
                             prior = priors[number] * (tier == LOUDER and causes < SOUGHT[LOUDER] and is_near)
                             test["odds"][tier] = min(test["odds"][tier] + prior, MOST_ODDS * tables.needed)
@@ -426,7 +412,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                                 )
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
-                        odds = max(test["odds"][tier], max(test["spread"] - tables.handicap, 0.0) * (tier == LOUDER))
+                        odds = max(test["odds"][tier], test["spread"] * (tier == LOUDER))
                         if odds - tables.needed < best - 1:
                             continue
                         # A busy test has more chances to pass any threshold.

@@ -9,7 +9,6 @@ import numpy as np
 
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
-from hopsight.localizer.budget import between
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import UNPINNED
 from hopsight.localizer.evidence.link_counts import State
@@ -123,7 +122,7 @@ class Streams:
         has_second = trial.aside is not None or trial.may_have_two_faults(now)
         if has_second and (streams := self._off_chip(trial, FULL_RATE)):
             return streams + self._following(trial, trial.faults[0], now)
-        lead, aim, crowding = trial.lead, trial.aim, self._trials.budget.crowding
+        lead, aim = trial.lead, trial.aim
         rate = min(self._rate(trial, now), self._most_rate(trial, now))
         # A proved link may be being compared with hidden ones. A whole switch's controls would spoil that.
         link = trial.fault if trial.fault is not None and hidden_links(self._evidence, trial.fault, now) else None
@@ -132,7 +131,7 @@ class Streams:
         is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
         short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
         if is_whole and self._may_be_deep_queue(trial):
-            short = between(1, (1 - FOCUS) / 2, crowding)
+            short = (1 - FOCUS) / 2
         if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival and link is None:
             aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
         is_large = aim.cell & LARGE
@@ -141,7 +140,7 @@ class Streams:
         if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
             aim, is_large = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side), 0
         # What takes only its loopbacks has spared its small replies.
-        enlarged = crowding * self._may_be_by_size(trial, aim) * (1 if aim.cell & PINNED else 1 / 2)
+        enlarged = self._may_be_by_size(trial, aim) * (1 if aim.cell & PINNED else 1 / 2)
         aims, streams = ((aim, 1 - enlarged), (replace(aim, cell=aim.cell | LARGE), enlarged)), []
         for (at, of_size), (share, run) in product(aims, ((1 - short, RUN), (short, SHORT_RUN))):
             streams += self.through(trial.node, at, share * (of_size * rate), run)
@@ -155,10 +154,9 @@ class Streams:
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self.through(trial.node, other, (1 - FOCUS) * rate, run)
-        for_controls = rate / 2 * (1 - crowding * trial.is_everyday)  # a crowded fleet always has full queues
-        if trial.is_promising and for_controls and (trial.fault is None or trial.wait is Wait.rival):
+        if trial.is_promising and not trial.is_everyday and (trial.fault is None or trial.wait is Wait.rival):
             controlled = replace(controlled, cell=aim.cell) if self._is_policed(trial.node) else controlled
-            streams += self._controls(trial, controlled, for_controls, run)
+            streams += self._controls(trial, controlled, rate / 2, run)
         if link is not None:
             streams += self._for_hidden_links(link, aim, rate / 2, run, now)
         elif trial.is_promising and lead is not None:
@@ -179,14 +177,14 @@ class Streams:
         return [self._routed_over(self._random.choice(ports), rate, trial.aim.cell & ~PINNED | LARGE)]
 
     def _may_be_by_size(self, trial: Trial, aim: Aim) -> bool:
-        """A crowded fleet's ToRs get few small probes, so the screen's losses do not show that small ones are lost
+        """A ToR may get few small probes, so the screen's losses do not show that small ones are lost
         too. A trial with those alone would clear one that has bit errors, or find too low a rate."""
         is_low = trial.lead is None or not trial.is_promising or trial.lead["rate"] < SOUGHT[LOUDER] / 2
         return bool(self._is_tor(trial.node) and is_low and not aim.cell & LARGE)
 
     def _may_be_deep_queue(self, trial: Trial) -> bool:
-        """Such a queue takes short runs whole too. A large fleet cannot spare the many that would tell it from an
-        outage, and a few long ones do."""
+        """Such a queue takes short runs whole too. It would take many to tell it from an outage, and a few long
+        ones do."""
         lead = trial.lead
         is_like = lead is not None and lead["pattern"] == OUTAGE and lead["mode"] != EATEN
         return bool(is_like and trial.is_promising and trial.fault is None)

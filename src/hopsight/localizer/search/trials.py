@@ -100,7 +100,7 @@ class Trials(dict[int, Trial]):
         self.sighted = Sighted(evidence)
         self.following = Following(evidence, screen, weakref.proxy(self))  # a cycle would outlive a pause
         self.changes = 0  # of what is known
-        self.opens_weak = True  # a large fleet's standbys leave those suspects, and quiet ones, to the owner
+        self.opens_weak = True  # a standby leaves those suspects, and quiet ones, to the owner
         self.in_maintenance: Container[str] = ()
         self.may_try = self._site.scope.owned.copy()  # and the nodes of other cells, while those are not heard from
         self.referred: dict[int, Aim] = {}  # other cells' switches that are to name a link
@@ -143,7 +143,7 @@ class Trials(dict[int, Trial]):
         if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
             self.drop_bystanders(NONE)
         self._blocked = blocked
-        if is_review and self._screen.are_probes_scarce:
+        if is_review:
             self._forget_blocked_links()
             if (self._evidence.policers.met_at[[LOOPBACKS, REPLIES]] == now).any():
                 self.drop_bystanders(NONE)
@@ -237,8 +237,10 @@ class Trials(dict[int, Trial]):
         for port in dead[~explained[graph.owner[dead]] & ~explained[graph.peer[dead]]].tolist():
             for end in (port, int(graph.far_port[port])):
                 self._suspect(int(graph.owner[end]), Aim(DOWN, PINNED), now)
-        for node in np.flatnonzero(self._evidence.is_missed & ~explained).tolist():
-            self._suspect(node, Aim(DOWN, 0), now)
+        # The census is too thin to show that a silent ToR's mirror merely lags, and a trial's probes are not.
+        for node in (*np.flatnonzero(self._evidence.is_missed).tolist(), *self._evidence.newly_unreached()):
+            if not explained[node]:
+                self._suspect(node, Aim(DOWN, 0), now)
         for trial in [trial for trial in self.values() if needs_far_end(self._evidence, trial)]:
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
@@ -265,7 +267,7 @@ class Trials(dict[int, Trial]):
             if is_quiet and found["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             is_loud = found["loss"] > LOUD  # so it needs few probes
-            is_loud |= marked < WATCH_RATE and self._screen.is_well_past_bar(node)  # so few probes show no other loss
+            is_loud |= marked < WATCH_RATE and self._screen.is_strong(node)  # so few probes show no other loss
             least_places = 2 * SEARCH_STEP * is_loud
             if not self._screen.is_strong(node):  # if it waits, boosts may yet make it strong
                 places = self.budget.weak_places / (SEARCH_STEP - 1 if node in self._had_queue else 1)
@@ -292,7 +294,7 @@ class Trials(dict[int, Trial]):
         if is_long:
             trial.promising_since = math.inf
             self.count_afresh(trial, now)
-        trial.is_strong = self._screen.is_strong(node) or (aim.port != NONE and self._screen.can_be_strong)
+        trial.is_strong = aim.port != NONE or self._screen.is_strong(node)
         self._note_suspected(trial, 2 * SOUGHT[LOUDER])
         return True
 
@@ -368,20 +370,16 @@ class Trials(dict[int, Trial]):
 
     def aim_for(self, weighing: Weighing) -> Aim:
         """A trial keeps to large probes while it loses far more of those. Bit errors take a few small ones too, and
-        a trial that turned to those would be cleared. The roomier the fabric, the sooner it is opened again."""
-        hops, crowding = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops], self.budget.crowding
+        a trial that turned to those would be cleared."""
+        hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
         counts = self._evidence.places.own(int(weighing.fault["node"]))[WAY : WAY + WAYS, :, PROBES]
         on_ways = counts[np.unique(hops["way"][weighing.shares > 0.5])]
         small, large = on_ways[:, ::2].sum(), on_ways[:, LARGE::2].sum()
         of_large = weighing.shares * (hops["cell"] & LARGE)
         lost_large, lost_small = of_large.sum(), (weighing.shares - of_large).sum()
         is_mostly_looped = of_large @ (hops["cell"] & PINNED > 0) > weighing.shares.sum() / 2
-        may_be_thinned = (
-            is_mostly_looped and weighing.fault["rate"] < SOUGHT[LOUDER] * crowding
-        )  # by small probes so far
-        if lost_large > 0.5 and (
-            may_be_thinned or crowding * lost_large * small > WORSE_FOR_LARGE * lost_small * large
-        ):
+        may_be_thinned = is_mostly_looped and weighing.fault["rate"] < SOUGHT[LOUDER]  # by small probes so far
+        if lost_large > 0.5 and (may_be_thinned or lost_large * small > WORSE_FOR_LARGE * lost_small * large):
             weighing = weighing._replace(shares=of_large)
         return aim_at(weighing)
 
@@ -473,7 +471,7 @@ class Trials(dict[int, Trial]):
         is_clear &= tier == QUIETER or now - trial.outage_at > SILENT_S / 2
         is_clear &= tier == QUIETER or not self._loses_unmarked_bursts(trial, now)
         is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * (trial.is_promising or trial.is_sighted)))
-        if self._screen.are_probes_scarce and has_stopped(self._evidence, trial):
+        if has_stopped(self._evidence, trial):
             self.count_afresh(trial, now)
             return
         is_again = now - self._cleared_at[node, tier] < 2 * ACTIVE_S and tier == LOUDER
@@ -546,7 +544,7 @@ class Trials(dict[int, Trial]):
         is_idle &= trial.aim.port == NONE and not trial.is_sighted and not self._evidence.is_missed[trial.node]
         has_lost = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] == RANDOM
         # Behind a policer, the losses that it has counted would take seconds to find again.
-        is_idle &= self._screen.are_probes_scarce and not (has_lost and self._evidence.policers.are_any_known)
+        is_idle &= not (has_lost and self._evidence.policers.are_any_known)
         return is_idle and trial.was_screened and self._screen.has_withdrawn(trial.node)
 
     def _is_everyday_congestion(self, trial: Trial) -> bool:
