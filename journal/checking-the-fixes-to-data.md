@@ -2,7 +2,7 @@
 
 Someone who wrote none of them tried to break the fixes of KEEP3, U9, U10, RUN8, ETCD1, U11, ROLL2 and BRP11.
 The upgrade from `ebbdb235`, restores of our own stores, and two clusters on one archive held.
-Restores of an outside etcd and all-clears at clustered Alertmanagers did not. Those faults are mended, but for [REST1](bugs/REST1.md).
+Restores of an outside etcd and all-clears at clustered Alertmanagers did not. Those faults are mended, and so since is [REST1](bugs/REST1.md).
 
 ## On real processes
 

@@ -88,7 +88,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR may not be paged (partly fixed) | late or missed | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
-| [REST1](REST1.md) | After a restore of an outside etcd that nobody notes, a mended fault can page again | wrong answer | none yet |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU18](TRU18.md) | Alertmanager does not always get the present state at once | late or missed | `api/notify/test_present_state.py` |
@@ -102,7 +101,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (924)
+## Fixed (927)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -871,6 +870,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REG3](REG3.md) | Without IP-in-IP, too many probes that a pod's only leaf drops are undecided | other | `lab/sim/test_total_loss.py` |
 | [REG5](REG5.md) | A border that goes off as its twin dies, across a restart, is paged alone | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | `api/repair/test_timeline_store.py` |
+| [REST1](REST1.md) | After a restore of an outside etcd that nobody notes, a mended fault can page again | wrong answer | `api/notify/test_pages_after_an_unnoted_restore.py` |
 | [REST2](REST2.md) | After a restore of an outside etcd, pages are cleared or repeated, and readers skip events | lost data | `api/notify/test_pages_after_an_unnoted_restore.py`, `api/test_unnoted_restore.py` |
 | [RIP1](RIP1.md) | Shadows for the ToR of an empty rack raise an exception in the localizer | crash or hang | `lab/sim/test_fabric_files.py` |
 | [RIP2](RIP2.md) | A sound ToR is paged if its hosts go down as its mirror begins both to lag and to lose | wrong answer | `lab/sim/test_stopped_tors.py` |

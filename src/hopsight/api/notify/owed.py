@@ -129,8 +129,11 @@ class Owed:
 
     def _is_excused(self, alert: Alert, alerts: AlertState) -> bool:
         """Whether it is not owed, whatever the peers have held."""
-        loss = alerts.lineage.last_loss
-        if loss and alerts.claimed.get(alert.fired.switch, 0) <= loss.alerts:  # that it was paged may have been lost
+        loss, claimed = alerts.lineage.last_loss, alerts.claimed.get(alert.fired.switch, 0)
+        if loss and claimed <= loss.alerts:  # that it was paged may have been lost
+            return True
+        # It may be from the backup too. If it is not, a localizer bore it out while it was open, and it paged then.
+        if loss and claimed <= loss.restored_alerts and alert.state == "resolved" and _name(alert) in self._in_time:
             return True
         is_too_old = alert.position <= self._first_cursor and self._is_too_old(alert.last)
         return alert.state == "resolved" and (is_too_old or self._is_held_back(alert, alerts))
