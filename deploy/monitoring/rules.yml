@@ -66,6 +66,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is not serving; the ledger needs a majority of its stores."
+      # Four times the default `archive.min_free_mb`.
+      - alert: HopsightStoreDiskLow
+        expr: min by (node) (hopsight_store_free_bytes) < 2^30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has only {{ $value | humanize1024 }}B of disk free, and leaves the quorum when that is full."
+      - alert: HopsightStoreDiskSlow
+        expr: max by (node) (hopsight_store_fsync_seconds) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An fsync takes {{ $value | humanizeDuration }} on {{ $labels.node }}. If most stores are slow, pages come later."
       - alert: HopsightProbingStopped
         expr: max(hopsight_probing_stopped) == 1
         for: 30s

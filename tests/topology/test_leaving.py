@@ -18,7 +18,6 @@ from hopsight.cluster import node as runtime
 from hopsight.cluster.liveness import AWAITED_S, HEARTBEAT_S, Liveness
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.ledger.room import Room
 
 STEP_S, AT, END = 0.125, 20.0, 60.0
 
@@ -115,10 +114,8 @@ def run_api(
         return Publication(int(now / STEP_S), view), 0
 
     lineage = SimpleNamespace(current=SimpleNamespace(id=0))
-    ledger = SimpleNamespace(
-        read_coverage=read_coverage, read_controls=Controls, read_applied=lambda: None, room=lambda: Room(0, 0, 0, None)
-    )
-    ledger.rollbacks = SimpleNamespace(loss=None, check=lambda: lineage)
+    ledger = SimpleNamespace(read_present=lambda: (*read_coverage(), Controls(), lineage), read_applied=lambda: None)
+    ledger.rollbacks = SimpleNamespace(loss=None)
     history = SimpleNamespace(await_alerts=lambda _, seconds: pass_time(max(seconds, 0)))
     monkeypatch.setattr(tracking, "time", SimpleNamespace(monotonic=lambda: now, time=lambda: now))
     tracker = tracking.Tracker(SimpleNamespace(probers=[]), site.fabric, ledger, history, fabrics)

@@ -108,6 +108,8 @@ class Scrape:
         )
         free = {(name,): report.free_mb << 20 for name, report in reports.items() if report}
         yield gauges("store_free_bytes", "Free space on its disk.", ("node",), free)
+        syncs = {(name,): report.sync_ms / 1000 for name, report in reports.items() if report and report.sync_ms}
+        yield gauges("store_fsync_seconds", "How long an fsync of its log has lately taken.", ("node",), syncs)
 
     def _ledger(self) -> Iterator[Metric]:
         yield _gauge("archive_up", "Whether this api node's archiver is working.", self.archiver.trouble is None)

@@ -120,6 +120,8 @@ class ApiNode:
         reported = [
             self.tracker.certificate_trouble,
             self.tracker.trouble,
+            *self.tracker.disk_troubles,
+            self.tracker.unsteadiness and f"this api node is not reliable, since {self.tracker.unsteadiness}",
             self.tracker.loss and self.tracker.loss.text,
             self.archiver.trouble,
             self.archiver.loss,

@@ -16,6 +16,7 @@ import structlog
 from hopsight.api.coverage import STALE_AFTER_S, Picture, Pictures, Reading
 from hopsight.api.curves import Curves
 from hopsight.api.fabrics import Fabrics
+from hopsight.api.lapses import Lapses
 from hopsight.api.mixed_views import MixedViews
 from hopsight.api.restricted import Restricted
 from hopsight.base.config import Config
@@ -25,18 +26,21 @@ from hopsight.base.records import LostWrites, Publication
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.history import History
-from hopsight.ledger.store.advice import ask_about_tls, ask_for_advice
+from hopsight.ledger.store.advice import ask_about_disks, ask_about_tls, ask_for_advice
 from hopsight.security import expiry
 from hopsight.topology.fabric import Fabric
 
 COVERAGE_POLL_S = 0.5
 ROOM_POLL_S = 5.0
 ADVICE_POLL_S = 2.0
+DISKS_POLL_S = 5.0  # derived: as often as a guard measures its disk
+SLOW_READ_S = 0.5  # derived: a view takes three commits and three waits of half a second to be shown, and has 3 s
 TLS_POLL_S = 30.0  # chosen: between two tries of new connections to the stores
 SAVE_S = 1.0
 LOSS_TOLD_S = 3600.0
 UNREAD_S = 3 * COVERAGE_POLL_S  # a longer gap between two reads is a pause of this node, or of the ledger
 RECOVERY_S = 10.0  # chosen: after such a gap, ample time for a localizer to publish again
+SLOW = f"the ledger takes over {SLOW_READ_S:g} s for a commit: check the stores' disks, and the round trips to them"
 
 log = structlog.get_logger()
 
@@ -65,7 +69,10 @@ class Tracker:
         self._mixed = MixedViews(fabrics.in_use, ledger.read_applied) if fabrics else None
         self.alerts = AlertState()
         self.curves = Curves()
-        self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
+        self._read_trouble: str | None = None  # as a sentence for the operator, like the next three
+        self._lack_of_room: str | None = None
+        self._slowness: str | None = None
+        self.disk_troubles: list[str] = []
         self._config, self.fabric, self._ledger, self._history = config, fabric, ledger, history
         self._has_quorum, self._generation = True, 0
         self._restricted: Restricted | None = None
@@ -76,7 +83,7 @@ class Tracker:
         self._refusal: str | None = None  # of a certificate, between this node and a store
         self.expiry_times = dict(expiry_times or {})
         self._reading, self._pictures, self._confirmed_pictures = Reading(), Pictures(), Pictures()
-        self._read_at = self._room_checked_at = self._sees_until = -math.inf
+        self._read_at, self._lapses = -math.inf, Lapses()
         self._first_read_at = math.inf
         self._refused_at = -math.inf  # when a request began that found the ledger gone
         self._interrupted_at = -math.inf  # when the last long gap between reads ended
@@ -86,6 +93,7 @@ class Tracker:
     def start(self) -> None:
         threading.Thread(target=self._run, name="tracker", daemon=True).start()
         threading.Thread(target=self._ask_guards, name="advice", daemon=True).start()
+        threading.Thread(target=self._measure_room, name="room", daemon=True).start()
         threading.Thread(target=self._save, name="saving", daemon=True).start()
 
     def stop(self) -> None:
@@ -143,9 +151,19 @@ class Tracker:
         return expiry.in_words(self.expiry_times, time.time(), expiry.WARNED_S) or self._refusal
 
     @property
+    def trouble(self) -> str | None:
+        """What is wrong with the ledger, as a sentence for the operator."""
+        return self._read_trouble or self._lack_of_room
+
+    @property
     def saw_at(self) -> float:
-        """When this node was last not blind."""
-        return min(self._sees_until, time.monotonic())
+        """When this node last saw steadily."""
+        return self._lapses.saw_at(time.monotonic())
+
+    @property
+    def unsteadiness(self) -> str | None:
+        """A sentence, while this node's blindness comes and goes."""
+        return self._lapses.in_words(time.monotonic())
 
     @property
     def loss(self) -> LostWrites | None:
@@ -194,24 +212,35 @@ class Tracker:
                 if not isinstance(error, LedgerUnavailable):
                     log.exception("cannot read the ledger")
                 self._has_quorum = False
-                self._reading, self._sees_until = replace(self._reading, coverage=None), self.saw_at
-                self.trouble, self._room_checked_at = str(error), -math.inf
+                self._reading, self._read_trouble = replace(self._reading, coverage=None), str(error)
+                self._lapses.note_blindness(time.monotonic())
                 self._stopped.wait(COVERAGE_POLL_S)
+
+    def _measure_room(self) -> None:
+        wait_s = 0.0
+        while not self._stopped.wait(wait_s):
+            wait_s = COVERAGE_POLL_S
+            with suppress(LedgerUnavailable):
+                room = self._ledger.room()
+                self._lack_of_room, wait_s = room.refusal or room.shortage, ROOM_POLL_S
 
     def _ask_guards(self) -> None:
         """In a thread of its own, since a guard that does not answer must not delay the first reading afterwards."""
-        checked_at = time.monotonic()
+        checked_at, disks_checked_at = time.monotonic(), -math.inf
         while not self._stopped.wait(ADVICE_POLL_S):
             with suppress(BadInput):  # our key and certificate may be half renewed
                 self._stores_advice = None if self._has_quorum else ask_for_advice(self._config)
                 if self._config.security.tls and (self._refusal or time.monotonic() > checked_at + TLS_POLL_S):
                     checked_at, self._refusal = time.monotonic(), ask_about_tls(self._config)
+                if time.monotonic() > disks_checked_at + DISKS_POLL_S:
+                    disks_checked_at, self.disk_troubles = time.monotonic(), ask_about_disks(self._config)
 
     @property
     def _advice(self) -> str | None:
-        """What a person should do if hopsight is blind."""
+        """The causes that this node knows of, and what a person should do, if hopsight is blind."""
+        causes = (self._refusal, self._lack_of_room, self._slowness) if self._has_quorum else (self._stores_advice,)
         expired = expiry.in_words(self.expiry_times, time.time())
-        return "; ".join(filter(None, (expired, self._refusal if self._has_quorum else self._stores_advice))) or None
+        return "; ".join(filter(None, (expired, *causes, *self.disk_troubles))) or None
 
     def _save(self) -> None:
         """Leaves in the ledger, and on the disk, what the next api node to start will need."""
@@ -256,11 +285,10 @@ class Tracker:
         if self._history.await_alerts(self.alerts.cursor, due_at - time.monotonic()):
             self._catch_up()
         if (now := time.monotonic()) >= due_at:
-            lineage = self._ledger.rollbacks.check()
+            found, last_alert, controls, lineage = self._ledger.read_present()
+            self._read_trouble, self._slowness = None, SLOW if time.monotonic() - now > SLOW_READ_S else None
             if (loss := self._ledger.rollbacks.loss) != self._loss_seen[0]:
                 self._loss_seen = loss, now if self._read_at > -math.inf else -math.inf
-            found, last_alert = self._ledger.read_coverage()
-            controls = self._ledger.read_controls()
             if not self._has_quorum or UNREAD_S < now - self._read_at < math.inf:
                 self._interrupted_at = now
             self._has_quorum, self._first_read_at = True, min(self._first_read_at, now)
@@ -273,11 +301,10 @@ class Tracker:
             restricted = self._restricted_by(controls, fabric, now)
             with self._changing:
                 self.fabric, self._restricted, self._reading, self._read_at = fabric, restricted, reading, now
-            is_blind = bool(self.picture().blindness)  # even if only to one cell
-            self._sees_until = min(self._sees_until, now) if is_blind else self._reading.made_after + STALE_AFTER_S
+            if self.picture().blindness:  # even if only to one cell
+                self._lapses.note_blindness(now)
+            else:
+                self._lapses.note_sight(time.monotonic(), self._reading.made_after + STALE_AFTER_S)
             if view := self._reading.coverage:
                 fired = {switch: self.alerts.last[switch].fired.seq for switch in self.alerts.open}
                 self.curves.add(view, fired, time.time())
-        if now - self._room_checked_at > ROOM_POLL_S:
-            room = self._ledger.room()
-            self.trouble, self._room_checked_at = room.refusal or room.shortage, now

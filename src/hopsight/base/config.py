@@ -198,7 +198,7 @@ class Archive(Strict):
     # At most half of the stores' quota, at which etcd refuses every write for good.
     backlog_mb: int = Field(3072, gt=0, le=4096, description="probing stops while the ledger holds this much")
     backlog_seals: int = Field(1_000_000, gt=0, description="or while this many batches wait to be archived")
-    min_free_mb: int = Field(256, ge=0, description="or while a store has less free disk than this")
+    min_free_mb: int = Field(256, ge=0, description="or while most stores have less free disk than this")
 
     @field_validator("url")
     @classmethod

@@ -10,6 +10,7 @@ import threading
 import time
 from collections import Counter, deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import structlog
@@ -36,6 +37,8 @@ log = structlog.get_logger()
 MEMBERS_S, NEWCOMER_S, LONGEST_SLEEP_S = 4.0, 0.2, 0.1
 LAST_MESSAGES_S, LAST_CALLS_S = 0.2, 2.0
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
+OVERLAPPING = {"seal", "read_intent", "publish_coverage", "maintenance", "latest_alerts"}  # no later call needs them
+MOST_OVERLAPPING = 8
 
 
 Tick = Callable[[list[tuple[str, tuple]]], float]
@@ -49,13 +52,18 @@ def keep_freed_memory() -> None:
 
 
 class ThreadLedgerClient:
-    """Makes ledger calls in order, on a thread of its own, so that a slow store never holds up packets."""
+    """Makes ledger calls on threads of its own, so that a slow store never holds up packets.
+
+    Calls begin and are answered in order. None waits for an earlier one that is in OVERLAPPING, so those share their
+    commits. Where a commit takes a third of a second, they would otherwise fall behind for good.
+    """
 
     def __init__(self, ledger: Ledger, wake: int, contact: LedgerContact, confirm: Callable[[], object] = int) -> None:
         """`confirm` comes before each call, and raises LedgerUnavailable if none may be made."""
         self._ledger, self._wake, self._contact, self._confirm = ledger, wake, contact, confirm
         self._calls: queue.SimpleQueue = queue.SimpleQueue()
-        self._answers: deque[object] = deque()
+        self._answers: deque[list[object]] = deque()  # for each call that has begun; empty until it has ended
+        self._pool = ThreadPoolExecutor(MOST_OVERLAPPING, "ledger-call")
         self._waiting: deque[Callable[[Any], None]] = deque()  # for each call not yet delivered, who wants its answer
         threading.Thread(target=self._work, daemon=True).start()
 
@@ -67,20 +75,27 @@ class ThreadLedgerClient:
     def _work(self) -> None:
         while True:
             method, args, by = self._calls.get()
-            try:
-                self._confirm()
-                if time.monotonic() > by:
-                    raise LedgerUnavailable(f"{method} was held up for too long to be sent")
-                answer = getattr(self._ledger, method)(*args)
-                self._contact.answered_at = time.monotonic()
-            except Exception as error:
-                answer, self._contact.failed_at = error, time.monotonic()
-            self._answers.append(answer)
-            os.eventfd_write(self._wake, 1)
+            self._answers.append(answer := list[object]())
+            if method in OVERLAPPING:
+                self._pool.submit(self._call, method, args, by, answer)
+            else:
+                self._call(method, args, by, answer)
+
+    def _call(self, method: str, args: tuple, by: float, answer: list[object]) -> None:
+        try:
+            self._confirm()
+            if time.monotonic() > by:
+                raise LedgerUnavailable(f"{method} was held up for too long to be sent")
+            result = getattr(self._ledger, method)(*args)
+            self._contact.answered_at = time.monotonic()
+        except Exception as error:
+            result, self._contact.failed_at = error, time.monotonic()
+        answer.append(result)
+        os.eventfd_write(self._wake, 1)
 
     def deliver(self) -> None:
-        while self._answers:
-            then, answer = self._waiting.popleft(), self._answers.popleft()
+        while self._answers and self._answers[0]:
+            then, (answer,) = self._waiting.popleft(), self._answers.popleft()
             if isinstance(answer, LedgerUnavailable):
                 log.warning("ledger unavailable", reason=str(answer))
             elif isinstance(answer, Exception):
@@ -174,7 +189,7 @@ class Node:
         return has_finished and (self._role == PROBER or not self.transport.awaits(PROBER))
 
     def _wind_up(self) -> None:
-        """Ledger calls are made in order, so the last seals and alerts are written once one more has returned."""
+        """Ledger calls are answered in order, so the last seals and alerts are written once one more has returned."""
         time.sleep(LAST_MESSAGES_S)  # ZeroMQ sends from a thread of its own
         deadline, answers = time.monotonic() + LAST_CALLS_S, list[object]()
         for ledger_client in self._ledger_clients:

@@ -63,6 +63,7 @@ ALERTS_PER_READ = 500
 REVISION_BITS, GENERATION_TAGS = 40, 1 << 22  # in an `as_of`, since revisions are used again after a loss
 UNDATED = 0  # the `as_of` of a request that gives none. It cannot be told from a repeat, so any record refuses it
 POSITIONS_TRIED = 3  # in one commit: since its own last alert, a writer has often missed an acknowledgement or two
+_GET_VIEWS = get(keys.COVERAGE), get(keys.ALERT_COUNTER), get_under(keys.CELL_COVERAGE)
 
 log = structlog.get_logger()
 
@@ -355,10 +356,12 @@ class Ledger:
 
     def read_coverage(self) -> tuple[Publication, int]:
         """Every cell's view, and the position of the last alert event at that moment."""
-        reply = self.etcd.txn((), [get(keys.COVERAGE), get(keys.ALERT_COUNTER), get_under(keys.CELL_COVERAGE)])
-        _, counter, others = found(reply)
-        views = {keys.number_in(stored.key): codec.decode_coverage(stored.value) for stored in others}
-        return _publication(reply)._replace(others=views), times_written(counter)
+        return _views_in(self.etcd.txn((), _GET_VIEWS))
+
+    def read_present(self) -> tuple[Publication, int, Controls, Lineage]:
+        """As `read_coverage`, with the controls and the lineage. It is one commit, since the views age meanwhile."""
+        known, reply = self.controls.read_beside(*_GET_VIEWS, get(keys.GENERATION))
+        return *_views_in(reply), known.controls, self.rollbacks.lineage_of(found(reply)[len(_GET_VIEWS)])
 
     def read_first_view(self) -> tuple[Publication, int]:
         """As `read_coverage`, for the first cell alone."""
@@ -400,6 +403,12 @@ def _in_a_row(position: int, stored: Sequence[Message]) -> list[AlertEvent]:
     return [
         codec.decode_alert(own.value) for at, own in enumerate(stored, position + 1) if keys.number_in(own.key) == at
     ]
+
+
+def _views_in(reply: Message) -> tuple[Publication, int]:
+    _, counter, others = found(reply)[: len(_GET_VIEWS)]
+    views = {keys.number_in(stored.key): codec.decode_coverage(stored.value) for stored in others}
+    return _publication(reply)._replace(others=views), times_written(counter)
 
 
 def _publication(reply: Message) -> Publication:

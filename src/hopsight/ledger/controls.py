@@ -71,15 +71,16 @@ class ControlStore:
 
     def read(self) -> Controls:
         """The same object for as long as nothing changes."""
-        return self._read().controls
+        return self.read_beside()[0].controls
 
-    def _read(self) -> KnownControls:
+    def read_beside(self, *gets: Message) -> tuple[KnownControls, Message]:
+        """With a reply that begins with the answers to `gets`, as of the same moment. Usually it takes one commit."""
         for _ in range(MOST_STEPS):
             known = self._known
-            reply = self._etcd.txn(_all_known(known), [get_under(keys.RULES_IN_DOUBT), get(keys.GENERATION)])
-            if reply.succeeded and known.may_precede(keys.number_held(found(reply)[1]), reply.header.revision):
-                self._vouch(found(reply)[0])
-                return known
+            reply = self._etcd.txn(_all_known(known), [*gets, get_under(keys.RULES_IN_DOUBT), get(keys.GENERATION)])
+            if reply.succeeded and known.may_precede(keys.number_held(found(reply)[-1]), reply.header.revision):
+                self._vouch(found(reply)[-2])
+                return known, reply
             if not self._lock.acquire(timeout=GIVE_UP_S):
                 raise LedgerUnavailable("the rules on probing are still being read")
             try:
@@ -103,7 +104,7 @@ class ControlStore:
         waited at a paused node, while its client went on at another. Raises TooManyRules."""
         deadline = self._etcd.deadline()
         while True:
-            known, epoch = self._read(), LastEpoch.read(self._etcd).number
+            known, epoch = self.read_beside()[0], LastEpoch.read(self._etcd).number
             logs = (get_under(key, min_mod_revision=since + 1) for key in (keys.CONTROLS_LOG, keys.CONTROLS_REPEAT))
             reply = self._etcd.txn((), [*logs])
             is_overtaken = any(change.bears_on(later) for stored in found(reply) for later in _changes_in(stored))

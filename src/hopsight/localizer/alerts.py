@@ -126,7 +126,7 @@ class AlertWriter:
             self._refresh()
 
     def _refresh(self) -> None:
-        """Calls are made in order, so a reading that is still to be answered also comes after any answered write."""
+        """Calls are answered in order, so a reading that is still to be answered began after any answered write."""
         if not self._reading:
             self._reading = True
             self._ledger_client.ask("maintenance", then=self._note_maintenance)

@@ -75,7 +75,7 @@ class World:
         world = self
 
         class Tracker:
-            loss, saw_at = None, property(lambda _: min(sees_until, world.now))
+            loss, unsteadiness, saw_at = None, None, property(lambda _: min(sees_until, world.now))
 
             def picture(self) -> SimpleNamespace:
                 return SimpleNamespace(

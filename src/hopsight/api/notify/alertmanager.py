@@ -163,7 +163,8 @@ class AlertmanagerNotifier(Notifier):
         self._cleared |= {switch: alerts.last[switch].last.seq for switch in uncleared}
         self._were_open = are_open
         is_holding = self._repairs and self._repairs.holds.outlast_maintenance(asked_at)
-        is_pressing = self._left or doubted or is_holding or self._tracker.picture().blindness
+        is_blind = self._tracker.picture().blindness or self._tracker.unsteadiness
+        is_pressing = self._left or doubted or is_holding or is_blind
         next_at = asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
         if self._owed and len(uncleared) < MOST_CLEARED:
             self._owed.forget_unowed()
@@ -348,7 +349,10 @@ class AlertmanagerNotifier(Notifier):
     def _own_health(self, held: list[Posted], peer_now: float) -> list[Posted]:
         """A node that is cut off cannot know whether another sees. The other's heartbeat at the peer tells it."""
         blindness, now, self._pages_at = (picture := self._tracker.picture()).blindness, time.monotonic(), math.inf
-        exact_now = peer_now + self._rounded_off_s
+        exact_now, unsteadiness = peer_now + self._rounded_off_s, self._tracker.unsteadiness
+        if unsteadiness and not blindness:  # a moment of sight is neither a heartbeat nor the end of the page
+            self._beat_due_at = math.inf
+            return []
         if not blindness:
             self._saw_at, self._expects_beat = now, True
             over = (as_resolved(alert, peer_now) for alert in named(BLIND, held) if not picture.pause)
@@ -368,7 +372,7 @@ class AlertmanagerNotifier(Notifier):
             is_news = unseen_s < min(beat_age_s - SAME_MOMENT_S, BLIND_FOR_S)
             return [self._heartbeat(peer_now, exact_now - unseen_s)] if is_news else []
         extent = "blind, so no switch is watched" if picture.blind else "partly blind"
-        summary = f"hopsight is {extent}: {'; '.join(blindness)}"
+        summary = f"hopsight is {extent}: {'; '.join(filter(None, (*blindness, unsteadiness)))}"
         page, paged = self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S), named(BLIND, held)
         is_slow = self._request_s > SLOW_S
         return [] if any(is_slow or content(old) == content(page) for old in _lasting(paged, peer_now)) else [page]
@@ -394,7 +398,7 @@ class AlertmanagerNotifier(Notifier):
 
     def _health_resolved_again(self, alerts: AlertState, standing: list[Posted], peer_now: float) -> list[Posted]:
         """A peer that has restarted may have told the pager of hopsight's own trouble, and never of its end."""
-        if (picture := self._tracker.picture()).blindness or picture.pause:
+        if (picture := self._tracker.picture()).blindness or picture.pause or self._tracker.unsteadiness:
             return []
         of_loss = [(LOST, "critical"), (LOST, "warning")] if alerts.lineage.last_loss else []
         return [

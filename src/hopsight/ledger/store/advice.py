@@ -3,7 +3,7 @@
 from functools import partial
 
 from hopsight.base.config import Config
-from hopsight.ledger.store import rules
+from hopsight.ledger.store import rules, sickness
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Reports
 from hopsight.ledger.store.wal import LOG_BYTES
@@ -26,6 +26,10 @@ def ask_for_advice(config: Config) -> str | None:
 def ask_about_tls(config: Config) -> str | None:
     """Whether new connections to the stores would work."""
     return _about_tls(_ask_all(config)[1])
+
+
+def ask_about_disks(config: Config) -> list[str]:
+    return sickness.disk_troubles(_ask_all(config)[0], config.archive.min_free_mb)
 
 
 def _ask_all(config: Config) -> tuple[Reports, Refusals]:

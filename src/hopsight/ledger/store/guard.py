@@ -22,7 +22,19 @@ from hopsight.ledger.disk import HUNG_S, Pulse, unless_unreadable
 from hopsight.ledger.etcd.calls import LedgerUnavailable, Member, Message
 from hopsight.ledger.etcd.channels import CallFailed
 from hopsight.ledger.rollback import note_loss, note_recovery
-from hopsight.ledger.store import advice, checksums, comparison, contents, fence, gone, rescue, rules, stutter, upkeep
+from hopsight.ledger.store import (
+    advice,
+    checksums,
+    comparison,
+    contents,
+    fence,
+    gone,
+    rescue,
+    rules,
+    sickness,
+    stutter,
+    upkeep,
+)
 from hopsight.ledger.store.disks import Copy, Disks, new_generation
 from hopsight.ledger.store.node import Node, are_same_stores, peer_url
 from hopsight.ledger.store.quorum import Others
@@ -65,6 +77,7 @@ class Guard:
         self._joins_through: str | None = None  # a store that serves, if another is silent: see `Node.begin_log`
         self._pulse, self._told_of_hang = Pulse(self._disks.folder / "pulse"), False
         self._tried_in_vain: list[str] = []
+        self._lacks_room, self._sync_times = False, upkeep.SyncTimes()
         self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
 
@@ -120,6 +133,7 @@ class Guard:
         now = {"gone": list(marks), "found_gone": found, "refuses_writes": self._pulse.has_failed}
         now |= {"first_start": self._disks.first_start, "committed": self._committed, "free_mb": UNKNOWN_FREE_MB}
         now["is_uncompared"] = is_serving = self._report.state == "serving"
+        now["lacks_room"] = self._lacks_room and not is_serving
         with unless_unreadable():
             now["free_mb"] = shutil.disk_usage(folder).free >> 20
             now["is_uncompared"] = is_serving and self._in_use.database_id != self._comparisons.trusted_database
@@ -198,9 +212,8 @@ class Guard:
                 return self._despite_disk(self._join)
             if any(self._takes_entries(copy, name, reports, asked) for name in rules.logs_to_take(reports, self._name)):
                 break  # to report the longer log, under a new stop
-            if time.monotonic() > complain_at and complaint != (
-                complaint := advice.what_to_do(reports, self._config, self._refusals)
-            ):
+            may_complain = time.monotonic() > complain_at and not self._lacks_room
+            if may_complain and complaint != (complaint := advice.what_to_do(reports, self._config, self._refusals)):
                 log.warning(complaint)
             if (self._wont_start or copy.log.is_unread) and time.monotonic() > self._try_again_at:
                 self._failed_starts, self._stands_aside = min(self._failed_starts, FAILED_STARTS - 1), False
@@ -257,10 +270,15 @@ class Guard:
 
     def _may_join(self) -> bool:
         """Whether the others have begun a new term without us."""
-        if time.monotonic() < self._join_at or not (other := self._others.find_quorum()):
+        if time.monotonic() < self._join_at:
+            return False
+        if not (other := self._others.find_quorum()):
+            self._lacks_room = False  # it may be needed now, however little room it has
             return False
         reports = self._gather()
         if not (report := reports[other]) or report.state != "serving" or rules.is_held_gone(reports, self._name):
+            return False
+        if not self._has_room_to_join():
             return False
         # Said first: a round that took us for stopped would not be a bare majority once we had started.
         before, self._report = self._report, Report(state="starting", generation=report.generation)
@@ -272,6 +290,17 @@ class Guard:
             return False
         self._joins_through = None if all(reports.values()) else other
         return True
+
+    def _has_room_to_join(self) -> bool:
+        """Each try would make the others change their leader, and cost this store its old copy."""
+        copies = sum(Copy(path).disk_bytes for path in (self._disks.in_use, self._disks.aside))
+        free, knew = (self._current_report().free_mb << 20) + copies, self._lacks_room
+        self._lacks_room = not sickness.has_room_to_join(free, self._others.smallest_database_bytes())
+        if self._lacks_room:
+            self._join_at = time.monotonic() + CALM_POLL_S
+        if self._lacks_room and not knew:
+            log.error("this disk is full, so the others go on without this store until it has room")
+        return not self._lacks_room
 
     def _sound_others(self, reports: Reports) -> set[str]:
         """Raises CallFailed. If the others differ, our own copy may show which of them has changed."""
@@ -511,7 +540,11 @@ class Guard:
     def _upkeep(self, status: Message) -> bool:
         """Whether this copy may go on serving."""
         self._record_checksums(status)
+        self._update_report(sync_ms=self._sync_times.mean_ms(*self._node.sync_totals()))
         reports = self._gather()
+        if sickness.must_leave(reports, self._name):
+            log.error("this disk is full, so this store leaves the quorum")
+            return False
         if rules.is_outvoted(reports, self._name) or self._is_damaged(status):
             log.error("our contents differ from those of the sound stores, so this copy is replaced")
             self._differs_from = set(self._config.stores) - {self._name}
@@ -520,6 +553,9 @@ class Guard:
         with contextlib.suppress(CallFailed):
             if status.leader == status.header.member_id:
                 upkeep.flag_full_disks(self._node.member, reports, self._config.archive.min_free_mb)
+                if heir := sickness.better_leader(reports, self._name):
+                    log.warning("this disk is slow, so another store takes the lead", leader=heir)
+                    upkeep.hand_lead_to(self._node.member, self._others.members[heir])
             upkeep.shrink(self._node.member, status)
         return True
 

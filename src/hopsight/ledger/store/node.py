@@ -6,10 +6,12 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import socket
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -214,10 +216,18 @@ class Node:
         """An empty etcd joins only members that have agreed on one, which their first leader sees to."""
         return (self._get(self.member.address, "/version") or {}).get("etcdcluster", "not_decided") != "not_decided"
 
+    def sync_totals(self) -> tuple[float, float]:
+        """The seconds that etcd has spent on fsyncs of its log, and their number. Zeros if it does not say."""
+        text = self._get_with_headers(self.member.address, "/metrics", STATUS_S, lambda reply: reply.read().decode())[0]
+        totals = dict(re.findall(r"^etcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)$", text or "", re.MULTILINE))
+        return float(totals.get("sum", 0)), float(totals.get("count", 0))
+
     def _get(self, address: str, path: str) -> Any:
         return self._get_with_headers(address, path, STATUS_S)[0]
 
-    def _get_with_headers(self, address: str, path: str, patience_s: float) -> tuple[Any, Any]:
+    def _get_with_headers(
+        self, address: str, path: str, patience_s: float, read: Callable[[Any], Any] = json.load
+    ) -> tuple[Any, Any]:
         (host, port), context = split_address(address), self._context
         connection = (
             http.client.HTTPSConnection(host, port, timeout=patience_s, context=context)
@@ -226,7 +236,7 @@ class Node:
         )
         with contextlib.suppress(OSError, ValueError, http.client.HTTPException), contextlib.closing(connection):
             connection.request("GET", path)
-            return json.load(reply := connection.getresponse()), reply.headers
+            return read(reply := connection.getresponse()), reply.headers
         return None, None
 
     def stop(self, patience_s: float = STOP_S) -> None:

@@ -27,6 +27,9 @@ class Others:
                 return name
         return None
 
+    def smallest_database_bytes(self) -> int:
+        return min((status.dbSize for status in self._statuses().values()), default=0)
+
     def begin_new_term(self, through: str, sound: Collection[str]) -> int | None:
         """Returns once the others have committed in a term that began while our etcd was stopped. Raises CallFailed.
 

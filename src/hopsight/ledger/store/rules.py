@@ -60,6 +60,8 @@ class Report(BaseModel):
     # Stops of damaged stores whose last entries it could not take. None if it does not say.
     tried_in_vain: list[str] | None = None
     free_mb: int = 0
+    lacks_room: bool = False  # for a copy, so it stays out while the others have a quorum
+    sync_ms: float = 0  # how long its etcd has lately waited for an fsync of its log, on average; 0 if unknown
     refuses_writes: bool = False  # its disk does, so it would be a poor choice to take a new copy
 
     @property

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import Member, Message, delete, put, rpc, unchanged_since
-from hopsight.ledger.store import comparison, contents
+from hopsight.ledger.store import comparison, contents, sickness
 from hopsight.ledger.store.rules import Reports
 
 CALL_S = 1.0
@@ -53,10 +53,27 @@ class Comparisons:
         return self._name in replaced
 
 
+class SyncTimes:
+    """How long etcd's fsyncs have taken between two readings of its totals."""
+
+    def __init__(self) -> None:
+        self._seconds = self._count = 0.0
+
+    def mean_ms(self, seconds: float, count: float) -> float:
+        """0 if there were none, or etcd has been restarted."""
+        took_s, syncs = seconds - self._seconds, count - self._count
+        self._seconds, self._count = seconds, count
+        return 1000 * took_s / syncs if syncs > 0 and took_s > 0 else 0
+
+
+def hand_lead_to(leader: Member, heir: Member) -> None:
+    heir_id = heir.call("Maintenance/Status", rpc.StatusRequest(), CALL_S).header.member_id
+    leader.call("Maintenance/MoveLeader", rpc.MoveLeaderRequest(targetID=heir_id), CALL_S)
+
+
 def flag_full_disks(leader: Member, reports: Reports, min_free_mb: int) -> None:
-    """Stops probing while a store is short of disk. One that is down does not count, so the flag cannot stick."""
-    short = [name for name, report in reports.items() if report and report.free_mb < min_free_mb]
-    sentence = f"less than {min_free_mb} MB of disk is free on {', '.join(short)}".encode() if short else None
+    """Stops probing while too many stores are short of disk, so that seals and alerts still have room."""
+    sentence = (sickness.why_probing_stops(reports, min_free_mb) or "").encode() or None
     reply = leader.call("KV/Range", rpc.RangeRequest(key=keys.DISK_FULL), CALL_S)
     if sentence != (reply.kvs[0].value if reply.kvs else None):
         # A flag that was held up, set and cleared meanwhile, would find the key absent again: so changes are counted.
