@@ -3,9 +3,12 @@
 import socket
 import time
 from contextlib import ExitStack, closing
+from dataclasses import replace
 
 import pytest
 
+from hopsight.base.controls import Controls
+from hopsight.base.records import Intent, batch_id
 from hopsight.ledger.etcd.calls import ATTEMPT_S, Etcd, LedgerUnavailable, Member, rpc
 from hopsight.ledger.etcd.channels import CallFailed, CallTimedOut
 
@@ -69,3 +72,21 @@ def test_calls_that_go_unanswered_open_no_more_connections_than_there_are_stores
         with pytest.raises(BlockingIOError):
             for _ in range(len(ADDRESSES) + 1):
                 stack.enter_context(proxy.accept()[0])  # gRPC would at once replace one that was closed
+
+
+@pytest.mark.cluster
+def test_a_look_at_the_views_and_the_rules_takes_one_commit(stores, monkeypatch):
+    stores.ledger.read_present()
+    calls, call = [], Etcd.call
+    monkeypatch.setattr(Etcd, "call", lambda *arguments: calls.append(arguments[1]) or call(*arguments))
+    assert stores.ledger.read_present()[1:] == (0, Controls(), stores.ledger.rollbacks.lineage)
+    assert calls == ["KV/Txn"]
+
+
+@pytest.mark.cluster
+def test_batches_that_share_a_commit_are_all_open_and_none_is_committed_twice(stores):
+    epoch = stores.ledger.new_epoch("prober-0")
+    first, second, third = (Intent(batch_id(epoch, number), 9, b"") for number in range(3))
+    assert stores.ledger.commit_intent(first, "", second, third) is True
+    assert [batch for batch, _ in stores.ledger.open_batches()] == [first.batch, second.batch, third.batch]
+    assert stores.ledger.commit_intent(replace(third, count=5)) is False

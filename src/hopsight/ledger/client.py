@@ -132,15 +132,20 @@ class Ledger:
                 self._own_epoch.note(epoch)
                 return epoch
 
-    def commit_intent(self, intent: Intent, stamp: str = "") -> bool | Controls:
+    def commit_intent(self, intent: Intent, stamp: str = "", *later: Intent) -> bool | Controls:
         """True if the batch may be sent. False if its epoch is fenced, a later batch came first, or there is no room.
-        The present controls, if they are not those with that `stamp`, by which it was planned."""
-        if self._recent_room().refusal:
+        The present controls, if they are not those with that `stamp`, by which it was planned.
+
+        The `later` ones are the next of its epoch, and share its fate.
+        """
+        if self._recent_room(2 * ROOM_CHECK_S).refusal:  # `is_short_of_room` usually spares it the wait
             return False
         fence, batch = keys.numbered(keys.FENCE, epoch_of(intent.batch)), keys.digits(intent.batch)
         key, value = keys.numbered(keys.OPEN, intent.batch), codec.encode_intent(intent)
         when = [holds_less_than(fence, batch), *self.controls.allowing(stamp)]
-        reply = self.etcd.txn(when, [put(fence, batch), put(key, value)], [get(key)])
+        others = [put(keys.numbered(keys.OPEN, each.batch), codec.encode_intent(each)) for each in later]
+        last = keys.digits((intent, *later)[-1].batch)
+        reply = self.etcd.txn(when, [put(fence, last), put(key, value), *others], [get(key)])
         if reply.succeeded or any(stored.value == value for stored in found(reply)[0]):
             return True
         return present if (present := self.controls.read()).stamp != stamp else False
@@ -374,10 +379,10 @@ class Ledger:
 
     def is_short_of_room(self) -> bool:
         """Whether probers are to send less, so that the ledger has room for their outcomes for longer."""
-        return bool(self._recent_room().shortage)
+        return bool(self._recent_room(ROOM_CHECK_S).shortage)
 
-    def _recent_room(self) -> Room:
-        if time.monotonic() - self._room_checked_at > ROOM_CHECK_S:
+    def _recent_room(self, age_s: float) -> Room:
+        if time.monotonic() - self._room_checked_at > age_s:
             room = self.room()
             if bool(room.refusal) != bool(self._room.refusal):
                 log.warning(room.refusal or "the ledger has room again, so probing resumes")

@@ -2,10 +2,13 @@
 
 A baseline batch is one round, committed with its plan. A follow-up batch is a range of IDs committed ahead of need,
 which rounds then fill. So no follow-up waits for the ledger, and the ledger sees few writes.
+
+Where commits are slow, one after another would leave gaps between the rounds. Batches of both kinds are then taken from
+a reserve of empty ones, of which each commit brings several.
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -22,6 +25,9 @@ from hopsight.wire.tokens import ROUNDS_PER_BATCH
 RENEW_S = 0.9  # after this the next follow-up batch is asked for
 REST_S, LONGEST_REST_S = 0.5, 60.0  # after a refusal
 IDLE_POLL_S = 0.25  # chosen: a prober that commits nothing reads the controls this often
+SLOW_COMMIT_S, SLOW_COMMITS = 0.2, 3  # chosen: so many in a row. A baseline round is asked for only 0.3 s ahead
+RESERVE_EVERY_S = 0.45  # derived: a little more often than baseline rounds begin
+RESERVE_KEPT_S = SEND_WITHIN_S - 1.0  # derived: a baseline round ends up to 0.8 s after it takes its batch
 
 
 @dataclass
@@ -60,6 +66,10 @@ class Batches:
         self._used_up = 0  # the last epoch in which it ran out of batch numbers
         self._asking, self._resting_until, self._report_at = False, 0.0, 0.0
         self._fenced_at, self._fenced_rest_s = -math.inf, REST_S
+        self._reserve: list[Batch] = []  # the oldest first
+        self._reserved_at, self._largest = -math.inf, 0  # of the capacities that were lately asked for
+        self._commits_s = deque([0.0], SLOW_COMMITS)  # how long the last took
+        self._timed_from: float | None = None  # when a commit was asked for whose answer is yet to be timed
         self.controls = Controls()  # as last heard. The ledger takes no batch that was planned by any others
 
     @property
@@ -75,27 +85,55 @@ class Batches:
         self._for_follow_up[:] = [batch for batch in self._for_follow_up if not batch.rounds]
 
     def ready(self, now: float) -> bool:
-        """Whether a batch can be committed now. The ledger takes a prober's batches one at a time, in order."""
+        """Whether a batch can be had now. The ledger takes a prober's commits one at a time, in order."""
+        if not self._asking and self._timed_from is not None:
+            self._commits_s.append(now - self._timed_from)
+            self._timed_from = None
+        self._reserve = [batch for batch in self._reserve if now < batch.asked_at + RESERVE_KEPT_S]
         if self._asking or now < self._resting_until:
-            return False
+            return bool(self._reserve)
         if self._next_id is None:
             self._asking = True
             self._ledger_client.ask("new_epoch", self._peers.name, self._used_up, then=self._take_epoch)
-        return not self._asking
+        elif (commit_s := min(self._commits_s)) > SLOW_COMMIT_S:
+            if now >= self._reserved_at + RESERVE_EVERY_S:
+                self._add_to_reserve(commit_s, now)
+            return bool(self._reserve)
+        return bool(self._reserve) or not self._asking
+
+    def _add_to_reserve(self, commit_s: float, now: float) -> None:
+        """One for follow-up, and the baseline's until the next commit. A round may be twice as large as the last."""
+        capacity, how_many = min(MAX_BATCH, max(self.follow_up_capacity, 2 * self._largest)), 2 + (commit_s > 0.5)
+        self._reserved_at, self._largest = now, self._largest * 9 // 10
+        self._ask(Plan.of(self._prober, []), [capacity] * how_many, now, lambda batch: self._reserve.append(batch))
 
     def _take_epoch(self, epoch: int | Exception) -> None:
         self._asking, self._next_id = False, batch_id(epoch, 0) if isinstance(epoch, int) else None
 
     def commit(self, plan: Plan, capacity: int, now: float, then: Callable[[Batch], None]) -> None:
-        """Only when `ready`. `then` is called if the ledger takes it."""
-        assert self._next_id is not None
-        live = self._peers.live(ANALYZER)
-        batch = Batch(self._next_id, capacity, now, live, owners(live, self._prober, self._next_id))
-        self._asking, self._next_id = True, batch.id + MAX_BATCH
-        if epoch_of(self._next_id) != epoch_of(batch.id):
-            self._next_id, self._used_up = None, epoch_of(batch.id)
-        intent = Intent(batch.id, capacity, plan.encode())
-        self._ledger_client.ask("commit_intent", intent, self.controls.stamp, then=partial(self._answered, batch, then))
+        """Only when `ready`. `then` is called if the ledger takes it, or at once with a batch from the reserve."""
+        self._largest = max(self._largest, plan.count)
+        self._reserve = [batch for batch in self._reserve if batch.capacity >= capacity]
+        if self._reserve:
+            batch = self._reserve.pop(0 if plan.count else -1)  # follow-up fills its batch for longer
+            batch.analyzers = self._peers.live(ANALYZER)
+            batch.owners = owners(batch.analyzers, self._prober, batch.id)
+            then(batch)
+        elif not self._asking and self._next_id is not None:
+            self._ask(plan, [capacity], now, then)
+
+    def _ask(self, plan: Plan, capacities: list[int], now: float, then: Callable[[Batch], None]) -> None:
+        """One commit, for as many of them as the epoch has numbers left."""
+        live, batches = self._peers.live(ANALYZER), []
+        for capacity in capacities:
+            if (number := self._next_id) is not None:
+                batches.append(Batch(number, capacity, now, live, owners(live, self._prober, number)))
+                self._next_id = number + MAX_BATCH
+                if epoch_of(self._next_id) != epoch_of(number):
+                    self._next_id, self._used_up = None, epoch_of(number)
+        first, *more = (Intent(batch.id, batch.capacity, plan.encode()) for batch in batches)
+        self._asking, self._timed_from, answered = True, now, partial(self._answered, batches, then)
+        self._ledger_client.ask("commit_intent", first, self.controls.stamp, *more, then=answered)
 
     def await_new_controls(self, now: float) -> None:
         """In place of committing, while nothing may be sent."""
@@ -106,15 +144,19 @@ class Batches:
     def _take_controls(self, controls: Controls | Exception) -> None:
         self._asking = False
         if isinstance(controls, Controls) and controls.stamp != self.controls.stamp:
-            self.controls, self._resting_until = controls, 0.0
+            self.controls, self._resting_until, self._reserve = controls, 0.0, []
 
-    def _answered(self, batch: Batch, then: Callable[[Batch], None], accepted: bool | Controls | Exception) -> None:
-        self._asking = False
+    def _answered(
+        self, batches: list[Batch], then: Callable[[Batch], None], accepted: bool | Controls | Exception
+    ) -> None:
+        self._asking, batch = False, batches[0]
+        self._timed_from = self._timed_from if accepted is True else None
         if isinstance(accepted, Controls):
             self._take_controls(accepted)
         elif accepted is True:
-            self._committed.append(batch)
-            then(batch)
+            self._committed += batches
+            for batch in batches:
+                then(batch)
         else:
             self._counters["batches_refused"] += 1
             self._resting_until = batch.asked_at + REST_S
@@ -143,9 +185,10 @@ class Batches:
             and (batch.analyzers == live or batch.owners[0] == owners(live, self._prober, batch.id)[0])
         ]
         newest = self._for_follow_up[-1] if self._for_follow_up else None
+        asked_at = self._reserve[-1].asked_at if self._reserve else math.inf  # that of the one that it would get
         if (
             newest is None
-            or now >= newest.asked_at + RENEW_S
+            or (now >= newest.asked_at + RENEW_S and asked_at > newest.asked_at)
             or len(newest.rounds) > ROUNDS_PER_BATCH - 6
             or newest.used > newest.capacity // 2
         ):

@@ -53,11 +53,12 @@ class MemoryLedger:
         changes = self._controls.changes + 1
         self._controls = self._controls.after(change).model_copy(update={"changes": changes, "stamp": str(changes)})
 
-    def commit_intent(self, intent: Intent, stamp: str = "") -> bool | Controls:
+    def commit_intent(self, intent: Intent, stamp: str = "", *later: Intent) -> bool | Controls:
         if stamp != self._controls.stamp and self._open.get(intent.batch) != intent:
             return self._controls
         if not self.is_fenced(epoch := epoch_of(intent.batch)) and self._fences[epoch] < intent.batch:
-            self._fences[epoch], self._open[intent.batch] = intent.batch, intent
+            self._fences[epoch] = (intent, *later)[-1].batch
+            self._open |= {each.batch: each for each in (intent, *later)}
         return self._open.get(intent.batch) == intent
 
     def is_fenced(self, epoch: int) -> bool:

@@ -52,7 +52,5 @@ def _disk_trouble(name: str, report: Report, min_free_mb: int) -> str | None:
     if report.free_mb < max(WARNED_TIMES * min_free_mb, FULL_MB):
         return f"{name} has only {report.free_mb} MB of disk free; make room"
     if report.sync_ms >= SLOW_SYNC_MS:
-        return (
-            f"{name} has a slow disk: an fsync takes {round(report.sync_ms, -1):.0f} ms"
-        )
+        return f"{name} has a slow disk: an fsync takes {round(report.sync_ms, -1):.0f} ms"
     return None
