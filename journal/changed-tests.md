@@ -309,3 +309,18 @@ One reader, who wrote none of them, read the changes to the checkers, to `test_a
 
 Not yet read by a second person. `test_countdown`'s set-up demanded that `change_works` returns true, and failed once on a busy machine. That call may return false for its own repeated request,
 and nothing else wrote to that store. The set-up now demands that just that maintenance is in force.
+
+## Webhooks as one ordered queue for each switch, and one full disk
+
+Not yet read by a second person. These follow [a change of design](webhook-queues.md): an event that fails is no longer set aside.
+
+| test | change |
+| --- | --- |
+| `test_crashing_receiver.py`, and ten tests in `test_awkward_receivers.py` | removed. Each demanded that a switch's later event overtakes one that fails, or tested what followed from that |
+| `test_however_it_fails_on_one_event_it_gets_every_other`, `test_an_event_that_it_always_puts_off…`, `test_nor_do_many` | replaced by `test_an_event_that_it_fails_on_holds_back_its_own_switch_and_no_other`, over the same failures, with tighter times for other switches |
+| `test_a_rejected_event_does_not_use_up_a_limit…`, `test_a_picky_receiver_is_not_called_failing…` | only their cases with 422 are left. 410 is no longer among the ways to fail, and has its own test |
+| `test_a_receiver_that_knows_only_alerts…` | looser: the news was given up by second 90, and is now tried once in 10 s |
+| `test_one_that_puts_off_everything…` | looser: it demands each switch's order, and no longer the ledger's. A new test demands the ledger's from a receiver that is busy now and then |
+| `test_refused_switch.py`, the event in an archive that is away | its own switch's next event must now wait |
+| `test_lost_pages.py` | waits for nine failed requests, where it waited for the event to be set aside |
+| `test_leaving.py`, and six files in `api/notify/` | their stand-ins for the ledger and the tracker have the new names. Scenarios and verdicts are unchanged |

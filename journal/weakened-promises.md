@@ -29,7 +29,7 @@ A bug's file names its test. An open bug has an expected failure, unless it has 
 | W19 | one fault in ten among many is missed | [N5](bugs/N5.md) (partly fixed), [L15](bugs/L15.md) (partly fixed), [X12](bugs/X12.md) (open, †) |
 | W20 | "covered" means "reads healthy"; links and chips have higher bars | stands. The checks hold a fault due by the scenario's gear, and too many `partial` switches are [L16](bugs/L16.md) (partly fixed) |
 | W21 | two old disks lose writes; some damage needs a person | no fix is possible once every disk that held a write has lost it. [N93](bugs/N93.md) (fixed), [R2](bugs/R2.md) (fixed), [N280](bugs/N280.md) (fixed) |
-| W22 | late outcomes, late blindness, order at webhooks, the budget | [AUD1](bugs/AUD1.md) (fixed), [N645](bugs/N645.md) (open), [N810](bugs/N810.md) (open), [N318](bugs/N318.md) (fixed) |
+| W22 | late outcomes, late blindness, order at webhooks, the budget | [AUD1](bugs/AUD1.md) (fixed), [N645](bugs/N645.md) (open), [N810](bugs/N810.md) (fixed), [N318](bugs/N318.md) (fixed) |
 
 ## Defaults
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_but_it_is_sent_as_history_however_long_that_takes`, and in that file `test_a_receiver_that_is_up_for_one_request_between_two_outages_loses_nothing`, `test_nor_does_it_lose_news_of_the_ledger`, `test_a_receiver_that_comes_and_goes_gets_every_event_and_is_left_with_just_the_open_alerts`, `test_an_end_that_was_overtaken_does_not_close_the_next_alert`
+- **Test:** `tests/api/notify/test_awkward_receivers.py`. No event is set aside for a failure any longer: see [webhook-queues.md](../webhook-queues.md)
 - **Found by:** the fix of [N519](N519.md)
 
 **Cause.** An event was given up after some 500s, once the receiver had accepted another. But a receiver can be up for one request and go down again.

@@ -71,7 +71,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
 | [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `api/notify/test_slow_peer.py` |
 | [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py`, `lab/sim/test_heavy_loss_still_missed.py` |
-| [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `api/notify/test_awkward_receivers.py` |
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
 | [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended (partly fixed) | other | `api/notify/test_kept_pages.py`, `api/notify/test_present_state.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
@@ -675,6 +674,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N776](N776.md) | A loud black hole goes on being called loss where hosts police their replies | wrong answer | `localizer/test_black_holes.py` |
 | [N777](N777.md) | Background loss gives an east-west fault the direction `down` | wrong answer | `localizer/test_what_is_said.py` |
 | [N790](N790.md) | A switch that dies as its twin is switched off in maintenance is not paged | late or missed | `lab/sim/test_dead_twins.py` |
+| [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `api/notify/test_awkward_receivers.py` |
 | [N811](N811.md) | An api node that cannot reach a webhook holds up event after event by 5 s | late or missed | `api/notify/test_awkward_receivers.py` |
 | [N830](N830.md) | Sound ToRs are paged as down when both leaves of their pod drop everything going down | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N831](N831.md) | Sound leaves are paged when all the ToRs of their pod drop large packets, or one class | wrong answer | `lab/sim/test_cut_off_pod.py` |
@@ -846,7 +846,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |
-| [R4](R4.md) | One event can block a webhook for good | crash or hang | `api/notify/test_crashing_receiver.py` |
+| [R4](R4.md) | One event can block a webhook for good | crash or hang | `api/notify/test_awkward_receivers.py` |
 | [R5](R5.md) | A store that tries etcd again gets in the way of a restore | other | `ledger/store/test_hanging_etcd.py`, `ledger/store/test_restore_races.py` |
 | [R6](R6.md) | A held-up archiver misses a second restore of the same backup | wrong answer | `ledger/archive/test_held_up_archiver.py` |
 | [R7](R7.md) | Replayed mirror copies can change an outcome | security | `analyzer/test_replayed_replies.py`, `security/test_forgery.py` |

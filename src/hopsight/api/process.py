@@ -10,8 +10,8 @@ from contextlib import ExitStack, closing
 import uvicorn
 
 from hopsight.api.fabrics import Fabrics
-from hopsight.api.notify.notices import NoticeNotifier
 from hopsight.api.notify.notifiers import notifiers_for
+from hopsight.api.notify.relay import Relay
 from hopsight.api.probing import with_probing
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.protocol import BoundedProtocol
@@ -74,9 +74,8 @@ def run(config: Config, name: str) -> None:
         ledger = stack.enter_context(closing(Ledger(config, node=name)))
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology), expiries)
-        repairs, notify = RepairKeeper(config, ledger, tracker, name), config.notify
-        notifiers = notifiers_for(notify, ledger, history, tracker, repairs)
-        warners = [NoticeNotifier(name, peer, notify, tracker, repairs) for name, peer in notify.alertmanagers.items()]
+        repairs = RepairKeeper(config, ledger, tracker, name)
+        notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs)
         in_loop = AlertFeed(history), OutcomeFeed(history)
         archiving = archiver.start(config, ledger, name)
         node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop)
@@ -92,7 +91,7 @@ def run(config: Config, name: str) -> None:
         retention = Retention(config, ledger.etcd, tracker, repairs.label_store)
         stack.callback(retention.stop)
         retention.start()
-        app = served(with_console(with_topology(with_probing(with_repair(create_app(node))))), node)
+        app = Relay(served(with_console(with_topology(with_probing(with_repair(create_app(node))))), node), config)
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
             app,

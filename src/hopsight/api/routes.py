@@ -125,7 +125,7 @@ class ApiNode:
             self.tracker.loss and self.tracker.loss.text,
             self.archiver.trouble,
             self.archiver.loss,
-            *(notifier.trouble for notifier in self.notifiers),
+            *(notifier.trouble or notifier.detour for notifier in self.notifiers),
         ]
         troubles = [trouble for trouble in reported if trouble]
         picture, expected = self.tracker.picture(), [*self.config.probers, *self.config.analyzers]

@@ -45,6 +45,7 @@ class Receiver:
         self.rejects: bytes | None = None
         self.rejects_with = 422  # or 0, to hang up
         self.rejects_after_s = 0.0
+        self.retry_after: str | None = None  # sent with each failure
         self.skips_greeting, self.greetings = True, 0
         self.requests: list[Request] = []
         self.answering = threading.Event()
@@ -66,6 +67,8 @@ class Receiver:
                     return
                 with suppress(OSError):  # its sender may have been killed meanwhile
                     self.send_response(status)
+                    if receiver.retry_after and status >= 300:
+                        self.send_header("Retry-After", receiver.retry_after)
                     self.end_headers()
 
             def log_message(self, *_: object) -> None:

@@ -9,13 +9,14 @@ from collections.abc import Callable, Iterator
 from functools import cache
 from types import SimpleNamespace
 
+import httpx
 import pytest
 
 from hopsight.api.notify import webhooks
-from hopsight.api.notify.notifier import Undelivered
+from hopsight.api.notify.notifier import Undelivered, retry_after_s
 from hopsight.base.config import Webhook
 from hopsight.base.records import AlertEvent
-from hopsight.ledger.alerts.deliveries import Progress
+from hopsight.ledger.alerts.deliveries import Deliveries, Progress
 from hopsight.ledger.alerts.state import AlertState
 
 NO_ANSWER = "it took the request, and gave no answer"  # None is for one that cannot be reached
@@ -72,7 +73,9 @@ class Run:
     def _post(self, _url: str, _headers: dict, body: bytes) -> None:
         data = json.loads(body)["data"]
         event = "{switch} {state}".format(**{"switch": "ledger", "state": "news"} | data.get("event", data))
-        if (status := self._answer(self, event)) != 204:
+        if isinstance(status := self._answer(self, event), Undelivered):
+            raise status
+        if status != 204:
             raise (
                 Undelivered(status, was_sent=True)
                 if status == NO_ANSWER
@@ -80,9 +83,6 @@ class Run:
             )
         if "event" in data:
             assert json.loads(body)["type"] == f"history.{data['event']['state']}" and "state" not in data
-            later = [each for each in self._events[data["event"]["seq"] :] if each.switch == data["event"]["switch"]]
-            ends = [each for each in later if each.state in ("resolved", "firing") or event.endswith("resolved")]
-            assert event not in (*self.accepted, *self.history) and names_of(ends) & self.accepted.keys()
             self.history.append(event)
         else:
             self.accepted.setdefault(event, self.now)
@@ -117,31 +117,22 @@ def test_a_receiver_that_is_down_with_slow_500s_gets_every_event_whenever_it_com
         assert list(run(events, answer).accepted) == [f"{switch} {state}" for _, switch, state in events]
 
 
-@pytest.mark.parametrize(("status", "by_s"), [(422, 25), (500, 75)])
 @pytest.mark.parametrize("events", [ONE_ALERT, ONE_ALERT[2:]], ids=["later", "its first"])
-def test_a_rejected_event_does_not_use_up_a_limit_of_one_request_a_second(run, events, status, by_s):
+def test_a_rejected_event_does_not_use_up_a_limit_of_one_request_a_second(run, events):
     def answer(world: Run, event: str) -> int:
         if world.now < world.asked_at + 1:
             return 429
         world.asked_at = world.now
-        return status if "acknowledged" in event else 204
+        return 422 if "acknowledged" in event else 204
 
-    assert run(events, answer).accepted["b resolved"] < by_s
+    assert run(events, answer).accepted["b resolved"] < 25
 
 
-@pytest.mark.parametrize("status", [422, 500])
-def test_a_picky_receiver_is_not_called_failing_once_its_outage_is_over(run, status):
+def test_a_picky_receiver_is_not_called_failing_once_its_outage_is_over(run):
     def answer(world: Run, event: str) -> int:
-        return 503 if 80 < world.now < 100 else status if event == "b firing" else 204
+        return 503 if 80 < world.now < 100 else 422 if event == "b firing" else 204
 
     assert not run([*ONE_ALERT[:2], (7, "c", "firing")], answer).notifier.trouble
-
-
-def test_a_receiver_that_crashes_on_one_event_and_on_any_repeat_gets_the_rest_in_the_end(run):
-    def answer(world: Run, event: str) -> int:
-        return 500 if "acknowledged" in event or event in world.accepted else 204
-
-    assert "b resolved" in run(ONE_ALERT, answer, until=1500).accepted
 
 
 @pytest.mark.parametrize("events", [[], ONE_ALERT[:2]])
@@ -167,24 +158,6 @@ def test_a_receiver_whose_two_backends_come_back_one_by_one_gets_everything(run,
 
         accepted = run(ONE_ALERT, answer, lost=lost, until=250).accepted
         assert "ledger news" in accepted if lost else len(accepted) == len(ONE_ALERT)
-
-
-@pytest.mark.parametrize("events", [ONE_ALERT, ONE_ALERT[2:]], ids=["later", "its first"])
-def test_a_limit_that_answers_503_does_not_let_a_crashing_event_hold_back_the_rest(run, events):
-    def answer(world: Run, event: str) -> int:
-        if world.now < world.asked_at + 1:
-            return 503
-        world.asked_at = world.now
-        return 500 if "acknowledged" in event else 204
-
-    assert run(events, answer).accepted["b resolved"] < 90
-
-
-def test_and_so_does_one_that_is_always_too_busy_for_a_repeat(run):
-    def answer(world: Run, event: str) -> int:
-        return 500 if "acknowledged" in event else 503 if event in world.accepted else 204
-
-    assert run(ONE_ALERT, answer, until=700).accepted["b resolved"] < 660
 
 
 def down_until(back_at: float, knows_repeats: bool = False) -> Callable[[Run, str], int]:
@@ -221,7 +194,7 @@ NEVER_SURE = pytest.mark.parametrize(
 
 
 @NEVER_SURE
-def test_an_event_that_was_overtaken_as_the_receiver_came_back_is_not_lost(run, events, knows_repeats):
+def test_no_event_is_lost_as_the_receiver_comes_back(run, events, knows_repeats):
     for back_at in range(30, 200):
         world = run(events, down_until(back_at, knows_repeats), until=300)
         assert (sorted([*world.accepted, *world.history]), world.last_accepted) == (sorted(names(events)), "b resolved")
@@ -231,19 +204,6 @@ def test_an_event_that_was_overtaken_as_the_receiver_came_back_is_not_lost(run, 
 def test_nor_does_it_come_late(run, events, knows_repeats):
     for back_at in range(30, 200):
         assert list(run(events, down_until(back_at, knows_repeats), until=300).accepted) == names(events)
-
-
-def test_a_first_event_that_crashes_the_receiver_holds_back_its_own_switch_only_until_another_is_accepted(run):
-    world = run([*UPDATED[1:], (100, "c", "firing")], lambda _, event: 500 if event == "b firing" else 204, until=300)
-    assert list(world.accepted) == ["c firing", "b updated", "b resolved"]
-    assert world.accepted["c firing"] < 101 and world.accepted["b resolved"] < 170
-    assert [(old.position, old.is_history) for old in world.progress.rejected] == [(1, True)]
-    assert not (world.progress.held or world.notifier.trouble)
-
-
-def test_an_event_that_was_held_back_and_crashes_the_receiver_does_not_hold_back_the_rest(run):
-    world = run(UPDATED[1:], lambda world, event: 500 if world.now < 60 or event == "b updated" else 204)
-    assert world.accepted["b resolved"] < 130
 
 
 def test_one_that_crashes_on_two_events_of_a_switch_is_not_flooded(run):
@@ -267,34 +227,12 @@ def test_news_of_the_ledger_outlasts_a_receiver_that_is_down_for_over_a_day(run,
 @pytest.mark.parametrize("status", [404, 500])
 def test_a_receiver_that_knows_only_alerts_is_neither_held_up_by_a_recovery_nor_called_failing(run, status):
     def answer(world: Run, event: str) -> int:
-        if event == "ledger news":
-            world.asked_at = world.now
+        world.asked_at += event == "ledger news"
         return status if event == "ledger news" else 204
 
     assert not run([], answer, recovered=True).notifier.trouble
     world = run(ONE_ALERT, answer, recovered=True)
-    assert world.accepted["a firing"] < 2.5 and world.asked_at < 90
-
-
-def test_a_firing_that_is_still_refused_after_its_resolution_was_taken_does_not_reopen_the_alert_later(run):
-    """A receiver that drops repeats by their ID would drop that of the resolution too."""
-    for back_s in (1, 5, 15, 40):
-
-        def answer(world: Run, event: str, back_s: int = back_s) -> int:
-            is_back = world.now > world.accepted.get("b resolved", world.now) + back_s
-            return 500 if event == "b firing" and not is_back else 204
-
-        assert list(run(ONE_ALERT, answer).accepted) == ["a firing", "b acknowledged", "b resolved"]
-
-
-@pytest.mark.parametrize("back_s", [0, 1, 40, 90_000])
-def test_but_it_is_sent_as_history_however_long_that_takes(run, back_s):
-    def answer(world: Run, event: str) -> int:
-        is_back = world.now >= world.accepted.get("b resolved", world.now + 1) + back_s
-        return 500 if event == "b firing" and not is_back else 204
-
-    world = run(ONE_ALERT, answer, until=back_s + 200)
-    assert (world.history, world.last_accepted, world.progress.rejected) == (["b firing"], "b resolved", ())
+    assert world.accepted["a firing"] < 2.5 and world.asked_at < 25, "the news is tried once in 10 s"
 
 
 def test_a_receiver_that_is_up_for_one_request_between_two_outages_loses_nothing(run):
@@ -336,27 +274,6 @@ def test_a_receiver_that_comes_and_goes_gets_every_event_and_is_left_with_just_t
         assert [switch for switch, state in last.items() if state == "resolved"] == ["tor-1"]
 
 
-@pytest.mark.parametrize("status", [404, 500, 503])
-def test_a_receiver_that_does_not_know_history_is_neither_held_up_nor_flooded_nor_called_failing(run, status):
-    events = [(200 * n + 5, f"tor-{n}", state) for n in range(8) for state in ("firing", "acknowledged", "resolved")]
-    asked_at = []
-
-    def answer(world: Run, event: str) -> int:
-        is_history = "acknowledged" in event and event.replace("acknowledged", "resolved") in world.accepted
-        asked_at.append(world.now)
-        return status if is_history else 500 if "acknowledged" in event else 204
-
-    world = run([*events, (2000, "tor-0", "updated")], answer, until=2200)
-    assert world.accepted["tor-0 updated"] < 2001 and len(world.progress.rejected) == 8 and not world.notifier.trouble
-    assert sum(at > 2100 for at in asked_at) <= 11
-
-
-def test_an_end_that_was_overtaken_does_not_close_the_next_alert(run):
-    events = [(0, "b", "firing"), (5, "b", "resolved"), (6, "b", "updated")]
-    world = run(events, lambda world, event: 500 if event == "b resolved" and world.now < 150 else 204)
-    assert (list(world.accepted), world.history) == (["b firing", "b updated"], ["b resolved"])
-
-
 def test_a_node_that_cannot_reach_the_receiver_leaves_the_next_events_to_one_that_can(run, monkeypatch):
     """The other node takes a tenth of a second longer to hear of each."""
     events, asked_at = [(20 * n, f"tor-{n}", "firing") for n in range(5)], []
@@ -388,18 +305,6 @@ def test_a_page_that_was_set_aside_has_its_turn_beside_another_switchs_hopeless_
     assert run(events, answer, until=1100).accepted.get("c firing", 1100) < 960
 
 
-def test_so_it_has_behind_its_own_switchs_hopeless_events_though_they_are_slow_to_fail(run):
-    events = [(0, "a", "firing"), (5, "b", "acknowledged"), (6, "b", "updated"), (7, "b", "resolved")]
-    events += [(600, "b", "firing"), *((at, f"tor-{at}", "firing") for at in range(601, 1100, 7))]
-
-    def answer(world: Run, event: str) -> int:
-        is_refused = event.startswith("b ") and (event != "b firing" or world.now < 900)
-        world.wait(3.5 * is_refused)
-        return 500 if is_refused else 204
-
-    assert run(events, answer, until=1100).accepted.get("b firing", 1100) < 1000
-
-
 def test_a_node_that_cannot_reach_the_receiver_seldom_takes_the_claim_for_a_rejected_event(run):
     asked_at = []
 
@@ -415,7 +320,7 @@ def test_a_node_that_cannot_reach_the_receiver_seldom_takes_the_claim_for_a_reje
 
 
 WAYS_TO_FAIL = {"hangs up": (NO_ANSWER, 0), "hangs": (NO_ANSWER, 5), "504": (504, 4)}
-WAYS_TO_FAIL |= {str(status): (status, 0) for status in (302, 403, 404, 410, 501, 502, 520)}
+WAYS_TO_FAIL |= {str(status): (status, 0) for status in (302, 403, 404, 501, 502, 520)}
 
 
 def failing_on(unwanted: str, status: object, took_s: float) -> Callable[[Run, str], object]:
@@ -436,16 +341,6 @@ def test_however_it_fails_on_news_of_the_ledger_it_gets_every_alert(run, way, lo
 
 
 @pytest.mark.parametrize("way", WAYS_TO_FAIL)
-@pytest.mark.parametrize("unwanted", names(ONE_ALERT))
-def test_however_it_fails_on_one_event_it_gets_every_other(run, way, unwanted):
-    events = [*ONE_ALERT, (100, "c", "firing"), (300, "d", "firing")]
-    world = run(events, failing_on(unwanted, *WAYS_TO_FAIL[way]), until=400)
-    assert world.accepted.keys() == set(names(events)) - {unwanted} and not world.notifier.trouble
-    assert world.accepted["c firing"] < 115 and world.accepted["d firing"] < 306
-    assert len(world.progress.rejected) == 1, "it is kept"
-
-
-@pytest.mark.parametrize("way", WAYS_TO_FAIL)
 def test_however_it_fails_while_it_is_down_it_gets_every_event_in_order(run, way):
     status, took_s = WAYS_TO_FAIL[way]
     for back_at in range(30, 900, 29):
@@ -457,27 +352,8 @@ def test_however_it_fails_while_it_is_down_it_gets_every_event_in_order(run, way
         assert list(run(UPDATED, answer, until=1000).accepted) == names(UPDATED)
 
 
-@pytest.mark.parametrize("status", [401, 429, 503])
-@pytest.mark.parametrize("unwanted", names(ONE_ALERT))
-def test_an_event_that_it_always_puts_off_holds_back_no_other_for_good(run, status, unwanted):
-    events = [*ONE_ALERT, (100, "c", "firing"), (300, "d", "firing")]
-    world = run(events, failing_on(unwanted, status, 0), until=400)
-    assert world.accepted.keys() == set(names(events)) - {unwanted} and not world.notifier.trouble
-    assert world.accepted["c firing"] < 140 and world.accepted["d firing"] < 301
-    assert len(world.progress.rejected) == 1, "it is kept"
-
-
-def test_nor_do_many(run):
-    states = "firing", "acknowledged", "resolved"
-    events = [(10 * step + n / 10, f"tor-{n}", state) for step, state in enumerate(states) for n in range(20)]
-    world = run(events, lambda _, event: 401 if "acknowledged" in event else 204)
-    assert world.accepted.keys() == {name for name in names(events) if "acknowledged" not in name}
-    assert max(world.accepted.values()) < 60
-
-
 @pytest.mark.parametrize("took_s", [0, 3])
 def test_one_that_puts_off_everything_for_a_while_gets_each_switchs_events_in_order(run, took_s):
-    """Only if it comes back just between two requests can another switch's event come first."""
     events = [*UPDATED, (21, "c", "firing"), (22, "c", "resolved"), (23, "a", "resolved")]
     for back_at in range(30, 200, 3):
 
@@ -487,4 +363,77 @@ def test_one_that_puts_off_everything_for_a_while_gets_each_switchs_events_in_or
 
         accepted = list(run(events, answer, until=300).accepted)
         assert sorted(accepted, key=lambda name: name[0]) == sorted(names(events), key=lambda name: name[0])
-        assert took_s or accepted == names(events)
+
+
+@pytest.mark.parametrize("way", [*WAYS_TO_FAIL, 401, 429, 503])
+@pytest.mark.parametrize("unwanted", names(ONE_ALERT))
+def test_an_event_that_it_fails_on_holds_back_its_own_switch_and_no_other(run, way, unwanted):
+    events, fails = [*ONE_ALERT, (100, "c", "firing"), (300, "d", "firing")], WAYS_TO_FAIL.get(way, (way, 0))
+    behind = [name for name in names(events)[names(events).index(unwanted) :] if name[0] == unwanted[0]]
+    world = run(events, failing_on(unwanted, *fails), until=400)
+    assert list(world.accepted) == [name for name in names(events) if name not in behind]
+    assert world.accepted["c firing"] < 100.1 + fails[1] and world.accepted["d firing"] < 300.1 + fails[1]
+    assert f"the event of {unwanted[0]}" in world.notifier.trouble and world.progress.waiting == len(behind)
+
+    def mended(world: Run, event: str) -> object:
+        return failing_on(unwanted, *fails)(world, event) if world.now < 350 else 204
+
+    world = run(events, mended, until=400)
+    assert list(world.accepted)[-len(behind) :] == behind and not (world.progress.waiting or world.notifier.trouble)
+
+
+def test_a_receiver_that_is_down_gets_a_retry_every_two_seconds_however_many_switches_wait(run):
+    asked_at = []
+    run([(0, f"tor-{n}", "firing") for n in range(20)], lambda world, _: asked_at.append(world.now) or 500, until=400)
+    assert 40 <= sum(at > 300 for at in asked_at) <= 51
+
+
+def test_a_receiver_that_is_busy_now_and_then_gets_the_ledgers_order(run):
+    events, draw = [(n / 10, f"tor-{n}", "firing") for n in range(500)], random.Random(0)
+    assert list(run(events, lambda *_: 503 if draw.random() < 0.1 else 204).accepted) == names(events)
+
+
+@pytest.mark.parametrize(("asked_s", "waits_s"), [(45, 45), (10**9, 3600)])
+def test_nothing_is_sent_for_as_long_as_retry_after_asks(run, asked_s, waits_s):
+    asked_at = []
+
+    def answer(world: Run, _: str) -> object:
+        asked_at.append(world.now)
+        return Undelivered("it answers 429", 429, retry_after_s=asked_s) if len(asked_at) == 1 else 204
+
+    world = run(ONE_ALERT, answer, until=waits_s + 50)
+    assert waits_s <= asked_at[1] - asked_at[0] < waits_s + 1 and len(world.accepted) == len(ONE_ALERT)
+    assert not world.notifier.trouble
+
+
+@pytest.mark.parametrize(
+    ("asked", "seconds"),
+    [("120", 120), ("Sun, 06 Nov 1994 08:50:07 GMT", 30), ("Sun, 06 Nov 1994 08:00:00 GMT", 0), ("-1", 0), ("soon", 0)],
+)
+def test_retry_after_is_seconds_or_a_date_by_the_receivers_clock(asked, seconds):
+    assert retry_after_s(httpx.Headers({"retry-after": asked, "date": "Sun, 06 Nov 1994 08:49:37 GMT"})) == seconds
+
+
+def test_after_a_410_nothing_more_is_sent_and_no_event_is_given_up(run):
+    asked = []
+    world = run(ONE_ALERT, lambda _, event: asked.append(event) or (204 if event == "a firing" else 410))
+    assert (asked, world.progress.position) == (["a firing", "b firing"], 1) and "410" in world.notifier.trouble
+
+
+def test_what_ebbdb235_had_set_aside_is_still_sent(run, monkeypatch):
+    """One event waited with its switch's next behind it, one was overtaken, and one's alert was over."""
+    states = ["a firing", "a updated", "b firing", "b updated", "c firing", "c resolved"]
+    aside = [[1, "a", True, True, True, None, 0, False], [3, "b", False, True, False, 0, 4, False]]
+    aside.append([5, "c", False, True, False, 0, 6, True])
+    old = {"version": 1, "position": 6, "rejected": aside, "held": [[2, "a"]], "flying": {}, "accepted": 6}
+
+    def read(world: Run, *_: object) -> Progress:
+        if not world.progress.position:
+            stored = SimpleNamespace(value=json.dumps(old).encode(), version=0)
+            world.progress = Deliveries(SimpleNamespace(read=lambda *_: ([stored], []))).read("hook")
+        return world.progress
+
+    monkeypatch.setattr(Run, "read", read)
+    world = run([(0, *name.split()) for name in states], lambda *_: 204)
+    assert (list(world.accepted), world.history) == (states[:4], ["c firing"])
+    assert not (world.progress.waiting or world.progress.rejected)

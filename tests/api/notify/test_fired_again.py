@@ -23,7 +23,10 @@ def ledger(switches: list[str], *later: Generation) -> AlertState:
 def test_it_pages_again_though_the_pager_never_heard_of_the_first_ones_end(tools, until):
     peer = tools.alertmanager(pager := tools.receiver())
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
-    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    tracker, history = (
+        SimpleNamespace(picture=lambda: picture, unsteadiness=None, loss=None),
+        SimpleNamespace(alerts=lambda *_, limit: 0),
+    )
     notifier = AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
     def step(alerts: AlertState) -> dict[str | None, str]:

@@ -26,7 +26,10 @@ def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
-    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    tracker, history = (
+        SimpleNamespace(picture=lambda: picture, unsteadiness=None, loss=None),
+        SimpleNamespace(alerts=lambda *_, limit: 0),
+    )
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
     def after(seconds: int, alerts: AlertState) -> dict[str | None, str]:
@@ -66,7 +69,10 @@ def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, mon
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=["dead"], pause=None)
-    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    tracker, history = (
+        SimpleNamespace(picture=lambda: picture, unsteadiness=None, loss=None),
+        SimpleNamespace(alerts=lambda *_, limit: 0),
+    )
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
     def after(seconds: int, alerts: AlertState) -> set[str | None]:
@@ -96,7 +102,10 @@ def test_it_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_on
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
-    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    tracker, history = (
+        SimpleNamespace(picture=lambda: picture, unsteadiness=None, loss=None),
+        SimpleNamespace(alerts=lambda *_, limit: 0),
+    )
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
     tracker.confirmed_alerts = lambda: AlertState().followed_by([event("mended")])
     notifier._step()
@@ -119,7 +128,7 @@ def test_nor_while_the_restore_has_taken_its_switch_or_link_out_of_the_topology(
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = Picture(desk.fabric, Reading(desk.healthy_view(), 0), set(), 0)
-    tracker = SimpleNamespace(picture=lambda: picture, loss=None, fabric=desk.fabric)
+    tracker = SimpleNamespace(picture=lambda: picture, unsteadiness=None, loss=None, fabric=desk.fabric)
     history, repairs = (
         SimpleNamespace(alerts=lambda *_, limit: 0),
         RepairKeeper(load_config(desk.config_file), desk.ledger, tracker),
@@ -148,7 +157,10 @@ def test_so_is_a_page_from_before_the_ledger_was_founded_though_no_node_knows_of
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=["dead"], pause=None)
-    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    tracker, history = (
+        SimpleNamespace(picture=lambda: picture, unsteadiness=None, loss=None),
+        SimpleNamespace(alerts=lambda *_, limit: 0),
+    )
 
     def after_a_start(seconds: int, alerts: AlertState) -> set[str | None]:
         notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
@@ -168,7 +180,10 @@ def test_a_page_that_a_ledger_lacks_after_a_restore_that_nobody_noted_is_kept_to
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
-    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    tracker, history = (
+        SimpleNamespace(picture=lambda: picture, unsteadiness=None, loss=None),
+        SimpleNamespace(alerts=lambda *_, limit: 0),
+    )
 
     def after_a_start(alerts: AlertState) -> dict[str | None, str]:
         tracker.confirmed_alerts = lambda: alerts

@@ -12,7 +12,6 @@ import pytest
 import yaml
 
 from hopsight.api.notify.alertmanager import REPEAT_S
-from hopsight.api.notify.patience import CRASHING_FOR_S
 from hopsight.ledger.alerts.deliveries import Deliveries
 
 pytestmark = pytest.mark.cluster
@@ -38,7 +37,7 @@ def test_one_500_from_a_receiver_that_is_coming_back_loses_no_event(desk, tools,
     desk.supervisor.kill("api-1")
     desk.append("tor-0-6")
     desk.append("tor-0-6", "updated", 0.3)
-    time.sleep(CRASHING_FOR_S + 1)
+    time.sleep(31)
 
     receiver.status = 500
     receiver.answering.clear()
@@ -65,7 +64,7 @@ def test_a_receiver_that_answers_500_to_everything_counts_as_failing_and_then_ge
     hook_up(desk, notify, "crashing", receiver)
     desk.supervisor.kill("api-1")
     desk.append("tor-0-5")
-    desk.until(lambda: Deliveries(desk.ledger.etcd).read("crashing").rejected, CRASHING_FOR_S + 20)
+    desk.until(lambda: len(receiver.requests) > 8, 50)  # so for over 30 s
     time.sleep(1)
     troubles = httpx.get(f"http://{desk.addresses[0]}/status").json()["troubles"]
     receiver.status = 204

@@ -29,7 +29,9 @@ class Site:
 
     def restart(self) -> None:
         picture = SimpleNamespace(blind=False, blindness=[], pause=None, stale=False)
-        tracker = SimpleNamespace(picture=lambda: picture, loss=None, confirmed_alerts=self._remember)
+        tracker = SimpleNamespace(
+            picture=lambda: picture, unsteadiness=None, loss=None, confirmed_alerts=self._remember
+        )
         history = SimpleNamespace(alerts=lambda *_, limit: None)
         debts = owed.Owed(self._ledger, self._history.alert_reader, lambda *_: False)
         peer = Alertmanager(url="http://127.0.0.1:1")

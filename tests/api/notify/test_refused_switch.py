@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from hopsight.api.notify import backlog, set_aside
+from hopsight.api.notify import backlog
 from hopsight.ledger.archive.alert_files import AlertHole
 from hopsight.ledger.archive.files import ArchiveUnavailable
 from tests.api.notify.test_awkward_receivers import Run, run
@@ -26,7 +26,6 @@ def test_however_many_they_are(run, status, within_s, refused):
 
 def test_those_that_had_no_room_in_the_record_come_in_order_once_the_receiver_takes_them(run, monkeypatch):
     monkeypatch.setattr(backlog, "MOST_HELD", 5)
-    monkeypatch.setattr(set_aside, "MOST_ASIDE", 5)
     events = [(n / 2, ("b", "c", f"tor-{n}")[n % 3], "updated") for n in range(1200)]
     got, post = {}, Run._post
 
@@ -52,7 +51,8 @@ def test_nor_does_one_that_has_moved_to_an_archive_that_cannot_give_it(run, monk
     monkeypatch.setattr(Run, "alerts", alerts)
     events = [(0, "b", "firing"), (1, "b", "resolved"), (150, "b", "updated"), (150, "c", "firing")]
     world = run(events, lambda _, event: 500 if event == "b resolved" else 204)
-    assert world.accepted["b updated"] < 151 and world.accepted["c firing"] < 151
+    assert world.accepted["c firing"] < 151
+    assert world.accepted["b updated"] < 151 if isinstance(trouble, AlertHole) else "b updated" not in world.accepted
 
 
 @pytest.mark.cluster

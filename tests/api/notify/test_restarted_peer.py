@@ -24,7 +24,7 @@ def pages(monkeypatch):
     """Whether the blind node pages at that second, if the peer holds a heartbeat of that age."""
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(alertmanager, "time", clock)
-    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), saw_at=0)
+    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), unsteadiness=None, saw_at=0)
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
 
     def at(second: float, beat_age_s: float | None) -> bool:
@@ -69,7 +69,7 @@ def test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw(monk
         def picture() -> SimpleNamespace:
             return picture_of(["no ledger"] * (clock.now > sees_until))
 
-        tracker = SimpleNamespace(picture=picture, saw_at=sees_until)
+        tracker = SimpleNamespace(picture=picture, unsteadiness=None, saw_at=sees_until)
         return alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
 
     other, cut_off, held = notifier(104), notifier(0), {}
@@ -125,7 +125,9 @@ def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, requ
 
     def notifier(blindness: list[str]) -> alertmanager.AlertmanagerNotifier:
         picture = picture_of(blindness)
-        tracker = SimpleNamespace(picture=lambda: picture, saw_at=0, loss=None, confirmed_alerts=AlertState)
+        tracker = SimpleNamespace(
+            picture=lambda: picture, unsteadiness=None, saw_at=0, loss=None, confirmed_alerts=AlertState
+        )
         history = SimpleNamespace(alerts=lambda _, wait_s, limit: wait(wait_s))
         node = alertmanager.AlertmanagerNotifier(
             "a", Alertmanager(url="http://127.0.0.1:1"), Notify(), history, tracker
@@ -146,7 +148,7 @@ def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
     """On a slow path such a post would land after the other node's resolution, and page anew."""
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(alertmanager, "time", clock)
-    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), saw_at=0)
+    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), unsteadiness=None, saw_at=0)
     node = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
     clock.now, old_beat = 100, node._health_alert(HEARTBEAT, "none", "", 80, HEARTBEAT_LIFE_S)
     (page,) = node._own_health([old_beat], 100)
@@ -156,7 +158,7 @@ def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
 def test_the_last_heartbeat_before_the_peer_turned_slow_is_given_longer(monkeypatch):
     """The next one comes after the usual wait and two requests."""
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: 100))
-    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), saw_at=0)
+    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), unsteadiness=None, saw_at=0)
     node = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
     node._saw_at, node._request_s = 0, 4.5
     beat = node._health_alert(HEARTBEAT, "none", "", 100 - alertmanager.REPEAT_S - 2 * 4.5, HEARTBEAT_LIFE_S)

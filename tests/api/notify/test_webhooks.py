@@ -130,3 +130,23 @@ def test_a_new_webhook_is_told_which_alerts_are_open_and_gets_them_whatever_it_a
     receiver.rejects = None
     desk.until(lambda: "ledger.recovered" in dict(heard()), 30)
     assert dict(heard())["ledger.recovered"] == ({"tor-0-6"} if status == 204 else {"tor-0-6", "tor-0-7"})
+
+
+def test_a_receiver_that_takes_eight_seconds_gets_each_event_once(desk, tools, hooks):
+    receiver = tools.receiver()
+    receiver.rejects, receiver.rejects_with, receiver.rejects_after_s = b"tor-1-5", 200, 8
+    hooks(unhurried=receiver)
+    events = [desk.append("tor-1-5"), desk.append("tor-1-5", "resolved")]
+    desk.until(lambda: Deliveries(desk.ledger.etcd).backlogs()["unhurried"].unsent == 0, 30)
+    assert accepted(receiver) == named(*events)
+
+
+def test_both_api_nodes_wait_for_as_long_as_one_was_asked_to(desk, tools, hooks):
+    receiver = tools.receiver()
+    receiver.status, receiver.retry_after = 429, "4"
+    hooks(limited=receiver)
+    events = [desk.append("tor-1-6"), desk.append("tor-1-7")]
+    desk.until(lambda: receiver.requests)
+    receiver.status = 204
+    desk.until(lambda: sorted(accepted(receiver)) == named(*events), 20)
+    assert receiver.requests[1].seen_at - receiver.requests[0].seen_at >= 4

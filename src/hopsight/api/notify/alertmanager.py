@@ -9,6 +9,8 @@ a slow path to it leaves changes of wording to the others, if they make them.
 Each alert, and each growth of one, is posted under labels of its own (see `pages`), so the peer pages again, even past
 a silence of the page before. The earlier pages stay open there, in today's words, until the alert resolves: their end
 would read as an all-clear. A peer that restarts forgets what it held, so it is then told the recent resolutions again.
+A lone peer that has crashed no longer knows whom it told of a page, and so would tell nobody of its end. A page that
+ended while it was away is therefore opened there again for a moment, in words that say that it is over.
 A critical alert that ended before any peer had it is posted late: see `owed`.
 
 After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
@@ -22,13 +24,10 @@ import math
 import threading
 import time
 from contextlib import suppress
-from email.utils import parsedate_to_datetime
 from urllib.parse import quote, urlencode
 
-import httpx
-
 from hopsight.api.notify.all_clears import AllClears, ending_at, is_said_to_be_over, peers_after, without_ends
-from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Notifier, Undelivered, bearer
+from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Caller, Notifier, Undelivered, bearer, clock_of
 from hopsight.api.notify.owed import LOOK_S, Owed
 from hopsight.api.notify.pages import ALERT_SEQ, OWN_LABELS, Pages, annotations_of, as_late
 from hopsight.api.notify.posted import (
@@ -74,6 +73,8 @@ MOST_CLEARED = 200  # chosen: switches whose resolutions are repeated in one pos
 SAME_MOMENT_S = 0.1
 IN_DOUBT = "The ledger has lost this alert, and hopsight is checking whether its fault goes on. It said: "
 OVER_LONG_AGO = "This is over. It may have ended while Alertmanager was away."
+TO_CLOSE = "This is over, and is sent again only because Alertmanager has restarted. Its all-clear follows. It said: "
+TO_CLOSE_S = 5.0  # chosen: several of the shipped route's `group_interval`
 OURS = urlencode({"filter": ["source=hopsight", f"alertname!={NOTICE}"]}, doseq=True)  # for those, see notices.py
 
 
@@ -90,8 +91,9 @@ class AlertmanagerNotifier(Notifier):
         tracker: Tracker,
         repairs: RepairKeeper | None = None,
         owed: Owed | None = None,
+        caller: Caller | None = None,
     ) -> None:
-        super().__init__(name, peer)
+        super().__init__(name, peer, caller)
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
         self._repairs, self._owed, self._mitigated = repairs, owed, dict[str, str]()
@@ -143,13 +145,17 @@ class AlertmanagerNotifier(Notifier):
             raise
         kept = self._kept(pages)
         doubted = kept | self._doubted(pages, kept)
+        is_just_back = False
         if (told := (_start_of(held), alerts.lineage.current.id)) != self._told:
             if not self._told or told[0] != self._told[0]:
+                is_just_back = not told[0] or peer_now - unix_s(told[0]) < TO_CLOSE_S  # or another node has seen to it
                 self._may_have_paged = {BLIND, PAUSED, LOST}
             self._told, self._cleared = told, {}
         faults, are_open = self._faults(pages, due, late, peer_now)
         uncleared = self._uncleared(alerts, doubted.union(alert.fired.switch for alert in late))
-        faults += self._resolved_again(pages, uncleared, peer_now)
+        closing = self._to_close(pages, are_open, peer_now) if is_just_back else {}
+        ends = self._resolved_again(pages, uncleared, peer_now)
+        faults += [*closing.values(), *(end for end in ends if key_of(end["labels"]) not in closing)]
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         faults += _renewed([alert for alert in named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
         health = [*self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
@@ -306,7 +312,8 @@ class AlertmanagerNotifier(Notifier):
     ) -> tuple[list[Posted], set[Key]]:
         """What to post, and the pages that are then open at the peer."""
         alerts = pages.alerts
-        wanted = {key: alerts.last[dict(key)["switch"]] for key in pages.held if pages.is_open(dict(key))}
+        earlier = pages.held.keys() | (self._were_open if self._is_lone else ())  # so that it logs them again
+        wanted = {key: alerts.last[dict(key)["switch"]] for key in earlier if pages.is_open(dict(key))}
         wanted |= {key_of(pages.last_of(alert)): alert for alert in due}
         self._mitigated = self._repairs.mitigated(self._tracker.picture(), alerts) if self._repairs else {}
         firing = {key: self._fault(alert, dict(key), peer_now) for key, alert in wanted.items()}
@@ -315,8 +322,28 @@ class AlertmanagerNotifier(Notifier):
         self._left = (news.keys() & pages.held.keys() if self._request_s > SLOW_S else set()) - self._left
         owed = {key_of(pages.last_of(alert)): alert for alert in late}
         news |= {key: as_late(self._fault(owed[key], dict(key), peer_now)) for key in owed.keys() - pages.held.keys()}
-        over = (as_resolved(page, peer_now) for key, page in pages.held.items() if not (key in wanted or key in owed))
+        unwanted = (page for key, page in pages.held.items() if not (key in wanted or key in owed))
+        over = (as_resolved(page, peer_now) for page in unwanted if not _is_to_close(page))
         return [*(news[key] for key in news.keys() - self._left), *over], {*wanted, *owed}
+
+    @property
+    def _is_lone(self) -> bool:
+        """A clustered peer gets its log back from the others, and they may have given the all-clear."""
+        return len(self._settings.alertmanagers) == 1
+
+    def _to_close(self, pages: Pages, are_open: set[Key], peer_now: float) -> dict[Key, Posted]:
+        """For a peer that has just restarted: the pages that it had and that have ended since. They lapse there."""
+        forgotten = self._were_open - are_open - pages.held.keys() if self._is_lone else set()
+        posts: dict[Key, Posted] = {
+            key: self._fault(alert, labels, peer_now) | {"endsAt": timestamp(peer_now + TO_CLOSE_S)}
+            for switch in {dict(key)["switch"] for key in forgotten}
+            for alert in pages.alerts.alerts_of(switch)
+            for labels in pages.ended(alert)
+            if (key := key_of(labels)) in forgotten
+        }
+        for page in posts.values():
+            page["annotations"]["summary"] = TO_CLOSE + page["annotations"]["summary"]
+        return posts
 
     def _uncleared(self, alerts: AlertState, undecided: set[str]) -> list[str]:
         """The switches with events since the peer last had their resolutions, the latest in the ledger first."""
@@ -421,11 +448,6 @@ def endpoint_of(peer: Alertmanager) -> tuple[str, dict[str, str]]:
     return f"{str(peer.url).rstrip('/')}/api/v2/alerts", bearer(peer.token_file)
 
 
-def clock_of(headers: httpx.Headers) -> float:
-    date = headers.get("date")
-    return parsedate_to_datetime(date).timestamp() if date else time.time()
-
-
 def _begun_since(held: list[Posted], lineage: Lineage) -> Generation | None:
     """The present generation, if a page is older. It may follow a loss of which no node knows."""
     current = lineage.current
@@ -450,6 +472,10 @@ def _is_lost(pages: Pages, held: Posted, loss: Generation) -> bool:
 def _start_of(held: list[Posted]) -> str:
     """Changes when the peer restarts, since for as long as it holds the heartbeat it keeps the first one's start."""
     return min((alert["startsAt"] for alert in named(HEARTBEAT, held)), default="")
+
+
+def _is_to_close(page: Posted) -> bool:
+    return str(page["annotations"].get("summary", "")).startswith(TO_CLOSE)
 
 
 def _lasting(alerts: list[Posted], peer_now: float) -> list[Posted]:

@@ -36,10 +36,6 @@ class Backlog:
         self._ahead.extend(enumerate((event.switch for event in events), self.read_to + 1))
         self.read_to += len(events)
 
-    def has_later(self, progress: Progress, switch: str, position: int) -> bool:
-        waiting = *progress.held, *self._ahead
-        return switch in progress.spilled or any(own == switch and at > position for at, own in waiting)
-
     def passed_to(self, progress: Progress, last: int) -> Progress:
         """With every event up to there held."""
         held, spilled, listed = [*progress.held], dict(progress.spilled), {switch for _, switch in progress.held}

@@ -9,9 +9,9 @@ from contextlib import suppress
 from urllib.parse import quote, urlencode
 
 from hopsight.api.coverage import STALE_AFTER_S, Picture
-from hopsight.api.notify.alertmanager import FIRING_LIFE_S, OVER_LONG_AGO, clock_of, endpoint_of
+from hopsight.api.notify.alertmanager import FIRING_LIFE_S, OVER_LONG_AGO, endpoint_of
 from hopsight.api.notify.notice_ends import Sight, Subject
-from hopsight.api.notify.notifier import Notifier
+from hopsight.api.notify.notifier import Caller, Notifier, clock_of
 from hopsight.api.notify.posted import NOTICE, LabelSet, Posted, as_resolved, labels_for, timestamp
 from hopsight.api.notify.routing import ROUTING, routing_of
 from hopsight.api.repair.keeper import RepairKeeper
@@ -37,9 +37,15 @@ class NoticeNotifier(Notifier):
     longest_retry_s = 5.0
 
     def __init__(
-        self, name: str, peer: Alertmanager, settings: Notify, tracker: Tracker, repairs: RepairKeeper
+        self,
+        name: str,
+        peer: Alertmanager,
+        settings: Notify,
+        tracker: Tracker,
+        repairs: RepairKeeper,
+        caller: Caller | None = None,
     ) -> None:
-        super().__init__(name, peer)
+        super().__init__(name, peer, caller)
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._tracker, self._repairs = tracker, repairs
         self._told: set[Subject] = set()

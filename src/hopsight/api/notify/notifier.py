@@ -3,9 +3,12 @@
 import socket
 import ssl
 import threading
+import time
 from abc import ABC, abstractmethod
 from collections import Counter
+from collections.abc import Mapping
 from contextlib import ExitStack, suppress
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +21,6 @@ from hopsight.ledger.client import LedgerUnavailable
 
 REQUEST_S = 5.0
 FIRST_RETRY_S = 0.25
-TOO_SLOW = f"its answer takes over {REQUEST_S:g} s"
 
 log = structlog.get_logger()
 
@@ -26,22 +28,25 @@ log = structlog.get_logger()
 class Undelivered(Exception):
     """The receiver did not take it. The message has no URL, since a URL may hold a secret."""
 
-    def __init__(self, why: str, status: int | None = None, was_sent: bool = False) -> None:
+    def __init__(self, why: str, status: int | None = None, was_sent: bool = False, retry_after_s: float = 0) -> None:
         super().__init__(why)
+        self.retry_after_s = retry_after_s  # for how long it asks to be left alone
         self.status = status  # of its answer, if it gave one
         self.has_arrived = was_sent or status is not None  # or else no connection could be made
 
 
 class _Deadline(ExitStack):
-    """Hangs up REQUEST_S after connecting. The client's own timeout is for each read, so it never ends a trickle."""
+    """Hangs up so long after connecting. The client's own timeout is for each read, so it never ends a trickle."""
 
-    has_passed = has_sent = False
+    def __init__(self, seconds: float) -> None:
+        super().__init__()
+        self._seconds, self.has_passed, self.has_sent = seconds, False, False
 
     def trace(self, event: str, details: dict[str, Any]) -> None:
         self.has_sent |= event.endswith("send_request_headers.complete")
         if event.endswith("connect_tcp.complete"):
             line = details["return_value"].get_extra_info("socket").dup()  # TLS will take the original over
-            timer = threading.Timer(REQUEST_S, self._hang_up, [self.enter_context(line)])
+            timer = threading.Timer(self._seconds, self._hang_up, [self.enter_context(line)])
             timer.start()
             self.callback(timer.join)
             self.callback(timer.cancel)
@@ -50,6 +55,20 @@ class _Deadline(ExitStack):
         self.has_passed = True
         with suppress(OSError):
             line.shutdown(socket.SHUT_RDWR)
+
+
+def retry_after_s(headers: httpx.Headers) -> float:
+    """`Retry-After` is a number of seconds, or a date by the receiver's clock. 0 if there is none that can be read."""
+    if (asked := headers.get("retry-after", "").strip()).isdecimal():
+        return float(asked)
+    with suppress(ValueError, OverflowError):
+        return max(0.0, parsedate_to_datetime(asked).timestamp() - clock_of(headers))
+    return 0.0
+
+
+def clock_of(headers: httpx.Headers) -> float:
+    date = headers.get("date")
+    return parsedate_to_datetime(date).timestamp() if date else time.time()
 
 
 def trust_for(receiver: Receiver) -> ssl.SSLContext:
@@ -63,20 +82,55 @@ def bearer(token_file: Path | None) -> dict[str, str]:
     return {"authorization": f"Bearer {read_secret(token_file, 'token_file').decode()}"} if token_file else {}
 
 
+class Caller:
+    """Makes HTTP requests, each on a connection of its own and within one deadline. Thread-safe."""
+
+    relay: str | None = None  # the api node that they go through, if any
+
+    def __init__(self, trust: ssl.SSLContext, headers: Mapping[str, str], answer_s: float = REQUEST_S) -> None:
+        unshared, timeout = httpx.Limits(max_keepalive_connections=0), httpx.Timeout(answer_s, connect=REQUEST_S)
+        self._http = httpx.Client(timeout=timeout, verify=trust, limits=unshared, headers={"user-agent": "hopsight"})
+        self._http.headers.update(headers)
+        self._answer_s = answer_s
+
+    def call(self, method: str, url: str, headers: dict[str, str], body: bytes | None) -> httpx.Response:
+        """Only the answer to a GET is read to its end. Raises Undelivered."""
+        too_slow = f"its answer takes over {self._answer_s:g} s"
+        with _Deadline(self._answer_s) as deadline:
+            try:
+                traced = {"trace": deadline.trace}
+                with self._http.stream(method, url, headers=headers, content=body, extensions=traced) as reply:
+                    if not reply.is_success:
+                        why = f"it answers {reply.status_code} {reply.reason_phrase}"
+                        raise Undelivered(why, reply.status_code, retry_after_s=retry_after_s(reply.headers))
+                    if method == "GET":
+                        reply.read()
+            except httpx.HTTPError as error:
+                why = too_slow if deadline.has_passed else str(error) or type(error).__name__
+                raise Undelivered(why, was_sent=deadline.has_sent) from error
+        if method == "GET" and deadline.has_passed:  # a body of no stated length seems to end where we hung up
+            raise Undelivered(too_slow)
+        return reply
+
+
 class Notifier(ABC):
     kind: str
     longest_retry_s: float
+    answer_s = REQUEST_S
 
-    def __init__(self, name: str, receiver: Receiver) -> None:
+    def __init__(self, name: str, receiver: Receiver, caller: Caller | None = None) -> None:
         self.name = name
         self.counters = Counter(delivered=0, failed=0)
         self.trouble: str | None = None  # why the last attempt failed, as a sentence for the operator
         self._has_ledger = True
         self._stopped = threading.Event()
-        trust = trust_for(receiver)
-        unshared = httpx.Limits(max_keepalive_connections=0)  # each call's deadline begins with its connection
-        self._http = httpx.Client(timeout=REQUEST_S, verify=trust, limits=unshared, headers={"user-agent": "hopsight"})
-        self._http.headers.update(receiver.headers)
+        self._caller = caller or Caller(trust_for(receiver), receiver.headers, self.answer_s)
+
+    @property
+    def detour(self) -> str | None:
+        """As a sentence for the operator, while this node cannot connect to the receiver itself."""
+        relay = self._caller.relay
+        return relay and f"this api node cannot connect to {self.kind} {self.name}, and reaches it through {relay}"
 
     @property
     def is_up(self) -> bool | None:
@@ -97,21 +151,7 @@ class Notifier(ABC):
         self._stopped.wait(seconds)
 
     def _call(self, method: str, url: str, headers: dict[str, str], body: bytes | None) -> httpx.Response:
-        """Only the answer to a GET is read to its end."""
-        with _Deadline() as deadline:
-            try:
-                traced = {"trace": deadline.trace}
-                with self._http.stream(method, url, headers=headers, content=body, extensions=traced) as reply:
-                    if not reply.is_success:
-                        raise Undelivered(f"it answers {reply.status_code} {reply.reason_phrase}", reply.status_code)
-                    if method == "GET":
-                        reply.read()
-            except httpx.HTTPError as error:
-                why = TOO_SLOW if deadline.has_passed else str(error) or type(error).__name__
-                raise Undelivered(why, was_sent=deadline.has_sent) from error
-        if method == "GET" and deadline.has_passed:  # a body of no stated length seems to end where we hung up
-            raise Undelivered(TOO_SLOW)
-        return reply
+        return self._caller.call(method, url, headers, body)
 
     def _get(self, url: str, headers: dict[str, str]) -> tuple[httpx.Headers, bytes]:
         reply = self._call("GET", url, headers, None)
@@ -130,6 +170,8 @@ class Notifier(ABC):
         self.trouble = trouble
 
     def _clear_trouble(self) -> None:
+        if self._stopped.is_set():  # a request that was in flight must not hide why
+            return
         if self.trouble:
             log.info(f"{self.kind} {self.name} is getting alerts again")
         self.trouble = None
@@ -147,4 +189,3 @@ class Notifier(ABC):
                 self._note_trouble(error)
                 self._pause(retry_s)
                 retry_s = min(2 * retry_s, self.longest_retry_s)
-        self._http.close()

@@ -2,37 +2,30 @@
 
 from hopsight.api.notify.alertmanager import AlertmanagerNotifier
 from hopsight.api.notify.flights import Flights
+from hopsight.api.notify.notices import NoticeNotifier
 from hopsight.api.notify.notifier import Notifier
 from hopsight.api.notify.owed import Owed
+from hopsight.api.notify.relay import RelayedCaller
 from hopsight.api.notify.webhooks import WebhookNotifier
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.tracker import Tracker
-from hopsight.base.config import Notify
+from hopsight.base.config import Config
 from hopsight.ledger.alerts.deliveries import Deliveries
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
 
 
 def notifiers_for(
-    settings: Notify, ledger: Ledger, history: History, tracker: Tracker, repairs: RepairKeeper
-) -> list[Notifier]:
-    """Not yet started. Raises BadInput if a secret or a certificate cannot be read."""
-    deliveries = Deliveries(ledger.etcd)
-    return [
-        *(
-            AlertmanagerNotifier(
-                name,
-                peer,
-                settings,
-                history,
-                tracker,
-                repairs,
-                Owed(ledger, history.alert_reader, repairs.is_held_back),
-            )
-            for name, peer in settings.alertmanagers.items()
-        ),
-        *(
-            WebhookNotifier(name, hook, history, deliveries, tracker.lost_alerts, flights=Flights())
-            for name, hook in settings.webhooks.items()
-        ),
-    ]
+    config: Config, node: str, ledger: Ledger, history: History, tracker: Tracker, repairs: RepairKeeper
+) -> tuple[list[Notifier], list[Notifier]]:
+    """Those for alerts and those for notices, not yet started. Raises BadInput if a secret or a certificate cannot be
+    read."""
+    settings, for_alerts, for_notices = config.notify, list[Notifier](), list[Notifier]()
+    for name, peer in settings.alertmanagers.items():
+        owed, caller = Owed(ledger, history.alert_reader, repairs.is_held_back), RelayedCaller(config, node, name)
+        for_alerts.append(AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, owed, caller))
+        for_notices.append(NoticeNotifier(name, peer, settings, tracker, repairs, caller))
+    for name, hook in settings.webhooks.items():
+        deliveries = Deliveries(ledger.etcd)
+        for_alerts.append(WebhookNotifier(name, hook, history, deliveries, tracker.lost_alerts, flights=Flights()))
+    return for_alerts, for_notices

@@ -51,7 +51,8 @@ class Message(NamedTuple):
         return json.dumps({"type": self.type, "timestamp": timestamp, "data": self.data}).encode()
 
     def as_history(self) -> "Message":
-        """With no `state` of its own, so that no receiver takes it for its switch's present state."""
+        """With no `state` of its own, so that no receiver takes it for its switch's present state. It is for the
+        events that ebbdb235 let others overtake."""
         which = {name: self.data[name] for name in ("switch", "seq", "generation")}
         data = {"summary": f"Sent late, and over since: {self.data['summary']}", **which, "event": self.data}
         return Message(self.type.replace("alert.", "history."), self.at, data)

@@ -11,14 +11,16 @@ from hopsight.ledger.rollback import in_generation
 
 
 class Rejected(NamedTuple):
+    """An event that its switch's later ones do not wait for. Only records of ebbdb235 set the other fields."""
+
     position: int
     switch: str
-    is_in_doubt: bool = False  # the receiver has shown no sign of being up since
-    crashed: bool = False  # it got 500, which may not be about the event
-    holds_back: bool = False  # its switch's later events
-    tries_left: int | None = None  # counted once the receiver has accepted a new event
+    is_in_doubt: bool = False
+    crashed: bool = False  # the receiver failed on it, and did not reject it
+    holds_back: bool = False
+    tries_left: int | None = None
     passed_by: int = 0  # the newest event of its switch that was accepted before it
-    is_history: bool = False  # the receiver has heard that its alert is over
+    is_history: bool = False  # it is sent in a form that cannot pass for its switch's present state
 
 
 StoredRejected = Annotated[Rejected, BeforeValidator(lambda items: items[: len(Rejected._fields)])]  # a newer has more
@@ -43,10 +45,8 @@ class Progress(BaseModel, frozen=True):
     rejected: tuple[StoredRejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
     held: tuple[tuple[int, str], ...] = ()  # the position and switch of the others that wait
     spilled: dict[str, Spilled] = {}
-    flying: dict[str, str] = {}  # switches with a request that may be unanswered, each with a token drawn for it
     missed: tuple[tuple[int, int], ...] = ()  # the first and last of events that are lost, until the receiver is told
-    put_off: tuple[int, ...] = ()  # of the rejected, those that got 401, 429 or 503 while a later event was accepted
-    accepted: int = 0  # of the event that it accepted last, if that may be repeated
+    retry_after_s: float = 0  # the receiver asked for so long a wait, which each node counts from reading this
     began: int = 0  # where the feed ended when the webhook was new
     told: int = 0  # the last generation of the ledger that the receiver was told of
     is_new: bool = False  # it is yet to be told which alerts were open when it `began`
@@ -67,7 +67,13 @@ class _Stored(Progress, frozen=True):
 
 def _decode(value: bytes) -> Progress:
     stored = codec.from_json(_Stored, value)
-    return stored.whole or Progress.model_construct(**dict(stored))
+    progress = stored.whole or Progress.model_construct(**dict(stored))
+    # ebbdb235 set failed events aside. Unless their alert is over they go back to their queues, as does a repeat of
+    # the event that overtook one.
+    failed = [old for old in progress.rejected if old.crashed and not old.is_history]
+    held = {(position, old.switch) for old in failed for position in (old.position, old.passed_by) if position}
+    rejected = tuple(old for old in progress.rejected if old not in failed)
+    return progress.model_copy(update={"rejected": rejected, "held": tuple(sorted(held.union(progress.held)))})
 
 
 class Deliveries:
@@ -115,11 +121,12 @@ class Deliveries:
 
     def release(self, webhook: str, claim: Progress, changes: dict[str, object]) -> None:
         """If the claim was taken over, the changes count only where nothing else has changed. So a position never
-        goes back, and two nodes whose attempts are slow do not undo each other's for ever."""
+        goes back, and two nodes whose attempts are slow do not undo each other's for ever. The claim is kept if the
+        changes have it as `claimed`."""
         now: Progress | None = claim
         while now and now.generation == claim.generation:
             is_as_claimed = now.model_dump(exclude={"claimed"}) == claim.model_dump(exclude={"claimed"})
-            claimed = None if now.claimed == claim.claimed else now.claimed
+            claimed = changes.get("claimed") if now.claimed == claim.claimed else now.claimed
             after = now.model_copy(update=(changes if is_as_claimed else {}) | {"claimed": claimed})
             if after == now or self._write(webhook, after.model_copy(update={"writes": now.writes + 1})):
                 return
