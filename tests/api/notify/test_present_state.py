@@ -25,7 +25,10 @@ def held_after(tools, monkeypatch) -> Callable[[AlertState], set[str]]:
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
-    tracker, history = SimpleNamespace(picture=lambda: picture), SimpleNamespace(alerts=lambda *_, limit: 0)
+    tracker, history = (
+        SimpleNamespace(picture=lambda: picture, unsteadiness=None),
+        SimpleNamespace(alerts=lambda *_, limit: 0),
+    )
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
     def after(alerts: AlertState) -> set[str]:
