@@ -69,7 +69,7 @@ class Batches:
         self._reserve: list[Batch] = []  # the oldest first
         self._reserved_at, self._largest = -math.inf, 0  # of the capacities that were lately asked for
         self._commits_s = deque([0.0], SLOW_COMMITS)  # how long the last took
-        self._timed_from: float | None = None  # when a commit was asked for whose answer is yet to be timed
+        self._asked_at = self._awaited_at = 0.0  # when the last was asked for, and last seen to be unanswered
         self.controls = Controls()  # as last heard. The ledger takes no batch that was planned by any others
 
     @property
@@ -86,9 +86,7 @@ class Batches:
 
     def ready(self, now: float) -> bool:
         """Whether a batch can be had now. The ledger takes a prober's commits one at a time, in order."""
-        if not self._asking and self._timed_from is not None:
-            self._commits_s.append(now - self._timed_from)
-            self._timed_from = None
+        self._awaited_at = now
         self._reserve = [batch for batch in self._reserve if now < batch.asked_at + RESERVE_KEPT_S]
         if self._asking or now < self._resting_until:
             return bool(self._reserve)
@@ -132,7 +130,7 @@ class Batches:
                 if epoch_of(self._next_id) != epoch_of(number):
                     self._next_id, self._used_up = None, epoch_of(number)
         first, *more = (Intent(batch.id, batch.capacity, plan.encode()) for batch in batches)
-        self._asking, self._timed_from, answered = True, now, partial(self._answered, batches, then)
+        self._asking, self._asked_at, answered = True, now, partial(self._answered, batches, then)
         self._ledger_client.ask("commit_intent", first, self.controls.stamp, *more, then=answered)
 
     def await_new_controls(self, now: float) -> None:
@@ -150,10 +148,10 @@ class Batches:
         self, batches: list[Batch], then: Callable[[Batch], None], accepted: bool | Controls | Exception
     ) -> None:
         self._asking, batch = False, batches[0]
-        self._timed_from = self._timed_from if accepted is True else None
         if isinstance(accepted, Controls):
             self._take_controls(accepted)
         elif accepted is True:
+            self._commits_s.append(self._awaited_at - self._asked_at)
             self._committed += batches
             for batch in batches:
                 then(batch)

@@ -95,7 +95,7 @@ def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(monkeyp
     def post(_url, _headers, body: bytes) -> None:
         paged_at.extend(clock.now for alert in json.loads(body) if alert["labels"]["alertname"] == alertmanager.BLIND)
 
-    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]))
+    tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), unsteadiness=None)
     tracker.confirmed_alerts, tracker.saw_at = confirmed_alerts, saw_at if who_saw == "this node" else 0
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
     beat = notifier._health_alert(HEARTBEAT, "none", "", saw_at - 4 * (who_saw == "this node"), HEARTBEAT_LIFE_S)
