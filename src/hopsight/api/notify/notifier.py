@@ -170,8 +170,6 @@ class Notifier(ABC):
         self.trouble = trouble
 
     def _clear_trouble(self) -> None:
-        if self._stopped.is_set():  # a request that was in flight must not hide why
-            return
         if self.trouble:
             log.info(f"{self.kind} {self.name} is getting alerts again")
         self.trouble = None

@@ -299,6 +299,10 @@ class WebhookNotifier(Notifier):
         else:
             self.counters["failed"] += 1
 
+    def _clear_trouble(self) -> None:
+        if not self._stopped.is_set():  # after a 410, a request that was in flight must not hide why it has stopped
+            super()._clear_trouble()
+
     def _send(self, message: Message) -> None:
         body = message.body
         self._post(self._url, signed_headers(self._key, body, int(self._clock.time())), body)
