@@ -324,3 +324,12 @@ Not yet read by a second person. These follow [a change of design](webhook-queue
 | `test_refused_switch.py`, the event in an archive that is away | its own switch's next event must now wait |
 | `test_lost_pages.py` | waits for nine failed requests, where it waited for the event to be set aside |
 | `test_leaving.py`, and six files in `api/notify/` | their stand-ins for the ledger and the tracker have the new names. Scenarios and verdicts are unchanged |
+
+## IPv6
+
+Not yet read by a second person.
+
+| test | change |
+| --- | --- |
+| `test_check`'s `SLIPS` | it demanded that an IPv6 address be refused. The first slip is now a link-local address, which still is, on the same line |
+| `test_headers`, `test_large_probes`, `test_direction`, `test_usual_copies`, `test_xdp` | they pass the layout, or addresses in their new form, to the same loops. No assertion changed |

@@ -9,8 +9,8 @@ from scapy.layers.l2 import GRE, Ether
 from hopsight.analyzer.capture import DISCARDS, read_copies
 from hopsight.analyzer.decode import Decoder
 from hopsight.analyzer.direction import Gear
+from hopsight.analyzer.senders import Senders
 from hopsight.cluster.messages import COPY, EGRESS
-from hopsight.topology.fabric import address_table
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import TopologyFile
 from hopsight.wire.trains import pack
@@ -52,6 +52,6 @@ SAYS_IN, SAYS_OUT = (GRE(proto=0x22EB, seqnum_present=1) / ERSPAN_III(d=bit) for
 def test_the_copy_shows_its_direction(switch, header, sender, receiver, packet, is_leaving) -> None:
     copy = bytes(IP(src=ADDRESSES[switch], dst="192.0.2.1") / header / Ether(src=sender, dst=receiver) / packet)
     records, tokens, discards = np.zeros(2, COPY), np.zeros(2, np.uint32), np.zeros(len(DISCARDS), np.int64)
-    tables = address_table(FABRIC.address), Gear.of(FABRIC), address_table(FABRIC.prober_address)
+    tables = Senders.of(FABRIC, FABRIC.address), Gear.of(FABRIC)
     assert read_copies(*pack([copy])[:2], *tables, PORT, records, tokens, 0, discards) == 1
     assert bool(records[0]["flags"] & EGRESS) == Decoder(PORT, FABRIC).decode(1, copy).egress == is_leaving

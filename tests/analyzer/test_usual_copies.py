@@ -10,8 +10,8 @@ from scapy.layers.l2 import GRE, Ether
 
 from hopsight.analyzer.capture import DISCARDS, read_any_copy, read_copies
 from hopsight.analyzer.direction import Gear
+from hopsight.analyzer.senders import Senders
 from hopsight.cluster.messages import COPY
-from hopsight.topology.fabric import address_table
 from hopsight.wire.probe import PATTERN_COUNT, PATTERNS
 from hopsight.wire.trains import pack
 
@@ -44,7 +44,7 @@ def test_with_any_one_bit_flipped_and_cut_to_any_length(site, erspan, kind, own_
     trains = each[: -len(flipped) + 1].copy()
     trains["count"][-1] = len(flipped)
 
-    tables = address_table(fabric.address), Gear.of(fabric), address_table(fabric.prober_address), port
+    tables = Senders.of(fabric, fabric.address), Gear.of(fabric), port
     records, tokens = np.zeros((2, len(each)), COPY), np.zeros((2, len(each)), np.uint32)
     discards, held = np.zeros((2, len(DISCARDS)), np.int64), 0
     for at, size in each[["offset", "size"]].tolist():

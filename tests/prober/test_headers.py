@@ -10,6 +10,7 @@ from hopsight.plan.rounds import NICS, RACKS, SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
+from hopsight.wire.layout import IPV4
 from hopsight.wire.probe import IP_BYTES, TCP_BYTES, write_head, write_layer, write_pattern
 from hopsight.wire.tokens import encipher, slot_of
 from hopsight.wire.trains import unpack
@@ -24,12 +25,22 @@ def one_by_one(site, plan: Plan, probes: np.ndarray) -> list[bytes]:
     for index, (nic, port, payload, _, dscp, hops, route) in enumerate(probes.tolist()):
         data, inner = np.zeros(IP_BYTES * (hops + 1) + TCP_BYTES + payload, np.uint8), IP_BYTES * hops
         for at, waypoint in zip(range(0, inner, IP_BYTES), site.fabric.address[route].tolist(), strict=False):
-            write_layer(data, at, len(data) - at, dscp, source, waypoint)
+            write_layer(IPV4, data, at, len(data) - at, dscp, (0, source), (0, waypoint))
         target = source if hops else int(site.fabric.nic_address[nic])
         write_head(
-            data, inner, FIRST + index, tokens.item(index), payload, dscp, source, target, port, site.probing.port
+            IPV4,
+            data,
+            inner,
+            FIRST + index,
+            tokens.item(index),
+            payload,
+            dscp,
+            (0, source),
+            (0, target),
+            port,
+            site.probing.port,
         )
-        write_pattern(data, inner, FIRST + index, payload)
+        write_pattern(IPV4, data, inner, FIRST + index, payload)
         packets.append(data.tobytes())
     return packets
 

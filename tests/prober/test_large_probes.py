@@ -23,6 +23,7 @@ from hopsight.prober.writer import Share, Writer
 from hopsight.topology.routes import most_visits
 from hopsight.wire import trains
 from hopsight.wire.lab_link import LabSender
+from hopsight.wire.layout import IPV4
 from hopsight.wire.octets import word_sum
 from hopsight.wire.payloads import inspect_syn
 from hopsight.wire.probe import digest, has_bad_checksum, write_head, write_pattern
@@ -265,7 +266,10 @@ def test_routes_that_are_walked_together_are_those_that_each_probe_has_alone(sit
 def test_the_quick_look_at_a_syn_gives_the_plain_digest_and_checksum_whatever_bit_is_flipped(payload):
     chance, data = np.random.default_rng(payload), np.zeros(1600, np.uint8)
     for probe_id in chance.integers(1 << 62, size=200).tolist():
-        write_head(data, 0, probe_id, 7, payload, 0, 1, 2, 3, 4)
-        write_pattern(data, 0, probe_id, payload)
+        write_head(IPV4, data, 0, probe_id, 7, payload, 0, (0, 1), (0, 2), 3, 4)
+        write_pattern(IPV4, data, 0, probe_id, payload)
         data[chance.integers(12, chance.choice([48, 40 + payload]))] ^= chance.choice([0, 1, 128]).astype(np.uint8)
-        assert inspect_syn(data, 0, payload) == (digest(data, 40, payload), has_bad_checksum(data, 0, 40 + payload))
+        assert inspect_syn(IPV4, data, 0, payload) == (
+            digest(data, 40, payload),
+            has_bad_checksum(IPV4, data, 0, 40 + payload),
+        )

@@ -42,7 +42,7 @@ switches:
 """
 # What to replace and by what; and the line and the words that are due.
 SLIPS = [
-    ("10.2.0.1", "2001:db8::1", 3, "hosts.web-1: 2001:db8::1 is IPv6, .* Give an IPv4 address"),
+    ("10.2.0.1", "fe80::1", 3, "hosts.web-1: fe80::1 is no address that a switch routes .* Give its own"),
     ("[10.2.1.1]", "[10.2.1.1, 10.2.1.2]", 5, "hosts.db-1: has 2 addresses but is on 1 ports. Name it"),
     ("10.1.0.1", "10.1.0.1/32", 8, "switches.spine.address: not an IPv4 .* Leave out the prefix length"),
     ("erspan: 3", "erpsan: 3", 10, r"switches.spine.mirror.erpsan: there is no such field. Did you mean erspan\?"),
@@ -167,7 +167,7 @@ def test_the_peer_link_of_a_probers_tor_does_not_put_its_partner_among_the_spine
     assert fabric.untested[-1].endswith(": leaf1 to leaf2")
 
 
-def test_ipv6_addresses_beside_ipv4_ones_change_nothing(tmp_path: Path) -> None:
+def test_ipv6_addresses_beside_ipv4_ones_change_no_ipv4_address(tmp_path: Path) -> None:
     both = SOUND.replace("[10.2.0.1]", '["2001:db8::1", 10.2.0.1, "fe80::1/64"]')
     both = both.replace("10.1.0.1", '[10.1.0.1, "2001:db8::2"]').replace("10.0.0.1", '["2001:db8::3", 10.0.0.1]')
     (tmp_path / "both.yaml").write_text(both), (tmp_path / "plain.yaml").write_text(SOUND)

@@ -58,7 +58,9 @@ def isolated(monkeypatch):
             test(opened)
 
     with ThreadPoolExecutor(1) as thread:
-        yield lambda test, wanted=lambda: replies_to(HOME, PORT): thread.submit(in_namespace, test, wanted).result()
+        yield lambda test, wanted=lambda: replies_to(["192.0.2.1"], PORT): thread.submit(
+            in_namespace, test, wanted
+        ).result()
 
 
 def tap_on(interface: str) -> Tap:

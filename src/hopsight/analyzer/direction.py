@@ -4,8 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.analyzer.senders import Senders, sender_at
 from hopsight.base.jit import step
-from hopsight.topology.fabric import EGRESS_NONE, Fabric, address_table, look_up
+from hopsight.topology.fabric import EGRESS_NONE, Fabric
 from hopsight.wire.erspan import destination_mac, says_egress, source_mac
 
 FACES_HOSTS, FACES_PROBERS = 1, 2
@@ -17,13 +18,13 @@ class Gear(NamedTuple):
     macs: np.ndarray  # for each switch
     sorted_macs: np.ndarray
     edges: np.ndarray  # for each switch: the FACES_* of the ports whose leaving packets it copies
-    probers: np.ndarray  # an `address_table`
+    probers: Senders
 
     @classmethod
     def of(cls, fabric: Fabric) -> "Gear":
         edges = FACES_HOSTS * (np.arange(len(fabric)) >= fabric.first_tor) + FACES_PROBERS * (fabric.level == 0)
         edges = (edges * (fabric.egress != EGRESS_NONE)).astype(np.int8)
-        return cls(fabric.mac, np.sort(fabric.mac), edges, address_table(fabric.prober_address))
+        return cls(fabric.mac, np.sort(fabric.mac), edges, Senders.of(fabric, fabric.prober_address))
 
 
 @step
@@ -41,7 +42,7 @@ def is_leaving(gear, switch, data, gre, erspan, frame, layers, destination):
         return False
     if erspan == 3:
         return says_egress(data, gre)
-    bound_for = FACES_PROBERS if look_up(gear.probers, destination) >= 0 else FACES_HOSTS
+    bound_for = FACES_PROBERS if sender_at(gear.probers, destination) >= 0 else FACES_HOSTS
     if layers or not gear.edges[switch] & bound_for:
         return False
     return gear.sorted_macs[min(np.searchsorted(gear.sorted_macs, sender), len(gear.macs) - 1)] != sender

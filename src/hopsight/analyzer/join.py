@@ -13,8 +13,9 @@ from hopsight.base.jit import hot, kernel, signed, step
 from hopsight.base.memory import claim
 from hopsight.cluster.messages import BAD_CHECKSUM, EGRESS, LAYERS, REPLY, WHOLE
 from hopsight.plan.ring import Ring, find_row
-from hopsight.plan.rounds import Plan, aim, key_of, payload_of, port_of
+from hopsight.plan.rounds import Plan, aim, is_over_ipv6, key_of, payload_of, port_of
 from hopsight.plan.site import Site
+from hopsight.topology.addresses import checks_of
 from hopsight.topology.graph import NONE
 from hopsight.topology.renumbering import Renumbering
 from hopsight.topology.routes import MAX_HOPS, ROUTED_HOME
@@ -57,6 +58,9 @@ class Join:
         self._site, self._counters = site, counters
         self._ring: Ring = beside._ring.sibling() if beside else Ring(TRACE, TRACES_HELD, len(site.fabric.prober_names))
         self._tor_of = site.fabric.nic_switch.copy()  # as the latest copies have it
+        self._homes, self._targets = (
+            checks_of(site.fabric, it) for it in (site.fabric.prober_address, site.fabric.nic_address)
+        )
         self.beat = 0  # its owner keeps this at `beat_at(now)`
         self.copies = np.zeros(len(site.fabric), np.uint32)  # new ones for each switch, since someone last cleared it
 
@@ -67,12 +71,12 @@ class Join:
 
     def expect(self, first: int, plan: Plan) -> np.ndarray | None:
         """The traces of the round's marked probes, which copies will fill in; None if there is no room."""
-        site, fabric = self._site, self._site.fabric
+        site = self._site
         traces = self._ring.claim(first, plan.prober, slot_of(first, plan.round), plan.marked, site.tokens.mask(first))
         if traces is not None:
             _start_traces(
                 site.graph, *site.routing.left(plan.avoided), plan.segments, first,
-                int(fabric.prober_address[plan.prober]), fabric.nic_address, self._tor_of, traces,
+                self._homes[:, plan.prober].copy(), self._targets, self._tor_of, traces,
             )  # fmt: skip
         return traces
 
@@ -93,9 +97,11 @@ class Join:
 
 
 @hot
-def _start_traces(graph, is_open, is_usable, segments, first, home, nic_address, tor_of, traces):
+def _start_traces(graph, is_open, is_usable, segments, first, homes, targets, tor_of, traces):
     index = 0
     for row in segments:
+        family = min(signed(is_over_ipv6(row)), len(homes) - 1)
+        home, nic_address = signed(homes[family]), targets[family]
         for run in range(row["runs"] if row["marked"] else 0):
             trace, key = traces[index], key_of(row, run)
             for hop in range(MAX_HOPS):

@@ -1,11 +1,10 @@
 """The hop paths that a seal keeps for its lost probes, and one probe's story for people."""
 
-import ipaddress
-
 import numpy as np
 
 from hopsight.base.records import Seal
-from hopsight.plan.rounds import Plan, routing_of
+from hopsight.plan.rounds import OVER_IPV6, Plan, routing_of
+from hopsight.topology.addresses import address_text
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import MAX_HOPS
 
@@ -41,10 +40,11 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
         return {"target": None, "marked": None, "hops": []}
     probe = plan.probes(routing, np.array([index]))[0]
     nic, kept = int(probe["nic"]), np.frombuffer(seal.paths, PATH)
+    family = 6 if probe["dscp"] >= OVER_IPV6 else 4
     return {
         "prober": fabric.prober_names[plan.prober],
         "target": _name_of(fabric, nic) if nic >= 0 else None,
-        "target_address": str(ipaddress.IPv4Address(int(fabric.probed_address[nic]))) if nic >= 0 else None,
+        "target_address": address_text(fabric, fabric.probed_address[nic], family) if nic >= 0 else None,
         "source_port": int(probe["port"]),
         "payload_bytes": int(probe["payload"]) or None,
         "marked": bool(probe["marked"]),

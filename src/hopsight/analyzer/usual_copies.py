@@ -1,7 +1,8 @@
 """Reads the copies that are nearly all of them, in a third of the instructions that `capture.read_any_copy` needs.
 
-A usual copy is in plain ERSPAN, from a known switch that has its own MAC on the frame, and holds a whole reset, or a
-whole probe with its pattern. Its record is the same whichever reads it, which a property test checks.
+A usual copy is of IPv4, in plain ERSPAN over IPv4, from a known switch that has its own MAC on the frame. It holds a
+whole reset, or a whole probe with its pattern. Its record is the same whichever reads it, which a property
+test checks.
 """
 
 import numpy as np
@@ -15,11 +16,11 @@ from hopsight.wire.erspan import (
     ERSPAN_3,
     ETHERNET_BYTES,
     GRE_SEQUENCE,
-    IPV4,
     destination_mac,
     read_clock,
     source_mac,
 )
+from hopsight.wire.layout import IPV4
 from hopsight.wire.octets import get8, get16, get32
 from hopsight.wire.payloads import HEAD_BYTES, RESET_BYTES, has_its_pattern, inspect_head, is_bad_reset
 from hopsight.wire.probe import ACK, GRE, ID_BYTES, IP_BYTES, IP_IN_IP, MAX_PAYLOAD, RST, SYN, TCP, flow_check
@@ -38,7 +39,7 @@ def _find_frame(data, at):
         flags, protocol, version = get16(data, at + 20), get16(data, at + 22), get8(data, at + HEADER) >> 4
         if flags == GRE_SEQUENCE and protocol == ERSPAN_3 and version == 2 and not get8(data, at + HEADER + 10) & 0x7C:
             frame = at + FRAME_IN_3 + SUBHEADER_BYTES * (get8(data, at + HEADER + 11) & 1)
-            return frame, get8(data, at + HEADER - 1), read_clock(data, at)
+            return frame, get8(data, at + HEADER - 1), read_clock(data, at + IP_BYTES)
         if flags == GRE_SEQUENCE and protocol == ERSPAN_1_OR_2 and version == 1:
             return at + FRAME_IN_2, get8(data, at + HEADER - 1), 0
         if flags == 0 and protocol == ERSPAN_1_OR_2:
@@ -63,16 +64,16 @@ def _read_packet(data, packet, end, closed_port):
         payload, flags = get16(data, packet + 2) - RESET_BYTES, get8(data, packet + 33)
         source, destination = get32(data, packet + 12), get32(data, packet + 16)
         if flags == RST | ACK and payload == 0 and get16(data, packet + 20) == closed_port:
-            digest = BAD_CHECKSUM * is_bad_reset(data, packet)
+            digest = BAD_CHECKSUM * is_bad_reset(IPV4, data, packet)
             return WHOLE | REPLY, get32(data, packet + 28), destination, source, get16(data, packet + 22), digest
         is_whole = ID_BYTES <= payload <= min(end - packet - RESET_BYTES, MAX_PAYLOAD)
         if (
             flags == SYN
             and is_whole
             and get16(data, packet + 22) == closed_port
-            and has_its_pattern(data, packet, payload)
+            and has_its_pattern(IPV4, data, packet, payload)
         ):
-            digest, is_bad = inspect_head(data, packet, payload)
+            digest, is_bad = inspect_head(IPV4, data, packet, payload)
             digest = digest & ~BAD_CHECKSUM | BAD_CHECKSUM * is_bad
             return WHOLE, get32(data, packet + 24) + 1 + payload, source, destination, get16(data, packet + 20), digest
     return 0, 0, 0, 0, 0, 0
@@ -91,7 +92,7 @@ def read_usual_copies(data, at, size, stride, switches, macs, probers, closed_po
         expect(switches, home_slot(switches, get32(data, min(at + ahead, len(data) - IP_BYTES) + 12)))
         frame, sequence, clock = _find_frame(data, at)
         switch = look_up(switches, get32(data, at + 12))
-        if not frame or switch < 0 or get16(data, frame + ETHERNET_BYTES - 2) != IPV4:
+        if not frame or switch < 0 or get16(data, frame + ETHERNET_BYTES - 2) != IPV4.ether_type:
             return number
         own, record = macs[np.uint64(switch)], records[number]
         is_leaving, (packet, layers) = source_mac(data, frame) == own, _find_packet(data, frame, at + size)

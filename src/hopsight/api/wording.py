@@ -6,6 +6,7 @@ from itertools import groupby
 
 from hopsight.base.controls import Change, Rule
 from hopsight.base.records import AlertEvent, Evidence, Part
+from hopsight.plan.classes import parts_of
 
 _VERDICTS = {"loses": "", "spared": " (spared)", "open": " (too few to tell)"}
 _DIRECTIONS = {
@@ -50,10 +51,16 @@ def describe_part(part: Part) -> str:
     details = (
         part.chip is not None and f"on chip {part.chip}",
         part.peer and _describe_link(part),
-        part.traffic_class and f"in the {part.traffic_class} class",
+        part.traffic_class and describe_class(part.traffic_class),
         part.large_packets and "mainly large packets",
     )
     return ", ".join([f"{harm}{_DIRECTIONS[part.direction]}", *(detail for detail in details if detail)])
+
+
+def describe_class(name: str) -> str:
+    """Such as "in the storage class", "IPv6 only", or both."""
+    traffic, family = parts_of(name)
+    return ", ".join([f"{family} only"] * bool(family) + [f"in the {traffic} class"] * bool(traffic))
 
 
 def describe_arms(part: Part) -> list[str]:

@@ -4,8 +4,9 @@ import ipaddress
 import os
 import re
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
-from typing import Annotated, Self
+from typing import Annotated, ClassVar, Self
 from urllib.parse import parse_qs, urlsplit
 
 from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_validator
@@ -107,6 +108,13 @@ class TrafficClass(Strict):
 
     dscp: int = Field(ge=0, lt=64)
     mark: int = Field(gt=0, lt=64, description="switches mirror this one, from or to a prober's address")
+    family: ClassVar[int] = 4
+
+
+class Ipv6Class(TrafficClass):
+    """The same in IPv6. No file lists one: see `Probing.in_families`."""
+
+    family: ClassVar[int] = 6
 
 
 class Probing(Strict):
@@ -140,7 +148,18 @@ class Probing(Strict):
     @property
     def marks(self) -> list[int]:
         """The DSCP values that switches are asked to mirror."""
-        return [traffic.mark for traffic in self.classes.values()]
+        return [*dict.fromkeys(traffic.mark for traffic in self.classes.values())]
+
+    def in_families(self, families: tuple[int, ...]) -> Self:
+        """With each class once for each family that is probed, which is how the roles see them. With two families they
+        take turns, and are called `storage/IPv4` and `storage/IPv6`; or just `IPv4` and `IPv6` if there was one."""
+        if 6 not in families or any(traffic.family == 6 for traffic in self.classes.values()):
+            return self
+        classes = {}
+        for (name, traffic), family in product(self.classes.items(), families):
+            parts = [name] * (len(self.classes) > 1 or len(families) == 1) + [f"IPv{family}"] * (len(families) > 1)
+            classes["/".join(parts)] = (Ipv6Class if family == 6 else TrafficClass)(**traffic.model_dump())
+        return self.model_copy(update={"classes": classes})
 
 
 class Prober(Strict):

@@ -350,7 +350,7 @@ _REASONS = {
     Reason.unreachable: ("unobserved", "no probe gets to it: it may be off, cut off or, with no host below it, dead"),
     Reason.congested: ("partial", "its full queues drop enough to hide a fault"),
     Reason.masked: ("partial", "a neighbour's fault or missing mirror would hide a fault of its own"),
-    Reason.hosts_not_probed: ("partial", "some of its hosts are not probed, as their bonds join no plain pair of ToRs"),
+    Reason.hosts_not_probed: ("partial", "some of its hosts are not probed, for their bonds or their address family"),
     Reason.paused: ("unobserved", "an operator has paused all probing"),
     Reason.excluded: ("unobserved", "an operator has excluded its hosts from probing"),
     Reason.resuming: ("unobserved", "probing has only just resumed"),

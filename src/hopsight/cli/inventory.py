@@ -26,6 +26,11 @@ class Egress(StrEnum):
     all = "all"
 
 
+class Family(StrEnum):
+    ipv4 = "4"
+    ipv6 = "6"
+
+
 @app.command("import-netbox", rich_help_panel=PANEL)
 def import_netbox(
     out: Annotated[Path, typer.Argument(help="The topology file to write or replace.")],
@@ -37,6 +42,10 @@ def import_netbox(
     ] = None,
     erspan: Annotated[int, typer.Option(min=1, max=3, help="The type of the switches' copies.")] = 3,
     egress: Annotated[Egress, typer.Option(help="Which leaving packets they copy.")] = Egress.none,
+    family: Annotated[
+        list[Family] | None,
+        typer.Option(help="Of the addresses that are taken: 4 by default; give both for dual stack."),
+    ] = None,
     every: Annotated[float | None, typer.Option(min=1, max=10**7, help="Keep in step, so many seconds apart.")] = None,
     # Gains an import that removes over a tenth of the fleet; there is no figure to measure. Off because a mistake in
     # NetBox would silently leave switches unwatched: unchecked, 32 hosts fell to 18 in seven rounds. Turn it on for one
@@ -59,7 +68,8 @@ def import_netbox(
     if every and allow_removals:
         raise BadInput("--allow-removals: is for one import that a person has looked at, not with --every")
     mirror = Mirror.model_validate({"erspan": erspan, "egress": egress.value})
-    selection, told = Selection(site, switch_role, loopback, mirror), set[str]()
+    families = tuple(sorted({int(each.value) for each in family or [Family.ipv4]}))
+    selection, told = Selection(site, switch_role, loopback, mirror, families), set[str]()
     is_due, last = apply, None
     while True:
         try:

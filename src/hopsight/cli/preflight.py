@@ -47,7 +47,9 @@ def preflight(
 
     from hopsight.preflight.interfaces import Interfaces
     from hopsight.preflight.judge import judge
+    from hopsight.preflight.report import Report
     from hopsight.preflight.survey import Survey
+    from hopsight.topology.addresses import families_of
     from hopsight.topology.check import check_files
     from hopsight.topology.load import fabric_of
     from hopsight.topology.replace import replace_topology
@@ -58,14 +60,20 @@ def preflight(
     name, fabric = _own_name(config, prober), fabric_of(described)
     if out and not out.parent.is_dir():
         raise BadInput(f"--out: {out.parent} is no folder")
-    survey = Survey(fabric, config.probing, name, _matching(fabric, only or []), secrets.randbits(32))
-    if not survey.switches:
+    chosen = _matching(fabric, only or [])
+    surveys = [Survey(fabric, config.probing, name, chosen, secrets.randbits(32), it) for it in families_of(fabric)]
+    if not surveys[0].switches:
         raise BadInput(f"--only: {name} reaches none of those switches")
-    wire, total = Interfaces(config, name, fabric, interface, copies or []), survey.most_probes()
+    wire, total = Interfaces(config, name, fabric, interface, copies or []), sum(map(Survey.most_probes, surveys))
     print(f"Sending about {total:,} probes, which takes about {math.ceil(total / rate) + 5:,} s.", file=sys.stderr)
     with Console(stderr=True).status("probing") as progress:
-        survey.run(wire, rate, lambda sent: progress.update(f"probing: {sent:,} of about {total:,}"))
-    report = judge(survey, described)
+
+        def show(_: int) -> None:
+            progress.update(f"probing: {sum(len(each.probes) for each in surveys):,} of about {total:,}")
+
+        for survey in surveys:
+            survey.run(wire, rate, show)
+    report = Report.of_families({survey.family: judge(survey, described) for survey in surveys})
     if as_json:
         print(report.model_dump_json())
     else:

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from enum import StrEnum
 from functools import cached_property
-from ipaddress import IPv4Address
+from ipaddress import ip_address
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 from urllib.parse import quote
@@ -80,7 +80,7 @@ class _Printer:
         setup = setup_of(switch, ports, self.described, self.analyzers, self.probing.marks, self.classes)
         chips = {System.sonic_spectrum: sonic.SPECTRUM_CHIP, System.sonic_tofino: sonic.TOFINO_CHIP}
         chip = chips.get(self.system, sonic.ANY_CHIP)
-        found = (eos.Eos(setup, config) if is_eos else sonic.Sonic(setup, chip, self.qos_map, database)).printout()
+        found = eos.printout(setup, file) if is_eos else sonic.Sonic(setup, chip, self.qos_map, database).printout()
         if found.needs_undo and not self.only_undo:
             raise BadInput(f"{found.needs_undo}. Run what --undo prints, and save its configuration again")
         present = running.default_classes | running.traffic_classes if running else {}
@@ -94,7 +94,7 @@ class _Printer:
 
 @app.command("mirror-config", rich_help_panel=PANEL)
 def mirror_config(
-    to: Annotated[IPv4Address, typer.Option(parser=IPv4Address, metavar="ADDRESS", help="The analyzers' address.")],
+    to: Annotated[object, typer.Option(parser=ip_address, metavar="ADDRESS", help="The analyzers', in IPv4 or IPv6.")],
     names: Annotated[list[str] | None, typer.Argument(metavar="[SWITCH]...", help="Several need --out.")] = None,
     every: Annotated[bool, typer.Option("--all", help="Every switch that has a mirror. It needs --out.")] = False,
     out: Annotated[Path | None, typer.Option(help="A folder for each switch's files, with their undo.")] = None,

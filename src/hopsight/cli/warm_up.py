@@ -59,6 +59,7 @@ from hopsight.topology.load import build_fabric
 from hopsight.topology.renumbering import Renumbering
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.wire import shared_rings, tap, trains, uplinks
+from hopsight.wire.layout import ipv6_numbers, number_table
 from hopsight.wire.ring_sender import RingSender, room_of
 from hopsight.wire.xdp import opening
 
@@ -91,6 +92,7 @@ def warm_up_changes() -> None:
     site = _site_of_two_cells()
     fleet = fabric_from(columns_of(site.fabric)), site.graph, site.cells
     segments_in(Renumbering.of_fleets(fleet, fleet), PLAN.segments)
+    number_table(ipv6_numbers(np.zeros(16, np.uint8)))
 
 
 def warm_up_prober() -> None:

@@ -83,7 +83,7 @@ def without_refuted_causes(event: AlertEvent) -> AlertEvent:
 class Events:
     def __init__(self, evidence: Evidence, edge: Edge | None = None) -> None:
         self._evidence, self._site, self._edge = evidence, evidence.site, edge or Edge(evidence.site)
-        self._dscps = [traffic.dscp for traffic in self._site.probing.classes.values()]
+        self._dscps = [code for code, _ in self._site.dscps]
         self.naming = Naming(self._site)
         self._read: tuple[tuple, Findings] | None = None
         self.port_of, self.servers_of = self.naming.port_of, self.naming.servers_of

@@ -7,7 +7,9 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from hopsight.base.records import Part
+from hopsight.plan.rounds import OVER_IPV6
 from hopsight.plan.site import Site
+from hopsight.topology.addresses import families_of
 from hopsight.topology.cabling import Cabling
 from hopsight.topology.graph import NONE, ports_of, side_of
 from hopsight.topology.tiers import tiers_over_servers
@@ -103,8 +105,11 @@ class Naming:
         peer = part.peer or (part.signature_peer if part.chip is None else None)
         if peer and not self.ports_named(node, part):
             return f"the topology no longer has its link to {peer}, and its other links are clean"
-        if gone := sorted({*dscps} - {traffic.dscp for traffic in self._site.probing.classes.values()}):
-            return f"probing.classes no longer has DSCP {gone[0]}, which it was losing, and the other classes are clean"
+        if gone := sorted({*dscps} - {code for code, _ in self._site.dscps}):
+            family, dscp = 6 if gone[0] >= OVER_IPV6 else 4, gone[0] % OVER_IPV6
+            if family not in families_of(self._site.fabric):
+                return f"IPv{family}, which it was losing, is no longer probed, and the other family is clean"
+            return f"probing.classes no longer has DSCP {dscp}, which it was losing, and the other classes are clean"
         return None
 
     def servers_below(self, *ends: int) -> int | None:

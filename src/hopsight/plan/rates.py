@@ -7,6 +7,7 @@ import numpy as np
 
 from hopsight.base.config import Probing, Promise
 from hopsight.plan.members import bundled_upwards
+from hopsight.topology.addresses import families_of
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import full_visits, most_visits, short_visits
 from hopsight.wire.probe import IP_BYTES, MTU
@@ -120,7 +121,7 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     """Under a cap the census comes first, then follow-up, without which little is alerted; headroom comes last.
     Under `max_gbit`, small probes stand in for the large ones that do not fit."""
     needed, nics, racks = needed_rate(promise), len(fabric.nic_address), len(fabric) - fabric.first_tor
-    classes, probers = len(probing.classes), len(fabric.prober_names)
+    classes, probers = len(probing.in_families(families_of(fabric)).classes), len(fabric.prober_names)
     cap = min(probing.max_rate * probers, 0.999 * (probing.budget or math.inf) * nics)
     census = min(CENSUS_SLACK * probing.census, 0.99 * cap / nics)
     mirror_tests = min(

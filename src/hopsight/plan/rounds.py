@@ -1,5 +1,6 @@
 """A round's plan: a few rows from which any machine can work out every probe in it."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -11,12 +12,14 @@ import numpy as np
 from hopsight.base.caches import cached_method
 from hopsight.base.jit import hot, signed, step
 from hopsight.base.versions import VERSION, fields_of, read_rows
+from hopsight.topology.addresses import families_of, has_family
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
 from hopsight.topology.reach import open_below_tops, reach_of
 from hopsight.topology.routes import BARRED, MAX_HOPS, most_visits, open_ports, walk
+from hopsight.wire.layout import IPV4, IPV6
 from hopsight.wire.octets import mix
-from hopsight.wire.probe import ID_BYTES, IP_BYTES, MAX_PAYLOAD
+from hopsight.wire.probe import ID_BYTES, MAX_PAYLOAD, largest_payload
 
 # What a segment's items are. Probes to NICs and racks are routed as any packet is; the others are loopbacks.
 NICS, RACKS, SWITCHES = range(3)
@@ -25,6 +28,7 @@ NICS, RACKS, SWITCHES = range(3)
 BASELINE, BOOST, REPEAT, FOLLOW_UP = range(4)
 OPEN_TO_ORDERS, OPEN_TO_ALL = 1, 2  # a port or a switch, for loopbacks
 LOWEST_PORT = 16384
+OVER_IPV6 = 64  # is added to the `dscp` of a segment of that family
 # Probes are spread over steps, so that short outages meet them. Each step costs a system call for each size of packet,
 # so most segments use only `every` fourth.
 # Those calls are much of a busy prober's work, so its segments use still fewer.
@@ -85,6 +89,11 @@ def segment(
     return *shape, port, runs, first, span, via, NONE, key, routed_home
 
 
+def code_of(dscp: int, family: int) -> int:
+    """A segment's `dscp`. It also tells one class of traffic from another, however they are numbered."""
+    return dscp + OVER_IPV6 * (family == IPV6.version)
+
+
 def join(tables: list[np.ndarray]) -> np.ndarray:
     """As bytes, which NumPy joins many times faster than records."""
     return np.frombuffer(bytearray().join([table.tobytes() for table in tables]), tables[0].dtype)
@@ -103,13 +112,36 @@ class Avoided(NamedTuple):
     spared: tuple[int, ...] = ()  # switches that only the localizer's orders may visit
 
 
-class Routing:
-    """The ports and switches that are left, for the last few lists of what is avoided."""
+def lacking_in(fabric: Fabric) -> list[tuple[int, ...]]:
+    """For each family that is probed, the switches that have no address in it; or nothing, if they all have all."""
+    found = [tuple(np.flatnonzero(~has_family(fabric, fabric.address, it)).tolist()) for it in families_of(fabric)]
+    return found if any(found) else []
 
-    def __init__(self, graph: Graph) -> None:
-        self.graph = graph
-        self.left = cached_method(self._left, 8)
+
+class Routing:
+    """The ports and switches that are left, for the last few lists of what is avoided.
+
+    Loopbacks also go round the switches that are `lacking` their family. If that makes two families' routes differ, the
+    arrays have the first one's entries and then the second's: see `family_start`.
+    """
+
+    def __init__(self, graph: Graph, lacking: Sequence[tuple[int, ...]] = ()) -> None:
+        self.graph, self._lacking = graph, lacking
+        self.left = cached_method(self._left_in_each, 8)
         self._is_whole = bool(reach_of(graph).all())
+
+    def _left_in_each(self, avoided: Avoided) -> tuple[np.ndarray, np.ndarray]:
+        if not self._lacking:
+            return self._left(avoided)
+        is_open, is_usable = zip(
+            *(self._left(avoided._replace(switches=avoided.switches + it)) for it in self._lacking), strict=True
+        )
+        return np.concatenate(is_open), np.concatenate(is_usable)
+
+    def usable(self, avoided: Avoided, traffic: int) -> np.ndarray:
+        """For each node: whether any loopback of that class may visit it."""
+        by_family = self.left(avoided)[1].reshape(-1, len(self.graph.level))
+        return np.asarray(by_family[traffic % len(by_family)] == OPEN_TO_ALL)
 
     def _left(self, avoided: Avoided) -> tuple[np.ndarray, np.ndarray]:
         ports, switches, spared = (np.array(numbers, np.int64) for numbers in avoided)
@@ -128,7 +160,7 @@ def routing_of(fabric: Fabric) -> Routing:
     """For readers of the ledger, which have no Site."""
     if fabric.fingerprint not in _routings:
         _routings.clear()
-        _routings[fabric.fingerprint] = Routing(build_graph(fabric)[0])
+        _routings[fabric.fingerprint] = Routing(build_graph(fabric)[0], lacking_in(fabric))
     return _routings[fabric.fingerprint]
 
 
@@ -308,6 +340,12 @@ def openness(row):
 
 
 @step
+def family_start(table, entries, row):
+    """In one of the arrays of `Routing.left`, where a family has so many entries: the first for a segment's class."""
+    return entries * (len(table) > entries) * (signed(row["traffic"]) & 1)
+
+
+@step
 def item_of(graph, is_usable, row, key):
     """A run's NIC, or for a loopback its first switch. A switch that is avoided leaves its turn to any other."""
     span, first = signed(row["span"]), signed(row["first"])
@@ -316,7 +354,7 @@ def item_of(graph, is_usable, row, key):
         return nic_of(graph.rack_start, first + item, lap + item)
     item = _divide(key, span)[1]
     for attempt in range(span + 8 if row["kind"] == SWITCHES and span > 1 else 0):
-        if is_usable[first + item] >= openness(row):
+        if is_usable[family_start(is_usable, len(graph.level), row) + first + item] >= openness(row):
             break
         item = (mix(~key - attempt) & 0xFFFFFFFF) * span >> 32 if attempt < 8 else (item + 1) % span
     return first + item
@@ -335,8 +373,25 @@ def port_of(row, key, place):
 
 
 @step
+def is_over_ipv6(row):
+    return row["dscp"] >= OVER_IPV6
+
+
+@step
+def dscp_of(row):
+    return signed(row["dscp"]) & OVER_IPV6 - 1
+
+
+@step
+def header_bytes_of(row):
+    return IPV6.header_bytes if is_over_ipv6(row) else IPV4.header_bytes
+
+
+@step
 def payload_of(row, layers):
-    return MAX_PAYLOAD - IP_BYTES * layers if row["large"] else ID_BYTES
+    if not row["large"]:
+        return ID_BYTES
+    return largest_payload(IPV6, layers) if is_over_ipv6(row) else largest_payload(IPV4, layers)
 
 
 @step
@@ -368,6 +423,7 @@ def aim(graph, is_open, is_usable, row, key, route):
     item = item_of(graph, is_usable, row, key)
     if row["kind"] != SWITCHES:
         return item, 0
+    is_open = is_open[np.uint64(family_start(is_open, len(graph.peer), row)) :]
     hops = walk(graph, is_open, openness(row), item, signed(row["visits"]), signed(row["via"]), key, route)
     return NONE, (hops + 1) // 2 if row["routed_home"] else hops
 

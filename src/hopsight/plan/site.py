@@ -9,7 +9,8 @@ import numpy as np
 from hopsight.base.config import Alerting, Probing, Promise
 from hopsight.plan.members import bundled_upwards
 from hopsight.plan.rates import Rates, plan_rates
-from hopsight.plan.rounds import NICS, RACKS, Routing
+from hopsight.plan.rounds import NICS, RACKS, Routing, code_of, lacking_in
+from hopsight.topology.addresses import families_of
 from hopsight.topology.cells import Cells, divide
 from hopsight.topology.fabric import TO_SWITCH, Fabric
 from hopsight.topology.graph import NONE, UPPER, Graph, build_graph
@@ -34,9 +35,11 @@ class Site:
     def of(
         cls, fabric: Fabric, promise: Promise, probing: Probing, secret: bytes, alerting: Alerting | None = None
     ) -> "Site":
+        probing = probing.in_families(families_of(fabric))
         (graph, listed), rates = build_graph(fabric), plan_rates(promise, probing, fabric)
         alerting, scope = alerting or Alerting(), Scope.whole(fabric)
-        return cls(fabric, graph, listed, Routing(graph), promise, alerting, probing, rates, Tokens(secret), scope)
+        routing = Routing(graph, lacking_in(fabric))
+        return cls(fabric, graph, listed, routing, promise, alerting, probing, rates, Tokens(secret), scope)
 
     @property
     def nodes(self) -> int:
@@ -45,6 +48,11 @@ class Site:
     @property
     def classes(self) -> int:
         return len(self.probing.classes)
+
+    @cached_property
+    def dscps(self) -> list[tuple[int, int]]:
+        """For each class, the `code_of` its unmarked probes and of its marked ones."""
+        return [(code_of(it.dscp, it.family), code_of(it.mark, it.family)) for it in self.probing.classes.values()]
 
     @property
     def fingerprint(self) -> int:
@@ -55,7 +63,7 @@ class Site:
     def settings(self) -> int:
         """What goes into that besides the topology. It is the same for all versions that nodes can change between."""
         cells = [len(self.cells), self.probing.cell_size] * (len(self.cells) > 1)
-        probes = self.probing.port, [(traffic.dscp, traffic.mark) for traffic in self.probing.classes.values()]
+        probes = self.probing.port, self.dscps
         return zlib.crc32(repr((*probes, *cells)).encode())
 
     @cached_property

@@ -9,8 +9,10 @@ from pathlib import Path
 
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput, blaming
+from hopsight.topology.addresses import copy_families, families_of
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.outline import hosts_not_below, uplinks_of
+from hopsight.topology.outline import barred_checks, uplinks_of
+from hopsight.wire.merged import Merged
 from hopsight.wire.pcap import read_pcap
 from hopsight.wire.tap import ONLY_GRE, Tap, interface_index, only_tcp_port
 from hopsight.wire.trains import pack, unpack
@@ -25,15 +27,17 @@ class Interfaces:
         """Without `interface` or `pipes`, it listens for copies on every interface."""
         with blaming(f"probers.{prober}.uplinks"):
             self._sender = UplinkSender(uplinks_of(config, prober, fabric))
-            self._sender.keep_off(hosts_not_below(fabric, prober))
-            self._answers = Tap(None, only_tcp_port(config.probing.port), ring_bytes=RING_BYTES)
+            self._sender.keep_off(barred_checks(fabric, prober))
+            wanted = only_tcp_port(config.probing.port)
+            self._answers = Merged(*(Tap(None, wanted, None, RING_BYTES, family) for family in families_of(fabric)))
         self._copies, self._piped = None, queue.SimpleQueue[bytes | BadInput]()
         if interface or not pipes:
             with blaming("--interface"):
                 if interface:
                     interface_index(interface)
                 # A group has fragments joined. No analyzer's has this number, so this takes none of their copies.
-                self._copies = Tap(interface, ONLY_GRE, config.probing.port, RING_BYTES)
+                taps = (Tap(interface, ONLY_GRE, config.probing.port, RING_BYTES, it) for it in copy_families(fabric))
+                self._copies = Merged(*taps)
         for pipe in pipes:
             threading.Thread(target=self._read, args=(pipe,), daemon=True).start()
         time.sleep(PIPE_START_S * bool(pipes))

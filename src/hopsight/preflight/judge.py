@@ -7,7 +7,7 @@ from hopsight.preflight.mirrors import LEAST_OF_BURST, judge_mirrors
 from hopsight.preflight.probes import Probe, Test
 from hopsight.preflight.report import Report
 from hopsight.preflight.survey import BURST, Survey
-from hopsight.topology.names import dotted
+from hopsight.topology.dual_stack import FAMILIES, in_family
 from hopsight.topology.schema import TopologyFile
 from hopsight.wire.probe import ACK, RST, SYN
 
@@ -54,7 +54,7 @@ def _never_answered(probes: list[Probe]) -> list[int]:
 
 
 def _name_of(survey: Survey, nic: int) -> str:
-    return f"{survey.fabric.target_host[nic]} ({dotted(survey.fabric.target_address[nic])})"
+    return f"{survey.fabric.target_host[nic]} ({survey.address_of(survey.fabric.target_address[nic])})"
 
 
 def _hosts(survey: Survey, by_nic: Grouped, report: Report) -> None:
@@ -115,9 +115,11 @@ def _moved_hosts(survey: Survey, by_nic: Grouped, report: Report) -> set[int]:
 def _unwrapping(
     survey: Survey, by_test: dict[Test, Grouped], unwrapping: set[int], alive: set[int], report: Report
 ) -> None:
-    names, bursts = survey.fabric.names, []
-    report.tally("switches end IP-in-IP", (switch in unwrapping for switch in survey.switches if switch in alive))
-    for switch in survey.switches:
+    names, bursts, switches = survey.fabric.names, [], [*filter(survey.has_address, survey.switches)]
+    text = "it has no address in this family, so no loopback of it tests the switch"
+    report.add("no_address", [names[s] for s in survey.switches if not survey.has_address(s)], text)
+    report.tally("switches end IP-in-IP", (switch in unwrapping for switch in switches if switch in alive))
+    for switch in switches:
         name, tests = [names[switch]], {test: probes.get((switch,), []) for test, probes in by_test.items()}
         if switch not in alive:
             text = "no probe to it came back, and it sent no copy: it is off, out of reach, or not set up"
@@ -177,7 +179,7 @@ def _links(survey: Survey, by_link: Grouped, unwrapping: set[int], report: Repor
 def _unlisted(survey: Survey, described: TopologyFile, report: Report) -> None:
     """Two ingress copies whose TTLs differ by one are from the two ends of a link."""
     peers = {switch.name: set(switch.ports) for switch in described.switches}
-    named = {switch.address: switch.name for switch in described.switches}  # the decoder knows only probed ones
+    named = {in_family(s.address, it): s.name for s in described.switches for it in FAMILIES}  # the decoder lacks some
     strangers = sorted(source for source in survey.erspan if source not in peers and source not in named)
     text = "copies come from this address, which no switch in the topology has"
     report.add("unlisted_switch", strangers, text, "Add that switch, or make this its `address`")

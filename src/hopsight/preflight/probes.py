@@ -9,22 +9,13 @@ import numpy as np
 
 from hopsight.base.jit import hot
 from hopsight.plan.rounds import LOWEST_PORT
+from hopsight.topology.addresses import words_of
 from hopsight.topology.fabric import Fabric
-from hopsight.wire.probe import (
-    ACK,
-    ID_BYTES,
-    IP_BYTES,
-    MAX_PAYLOAD,
-    RST,
-    SYN,
-    TCP_BYTES,
-    write_head,
-    write_layer,
-    write_pattern,
-)
+from hopsight.wire.layout import IPV6, PLAIN_IPV4, Layout, layout_of
+from hopsight.wire.probe import ACK, ID_BYTES, MTU, RST, SYN, TCP_BYTES, write_head, write_layer, write_pattern
 
 FIRST_PORT = 1024  # up to LOWEST_PORT, so that a running cluster takes none of these probes for its own
-HEADERS = struct.Struct("!xB10xII HHII xB")  # the DSCP's byte, addresses, ports, sequence, acknowledgement and flags
+SEGMENT = struct.Struct("!HHII xB")  # ports, sequence, acknowledgement and flags
 
 
 class Test(Enum):
@@ -60,19 +51,17 @@ class Probe:
     def again(self) -> "Probe":
         return Probe(self.test, self.route, self.dscps, self.nic, self.is_large)
 
-    @property
-    def payload(self) -> int:
-        return MAX_PAYLOAD - IP_BYTES * len(self.route) if self.is_large else ID_BYTES
-
-    def packet(self, token: int, fabric: Fabric, source: int, closed_port: int) -> bytes:
-        size = IP_BYTES * len(self.dscps) + TCP_BYTES + self.payload
-        data, target = (
-            np.zeros(size + 8, np.uint8),
-            source if self.nic is None else int(fabric.target_address[self.nic]),
+    def packet(self, token: int, fabric: Fabric, layout: Layout, prober: int, closed_port: int) -> bytes:
+        """`prober` is its key."""
+        headers = layout.header_bytes * len(self.dscps) + TCP_BYTES
+        size, target = (
+            MTU if self.is_large else headers + ID_BYTES,
+            prober if self.nic is None else fabric.target_address[self.nic],
         )
-        waypoints, port = fabric.address[list(self.route)].astype(np.int64), source_port(token)
-        _write(data, size, waypoints, np.array(self.dscps), token, self.payload, source, target, port, closed_port)
-        return data[:size].tobytes()
+        keys = np.array([prober, *fabric.address[list(self.route)], target], np.uint32)
+        data, words = np.zeros(size, np.uint8), words_of(fabric, keys, layout.version)
+        _write(layout, data, words, np.array(self.dscps), token, size - headers, source_port(token), closed_port)
+        return data.tobytes()
 
 
 def source_port(token: int) -> int:
@@ -80,12 +69,15 @@ def source_port(token: int) -> int:
 
 
 @hot
-def _write(data, size, waypoints, dscps, token, payload, source, target, port, closed_port):
-    for layer in range(len(waypoints)):
-        write_layer(data, IP_BYTES * layer, size - IP_BYTES * layer, dscps[layer], source, waypoints[layer])
-    at = IP_BYTES * len(waypoints)
-    write_head(data, at, token, token, payload, dscps[-1], source, target, port, closed_port)
-    write_pattern(data, at, token, payload)
+def _write(layout, data, words, dscps, token, payload, port, closed_port):
+    """`words` are the addresses of the prober, of each waypoint and of the target."""
+    source, at = (words[0, 0], words[0, 1]), 0
+    for layer, waypoint in enumerate(words[1:-1]):
+        write_layer(layout, data, at, len(data) - at, dscps[layer], source, (waypoint[0], waypoint[1]))
+        at += layout.header_bytes
+    target = words[-1, 0], words[-1, 1]
+    write_head(layout, data, at, token, token, payload, dscps[-1], source, target, port, closed_port)
+    write_pattern(layout, data, at, token, payload)
 
 
 def read_answer(packet: bytes, closed_port: int) -> tuple[list[int], int, int, int]:
@@ -93,13 +85,15 @@ def read_answer(packet: bytes, closed_port: int) -> tuple[list[int], int, int, i
 
     A reset acknowledges the payload too. A listener's SYN-ACK does not, so each size of payload gives a token.
     """
-    if len(packet) < HEADERS.size or packet[0] != 0x45:
+    layout = layout_of(packet)
+    if len(packet) < layout.header_bytes + SEGMENT.size or (layout != IPV6 and packet[0] != PLAIN_IPV4):
         return [], 0, 0, 0
-    tos, _, _, from_port, to_port, sequence, acknowledged, flags = HEADERS.unpack_from(packet)
-    flags &= SYN | RST | ACK
+    from_port, to_port, sequence, acknowledged, flags = SEGMENT.unpack_from(packet, layout.header_bytes)
+    flags, dscp = flags & (SYN | RST | ACK), int.from_bytes(packet[:2]) >> (6 if layout == IPV6 else 2) & 0x3F
+    headers = layout.header_bytes + TCP_BYTES
     if flags == SYN and to_port == closed_port:
-        payload = int.from_bytes(packet[2:4]) - IP_BYTES - TCP_BYTES
-        return [(sequence + 1 + payload) % 2**32], from_port, flags, tos >> 2
+        payload = int.from_bytes(packet[layout.length_at :][:2]) + layout.uncounted_bytes - headers
+        return [(sequence + 1 + payload) % 2**32], from_port, flags, dscp
     if flags not in (SYN | ACK, RST | ACK) or from_port != closed_port:
         return [], 0, 0, 0
-    return [(acknowledged + extra) % 2**32 for extra in (0, ID_BYTES, MAX_PAYLOAD)], to_port, flags, tos >> 2
+    return [(acknowledged + extra) % 2**32 for extra in (0, ID_BYTES, MTU - headers)], to_port, flags, dscp

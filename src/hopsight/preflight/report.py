@@ -20,6 +20,22 @@ class Report(BaseModel):
     mirrors: dict[str, Mirror] = Field({}, description="as measured, where the topology says otherwise")
     macs: dict[str, str] = Field({}, description="likewise")
 
+    @classmethod
+    def of_families(cls, reports: dict[int, "Report"]) -> "Report":
+        """What was found in only one of several families says so."""
+        if len(reports) == 1:
+            return next(iter(reports.values()))
+        joined = cls()
+        for family, report in reports.items():
+            joined.works |= {f"{test}, in IPv{family}": counts for test, counts in report.works.items()}
+            joined.mirrors, joined.macs = report.mirrors | joined.mirrors, report.macs | joined.macs
+            for finding in report.findings:
+                if not all(finding in other.findings for other in reports.values()):
+                    joined.findings.append(finding.model_copy(update={"text": f"in IPv{family}, {finding.text}"}))
+                elif finding not in joined.findings:
+                    joined.findings.append(finding)
+        return joined
+
     @property
     def passed(self) -> bool:
         return not any(finding.change for finding in self.findings)

@@ -10,11 +10,12 @@ from hopsight.analyzer.decode import Decoder
 from hopsight.base.config import Probing
 from hopsight.preflight.entries import Entry, uncopied_entries, unshown_entries
 from hopsight.preflight.probes import Probe, Sighting, Test, read_answer, source_port
+from hopsight.topology.addresses import address_text, families_of, has_family
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import build_graph
-from hopsight.topology.names import dotted
 from hopsight.topology.reach import reach_of
-from hopsight.wire.probe import IP_BYTES, MTU
+from hopsight.wire.layout import LAYOUTS
+from hopsight.wire.probe import MTU
 
 TRIES = 3  # chosen: so that a probe or a copy that is lost by chance shows nothing
 ENTRY_TRIES = 12  # derived: a mirror that misses three copies in ten misses so many at one port in two million
@@ -30,8 +31,19 @@ class Wire(Protocol):
 
 
 class Survey:
-    def __init__(self, fabric: Fabric, probing: Probing, prober: str, only: Collection[str], first_token: int) -> None:
-        """It tests the switches named in `only`, with their hosts and uplinks; or all, if that is empty."""
+    def __init__(
+        self,
+        fabric: Fabric,
+        probing: Probing,
+        prober: str,
+        only: Collection[str],
+        first_token: int,
+        family: int | None = None,
+    ) -> None:
+        """It tests the switches named in `only`, with their hosts and uplinks; or all, if that is empty. It sends
+        only one `family`, by default the first that is probed, and only to what has an address in it."""
+        self.family = family or families_of(fabric)[0]
+        self._layout = LAYOUTS[self.family]
         number = fabric.prober_names.index(prober)
         reached = reach_of(build_graph(fabric)[0])[number]
         chosen = [switch for switch, name in enumerate(fabric.names) if name in only or not only]
@@ -40,8 +52,20 @@ class Survey:
         self.beyond = [fabric.names[switch] for switch in chosen if not reached[switch]]  # for other probers
         self.probes: list[Probe] = []  # in order of token
         self.erspan = defaultdict[str, Counter[int]](Counter)  # each switch's copies, by type
+        self._has_address, self._is_addressed = (
+            has_family(fabric, keys, self.family) for keys in (fabric.address, fabric.target_address)
+        )
         self._source, self._first_token = int(fabric.prober_address[number]), first_token
-        self._decoder, self._planned = Decoder(probing.port, fabric), list(self._plan())
+        self._decoder, self._planned = Decoder(probing.port, fabric), list(filter(self._can_send, self._plan()))
+
+    def _can_send(self, probe: Probe) -> bool:
+        return bool(self._has_address[list(probe.route)].all() if probe.nic is None else self._is_addressed[probe.nic])
+
+    def address_of(self, key: int) -> str:
+        return address_text(self.fabric, key, self.family)
+
+    def has_address(self, switch: int) -> bool:
+        return bool(self._has_address[switch])
 
     def most_probes(self) -> int:
         return len(self._planned) + BURST * len(self.switches)
@@ -103,7 +127,7 @@ class Survey:
             lot, token = probes[start : start + at_once], self._first_token + len(self.probes)
             self.probes += lot
             packets = [
-                probe.packet((token + at) % 2**32, self.fabric, self._source, self.probing.port)
+                probe.packet((token + at) % 2**32, self.fabric, self._layout, self._source, self.probing.port)
                 for at, probe in enumerate(lot)
             ]
             self._file(*self._wire.exchange(packets, len(lot) / self._rate))
@@ -126,11 +150,11 @@ class Survey:
             if not copy or copy.token is None or not (probe := self._probe_of(copy.token)):
                 continue
             target = self._source if probe.nic is None else self.fabric.target_address[probe.nic]
-            if {copy.source, copy.destination} == {dotted(self._source), dotted(target)}:
+            if {copy.source, copy.destination} == {self.address_of(self._source), self.address_of(target)}:
                 self.erspan[copy.switch][copy.erspan] += 1
                 if probe.test == Test.burst and copy.switch != self.fabric.names[probe.route[0]]:
                     continue  # most copies are these, and only the tested switch's count
-                unwrapped = IP_BYTES * (len(probe.route) - copy.layers)
+                unwrapped = self._layout.header_bytes * (len(probe.route) - copy.layers)
                 is_reply, is_cut_short = copy.leg == "reply", probe.is_large and len(packet) < MTU - unwrapped
                 place = copy.switch, is_reply, copy.layers, copy.ttl or 0
                 probe.sightings.append(

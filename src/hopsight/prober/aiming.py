@@ -5,7 +5,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner, signed
 from hopsight.base.memory import expect
-from hopsight.plan.rounds import RACKS, aim, is_pinned, item_of, openness, rack_turn
+from hopsight.plan.rounds import RACKS, aim, family_start, is_pinned, item_of, openness, rack_turn
 from hopsight.topology.graph import LOWER, NONE, UPPER
 from hopsight.topology.routes import bits_of, neighbour, ports_on
 from hopsight.wire.octets import mix
@@ -29,6 +29,7 @@ def aim_runs(graph, is_open, is_usable, row, key, nics, routes, scratch):
             nics[run], hops = aim(graph, is_open, is_usable, row, key, routes[run])
         key += signed(row["stride"])
     if are_zigzags and row["stride"]:
+        is_open = is_open[np.uint64(family_start(is_open, len(graph.peer), row)) :]
         return _walk_zigzags(graph, is_open, openness(row), level, signed(row["visits"]), routes, scratch)
     for run in range(1, 1 if row["stride"] else len(routes)):  # they all have one key
         nics[run] = nics[0]

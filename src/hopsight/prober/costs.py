@@ -8,12 +8,13 @@ import numpy as np
 
 from hopsight.cluster.holders import localizers_each
 from hopsight.plan.rates import FOLLOW_UP_SHARE, large_per_second, plan_rates
-from hopsight.plan.rounds import NICS, RACKS, SWITCHES, Avoided, Plan
+from hopsight.plan.rounds import NICS, OVER_IPV6, RACKS, SWITCHES, Avoided, Plan
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_NONE, Fabric
 from hopsight.topology.routes import MAX_HOPS
-from hopsight.wire.probe import IP_BYTES, TCP_BYTES
+from hopsight.wire.layout import IPV4, IPV6
+from hopsight.wire.probe import TCP_BYTES
 
 FRAME_BYTES, SHORTEST_FRAME_BYTES = 38, 84  # Ethernet's header, checksum, preamble and gap; the least on a wire
 ERSPAN_BYTES = 62  # a copy's outer IP, GRE and type III headers, and the mirrored frame's own header
@@ -88,9 +89,11 @@ def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
     fabric, rates, planner = site.fabric, site.rates, BaselinePlanner(site, Random(0))
     plan = Plan(0, planner.segments(0, 1, Avoided(), 1.0))
     rows, rate = plan.segments, plan.counts / BASELINE_S
+    rows["dscp"] = np.array(site.dscps)[rows["traffic"], rows["marked"]]
+    header = np.where(rows["dscp"] >= OVER_IPV6, IPV6.header_bytes, IPV4.header_bytes)
     firsts = plan.probes(site.routing, np.cumsum(plan.counts) - plan.counts)  # a segment's probes are all one size
     is_loopback, layers = rows["kind"] == SWITCHES, firsts["hops"].astype(int)
-    size = IP_BYTES * (1 + layers) + TCP_BYTES + firsts["payload"]
+    size = header * (1 + layers) + TCP_BYTES + firsts["payload"]
 
     by_level = [fabric.level == level for level in range(fabric.levels)]
     each_way = sum(np.mean((fabric.erspan[at] > 0) * (1 + (fabric.egress[at] == EGRESS_ALL))) for at in by_level)
@@ -103,7 +106,7 @@ def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
         marked * back * ~is_loopback,
     )
     copies, overhead = probe_copies.sum() + reply_copies.sum(), ERSPAN_BYTES + FRAME_BYTES
-    copy_bytes = probe_copies @ (size + overhead) + reply_copies.sum() * (IP_BYTES + TCP_BYTES + overhead)
+    copy_bytes = probe_copies @ (size + overhead) + reply_copies @ (header + TCP_BYTES + overhead)
     sizes = np.diff(fabric.rack_start)
     to_a_rack = ((planner.nic_rate - rates.census) * sizes)[sizes > 0].min() / site.classes
     probes, probers = float(rate.sum()), len(fabric.prober_names)

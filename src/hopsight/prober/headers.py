@@ -1,5 +1,5 @@
-"""Writes the headers and rows of a block of probes, sixteen at a time. The bytes are those of `probe.write_layer` and
-`probe.write_head`, which a test checks."""
+"""Writes the headers and rows of a block of IPv4 probes, sixteen at a time. The bytes are those of `probe.write_layer`
+and `probe.write_head`, which a test checks."""
 
 import numpy as np
 
@@ -21,9 +21,8 @@ from hopsight.wire.lanes import (
     store_apart,
     store_rows,
 )
+from hopsight.wire.layout import DONT_FRAGMENT, FIRST_HALF_WORD, TTL
 from hopsight.wire.probe import (
-    DONT_FRAGMENT,
-    FIRST_HALF_WORD,
     IP_BYTES,
     IP_IN_IP,
     PATTERN_COUNT,
@@ -31,7 +30,6 @@ from hopsight.wire.probe import (
     SYN,
     TCP,
     TCP_BYTES,
-    TTL,
     WINDOW,
 )
 from hopsight.wire.streaming import LINE_BYTES, expect_later

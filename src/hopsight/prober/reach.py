@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight.plan.rounds import OPEN_TO_ALL, SWITCHES, Avoided, pick
+from hopsight.plan.rounds import SWITCHES, Avoided, pick
 from hopsight.plan.site import Site
 from hopsight.topology.graph import NONE
 from hopsight.topology.reach import open_below_tops, reach_of
@@ -47,8 +47,8 @@ class Reach:
         is_own = self._reached[self._prober] & (has_way_home | (self._graph.level == 0))
         is_loopback = rows["kind"] == SWITCHES
         is_sendable = ~is_loopback | is_own[self._named_in(rows)].all(axis=0)
-        is_usable = self._routing.left(avoided)[1] == OPEN_TO_ALL
         for at in np.flatnonzero(is_loopback & (rows["span"] > 1)):  # it takes any of its span if none is usable
+            is_usable = self._routing.usable(avoided, int(rows["traffic"][at]))
             is_sendable[at] = is_usable[rows["first"][at] :][: rows["span"][at]].any() and rows["via"][at] == NONE
         return pick(rows, is_sendable)
 

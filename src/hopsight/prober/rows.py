@@ -18,6 +18,7 @@ SLICE_S = SLICE_STEPS * STEP_S
 # `nic` is NONE for a loopback. `step` counts the prober's steps, modulo STEPS_KEPT. `state` is as in messages.py.
 FLIGHT = np.dtype([("nic", "i4"), ("step", "i4"), ("port", "u2"), ("state", "u1")], align=True)
 FLIGHT_BYTES = FLIGHT.itemsize  # loops on lanes take a row as three words
+WITHHELD = 1  # the `port` of one that is UNSENT because its host or its route lacks its family
 SLICES_KEPT = 2048  # longer than any round is kept
 STEPS_KEPT = SLICES_KEPT * SLICE_STEPS
 LISTED_AHEAD = 512  # measured: rows. They have left every cache by the time that their round is reported

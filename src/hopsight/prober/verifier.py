@@ -25,8 +25,8 @@ from hopsight.prober.tuning import (
     VERIFY_EASES_AFTER,
     VERIFY_SLICES,
 )
+from hopsight.topology.addresses import address_text
 from hopsight.topology.graph import NONE, UPPER, ports_of
-from hopsight.topology.names import dotted
 from hopsight.topology.reach import reach_of
 
 ROUND_S = VERIFY_SLICES * SLICE_S
@@ -174,7 +174,10 @@ class Verifier:
             return None
         if leg.kind == "nic":
             nics = range(*np.searchsorted(fabric.nic_switch, np.array([switch, switch + 1], np.int32)).tolist())
-            return next((segment(NICS, nic, 0) for nic in nics if dotted(fabric.nic_address[nic]) == leg.peer), None)
+            return next(
+                (segment(NICS, nic, 0) for nic in nics if address_text(fabric, fabric.nic_address[nic]) == leg.peer),
+                None,
+            )
         if leg.kind == "across":
             return segment(SWITCHES, switch, 0, visits=0) if switch < fabric.first_tor else None
         via = self._port(leg.switch, leg.peer)

@@ -20,8 +20,9 @@ from hopsight.base.config import (
 )
 from hopsight.base.inputs import BadInput, read_data
 from hopsight.base.mistakes import Mistake, Place, Source, did_you_mean, schema_mistakes
+from hopsight.topology.dual_stack import Address, nic_addresses, one_address
 from hopsight.topology.rules import mistakes_in
-from hopsight.topology.schema import Address, Switch, TopologyFile, only_address, without_ipv6
+from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import watchable
 
 KINDS = get_type_hints(Switch) | {"address": Address}
@@ -90,14 +91,15 @@ def _salvage(data: Any) -> TopologyFile | None:
     None if a name or a list of ports is unreadable, since all that the rules then said would be about that."""
     try:
         switches = [_salvage_switch(fields) for fields in data["switches"]]
-        hosts = {
-            str(host): without_ipv6(list(map(str, nics if isinstance(nics, list) else [nics])))
-            for host, nics in data["hosts"].items()
-        }
-        probers = {str(name): str(only_address(address)) for name, address in data["probers"].items()}
+        hosts = {str(host): nic_addresses(_as_text(nics)) for host, nics in data["hosts"].items()}
+        probers = {str(name): one_address(_as_text(address)) for name, address in data["probers"].items()}
     except (AttributeError, KeyError, TypeError, ValueError):
         return None
     return TopologyFile.model_construct(switches=switches, hosts=hosts, probers=probers)
+
+
+def _as_text(value: object) -> Any:
+    return [*map(_as_text, value)] if isinstance(value, list) else str(value)
 
 
 def _salvage_switch(fields: dict[str, Any]) -> Switch:

@@ -4,7 +4,7 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator
-from ipaddress import IPv4Address, IPv4Interface
+from ipaddress import IPv4Address, IPv4Interface, IPv6Address, IPv6Interface
 from itertools import count
 from pathlib import Path
 from typing import Annotated, Literal
@@ -13,10 +13,12 @@ from pydantic import AfterValidator, BaseModel, Field, model_validator
 
 from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology import containerlab_kinds as kinds
+from hopsight.topology.dual_stack import DualStack, families_in, one_address
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 
 FIRST_PROBER, FIRST_SWITCH, FIRST_NIC = map(IPv4Address, ("10.0.0.1", "10.1.0.1", "10.2.0.1"))
+UNIQUE_LOCAL = IPv6Address("fd00::")
 ADDED_PROBER = "prober-0"
 ROUTER_IMAGE = re.compile(r"\b(frr|frrouting|quagga|bird|cumulus|vyos|sonic)\b", re.IGNORECASE)
 VARIABLE = re.compile(r"\$(\w+)|\$\{(\w+)(?:(:?)([-=+])([^}]*))?\}")
@@ -40,6 +42,7 @@ def _with_values(text: str) -> str:
 
 _Text = Annotated[str, AfterValidator(_with_values)]
 _Address = IPv4Interface | Literal[""] | None
+_Ipv6Address = IPv6Interface | Literal[""] | None
 
 
 class _Section(BaseModel, coerce_numbers_to_str=True):
@@ -60,21 +63,26 @@ class _Endpoint(_Section):
     node: str
     interface: str = ""
     ipv4: _Address = None
+    ipv6: _Ipv6Address = None
 
 
 class _Link(_Section):
     endpoints: list[str | _Endpoint] = []
     endpoint: _Endpoint | None = None  # instead, for a link to the outside
     ipv4: list[_Address] = []
+    ipv6: list[_Ipv6Address] = []
 
     @property
     def addresses(self) -> dict[tuple[str, str], str]:
         """By node and interface, for the ends that have one."""
-        listed = dict(zip(self.ends, self.ipv4, strict=False))
-        listed |= {
-            (end.node, end.interface): end.ipv4 for end in self.endpoints if not isinstance(end, str) and end.ipv4
-        }
-        return {end: str(address.ip) for end, address in listed.items() if address}
+        given = [*zip(self.ends, self.ipv4, strict=False), *zip(self.ends, self.ipv6, strict=False)]
+        endpoints = (end for end in self.endpoints if not isinstance(end, str))
+        given += [((end.node, end.interface), address) for end in endpoints for address in (end.ipv4, end.ipv6)]
+        by_family = defaultdict[tuple[str, str], dict[int, str]](dict)
+        for end, address in given:
+            if address:
+                by_family[end][address.version] = str(address.ip)
+        return {end: one_address([*own.values()]) for end, own in by_family.items()}
 
     @property
     def ends(self) -> list[tuple[str, str]]:
@@ -139,6 +147,7 @@ def import_containerlab(
     notes += [f"left out: {host}: it links to no switch" for host in servers if not cabled[host]]
     given = {end: address for link in wiring.links for end, address in link.addresses.items()}
     taken = {*given.values()}
+    families = {family for end, own in given.items() if end[0] in servers for family in families_in([own])} or {4}
     for_probers, for_switches, nics = (_free_from(first, taken) for first in (FIRST_PROBER, FIRST_SWITCH, FIRST_NIC))
     notes += [
         f"left out: {given[end]}, at {':'.join(end)}: only hosts' are read" for end in given if end[0] not in servers
@@ -146,13 +155,13 @@ def import_containerlab(
     if dells := [name for name in names if wiring.kind_of(name) == "dell_sonic"]:
         notes.append(f"guessed: eth2 is Ethernet1 at {', '.join(dells)}, as with Dell's default HwSKU")
     described = TopologyFile.model_construct(
-        switches=[_switch(name, wiring.kind_of(name), next(for_switches), ports[name]) for name in names],
+        switches=[_switch(name, wiring.kind_of(name), next(for_switches), families, ports[name]) for name in names],
         hosts={
-            host: [given.get((host, port)) or str(next(nics)) for port in cables]
+            host: [given.get((host, port)) or _made_up(next(nics), families) for port in cables]
             for host, cables in cabled.items()
             if cables
         },
-        probers={name: str(next(for_probers)) for name in probers or [ADDED_PROBER]},
+        probers={name: _made_up(next(for_probers), families) for name in probers or [ADDED_PROBER]},
     )
     try:
         fabric = build_fabric(described)
@@ -165,12 +174,18 @@ def _free_from(first: IPv4Address, taken: set[str]) -> Iterator[IPv4Address]:
     return (first + number for number in count() if str(first + number) not in taken)
 
 
-def _switch(name: str, kind: str, address: IPv4Address, ports: list[tuple[str, str]]) -> Switch:
+def _made_up(address: IPv4Address, families: set[int]) -> str:
+    """In the families that the lab gives its hosts."""
+    ipv6 = str(UNIQUE_LOCAL + int(address))
+    return str(address) if 6 not in families else DualStack(str(address), ipv6) if 4 in families else ipv6
+
+
+def _switch(name: str, kind: str, address: IPv4Address, families: set[int], ports: list[tuple[str, str]]) -> Switch:
     """SONiC and EOS have their own names for a container's interfaces, and mostly do not number their copies."""
     own_name = kinds.PORT_NAMES.get(kind)
     return Switch(
         name=name,
-        address=str(address),
+        address=_made_up(address, families),
         mac=(b"\x02\x00" + address.packed).hex(":"),
         mirror=Mirror(erspan=1 if own_name else 3, egress="none"),
         ports=[peer for peer, _ in ports],

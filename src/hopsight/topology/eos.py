@@ -1,21 +1,40 @@
 """A switch's set-up for Arista EOS. Untested on hardware."""
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import takewhile
+from pathlib import Path
 
-from hopsight.topology.eos_config import GUARD, PORT, RunningConfig
+from hopsight.topology.dual_stack import family_of
+from hopsight.topology.eos_config import KEYWORDS, NAMES, PORT, RunningConfig, guard_of
 from hopsight.topology.port_names import eos_name
-from hopsight.topology.switch_setup import COPY_DSCP, COPY_TTL, NAME, UNTESTED, Dialect, Printout, SwitchSetup
+from hopsight.topology.switch_setup import COPY_DSCP, COPY_TTL, UNTESTED, Dialect, Printout, SwitchSetup
+from hopsight.wire.layout import LAYOUTS
 
 DIALECT = Dialect("EOS", PORT, "Ethernet1/1 or Port-Channel1", eos_name)
 FIRST_REMARK = 1_000_000  # in the mirror's ACL, after its rules
 
 
+def printout(setup: SwitchSetup, running: Path | None) -> Printout:
+    """A source of a session has one ACL, so each family has a session of its own. The first one moves the marks."""
+    parts = list[Printout]()
+    for family in sorted({*map(family_of, setup.probers)}):
+        probers = [prober for prober in setup.probers if family_of(prober) == family]
+        own = replace(setup, probers=probers, matches=[match for match in setup.matches if match[2] in probers])
+        own = replace(own, traffic_classes={}) if parts else own
+        parts.append(Eos(own, RunningConfig.read(running, family) if running else None, family).printout())
+    config, undo = "\n".join(part.config for part in parts), "\n".join(part.undo for part in parts)
+    warnings = [*dict.fromkeys(warning for part in parts for warning in part.warnings)]
+    return Printout(config, undo, None, warnings, next(filter(None, (part.needs_undo for part in parts)), None))
+
+
 @dataclass(frozen=True)
 class Eos:
+    """For one family."""
+
     setup: SwitchSetup
     present: RunningConfig | None
+    family: int
 
     def printout(self) -> Printout:
         return Printout("\n".join(self._commands()), "\n".join(self._undo()), None, self._warnings(), self._needs_undo)
@@ -24,24 +43,28 @@ class Eos:
     def _needs_undo(self) -> str | None:
         tunnel = self.present.our_tunnel if self.present else None
         if tunnel and tunnel != (self.setup.address, self.setup.analyzers):
-            return "its session {} sends copies from {} to {}, and a load may not replace that".format(NAME, *tunnel)
+            return "its session {} sends copies from {} to {}, and a load may not replace that".format(
+                NAMES[self.family], *tunnel
+            )
         return None
 
     @property
     def _guarded(self) -> list[str]:
         """An interface has one ACL, so ours goes only where it is known to replace none."""
-        if (present := self.present) is None:
+        if (present := self.present) is None or self.family not in self.setup.ends:
             return []
         return [name for name in present.ways_in if not (present.filter_on(name) or present.may_share_filter(name))]
 
     @property
     def _guard(self) -> list[str]:
-        own = f"host {self.setup.address}"
-        return [*(f"permit 4 host {prober} {own}" for prober in self.setup.probers), f"deny 4 any {own}"]
+        own, tunnel = f"host {self.setup.ends[self.family]}", LAYOUTS[self.family].tunnel
+        return [*(f"permit {tunnel} host {prober} {own}" for prober in self.setup.probers), f"deny {tunnel} any {own}"]
 
     @property
     def _why_no_decapsulation(self) -> str | None:
         """What a switch unwraps has met its ACLs only with the outer header, so only the probers' may get there."""
+        if self.family not in self.setup.ends:
+            return f"give the switch an IPv{self.family} address"
         if self.present is None:
             return "give --running, so that an ACL can keep out all but the probers'"
         theirs = dict.fromkeys(filter(None, map(self.present.filter_on, self.present.ways_in)))
@@ -67,7 +90,7 @@ class Eos:
             return {}
         now = {mark: self.present.running.traffic_classes.get(mark, "default") for mark in self.setup.traffic_classes}
         remarks = re.findall(
-            r"remark dscp (\d+) had traffic-class (\d+|default)", "\n".join(self._rules_of(NAME).values())
+            r"remark dscp (\d+) had traffic-class (\d+|default)", "\n".join(self._rules_of(NAMES[self.family]).values())
         )
         return now | {int(mark): before for mark, before in remarks}
 
@@ -79,39 +102,45 @@ class Eos:
 
     def _commands(self) -> list[str]:
         """The mirror session, its ACL, decapsulation and the marks' traffic classes, for `configure session`."""
-        setup = self.setup
+        setup, ip, name, guard = self.setup, KEYWORDS[self.family], NAMES[self.family], guard_of(self.family)
         ends = {"src": "host {} any", "dst": "any host {}"}
-        copied = [f"permit ip {ends[end].format(prober)} dscp {mark}" for mark, end, prober in setup.matches]
+        copied = [f"permit {ip} {ends[end].format(prober)} dscp {mark}" for mark, end, prober in setup.matches]
         former = self._former_classes.items()
         remarks = {FIRST_REMARK + mark: f"remark dscp {mark} had traffic-class {before}" for mark, before in former}
-        lines = [f"! {UNTESTED}", *self._access_list(NAME, copied, remarks)]
+        lines = [f"! {UNTESTED}", *self._access_list(name, copied, remarks)]
         # The filter is on each source's own line: a platform that cannot filter it then refuses the source too,
         # and never copies all that the port carries.
         for port in setup.entering:
             direction = "both" if port in setup.leaving else "rx"
-            lines.append(f"monitor session {NAME} source {port} {direction} ip access-group {NAME}")
+            lines.append(f"monitor session {name} source {port} {direction} {ip} access-group {name}")
         tunnel = f"source {setup.address} destination {setup.analyzers} ttl {COPY_TTL} dscp {COPY_DSCP}"
-        lines += [f"monitor session {NAME} destination tunnel mode gre {tunnel}", "!"]
+        lines += [f"monitor session {name} destination tunnel mode gre {tunnel}", "!"]
         if self._guarded:
-            lines += self._access_list(GUARD, [*self._guard, "permit ip any any"], {})
-            lines += _on_each(self._guarded, f"ip access-group {GUARD} in")
-        misplaced = [name for name in self.present.guarded if name not in self._guarded] if self.present else []
-        lines += _on_each(misplaced, f"no ip access-group {GUARD} in")
+            lines += self._access_list(guard, [*self._guard, f"permit {ip} any any"], {})
+            lines += _on_each(self._guarded, f"{ip} access-group {guard} in")
+        misplaced = [port for port in self.present.guarded if port not in self._guarded] if self.present else []
+        lines += _on_each(misplaced, f"no {ip} access-group {guard} in")
         if not self._why_no_decapsulation:
-            lines += [f"ip decap-group {NAME}", "   tunnel type ipip", f"   tunnel decap-ip {setup.address}", "!"]
+            lines += [
+                f"ip decap-group {name}",
+                "   tunnel type ipip",
+                f"   tunnel decap-ip {setup.ends[self.family]}",
+                "!",
+            ]
         elif self.present:
-            lines.append(f"no ip decap-group {NAME}")
+            lines.append(f"no ip decap-group {name}")
         return lines + [f"qos map dscp {mark} to traffic-class {tc}" for mark, tc in setup.traffic_classes.items()]
 
     def _undo(self) -> list[str]:
         """The session goes before its filter, and decapsulation before its guard."""
-        lines = [f"! Undoes: {UNTESTED}", f"no monitor session {NAME}", f"no ip access-list {NAME}"]
-        lines.append(f"no ip decap-group {NAME}")
+        ip, name, guard = KEYWORDS[self.family], NAMES[self.family], guard_of(self.family)
+        lines = [f"! Undoes: {UNTESTED}", f"no monitor session {name}", f"no {ip} access-list {name}"]
+        lines.append(f"no ip decap-group {name}")
         if self.present is None:
             advice = "back in its traffic class: only --running shows which it had"
             return lines + [f"! Put DSCP {mark} {advice}" for mark in self.setup.traffic_classes]
-        lines += _on_each([*dict.fromkeys(self._guarded + self.present.guarded)], f"no ip access-group {GUARD} in")
-        lines.append(f"no ip access-list {GUARD}")
+        lines += _on_each([*dict.fromkeys(self._guarded + self.present.guarded)], f"no {ip} access-group {guard} in")
+        lines.append(f"no {ip} access-list {guard}")
         for mark, before in self._former_classes.items():
             setting = f"qos map dscp {mark}"
             lines.append(f"default {setting}" if before == "default" else f"{setting} to traffic-class {before}")
@@ -122,7 +151,7 @@ class Eos:
         numbered = {10 * at: rule for at, rule in enumerate(rules, 1)} | remarks
         steps = [f"no {number}" for number in self._rules_of(name) if number not in numbered]
         steps += [step for number, rule in numbered.items() for step in (f"no {number}", f"{number} {rule}")]
-        return [f"ip access-list {name}", *(f"   {step}" for step in steps), "!"]
+        return [f"{KEYWORDS[self.family]} access-list {name}", *(f"   {step}" for step in steps), "!"]
 
 
 def _on_each(ports: list[str], command: str) -> list[str]:

@@ -6,16 +6,22 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from hopsight.base.inputs import BadInput, read_text
-from hopsight.topology.switch_setup import NAME, Routed, Running, ipv4_prefixes
+from hopsight.topology.switch_setup import NAME, Routed, Running, prefixes_in
 
-GUARD = f"{NAME}-decap"  # a decap-group takes any source, so an ACL on the ports has to keep others out
+KEYWORDS, NAMES = {4: "ip", 6: "ipv6"}, {4: NAME, 6: f"{NAME}6"}  # by family; of its session, ACL and decap-group
 PORT = re.compile(r"(Ethernet\d+(/\d+)*|Port-Channel\d+)(\.\d+)?")
 ONE_INTERFACE = re.compile(rf"{PORT.pattern}|(?!(?i:et|po))[A-Z][A-Za-z-]+\d+(/\d+)*(\.\d+)?|defaults")
-FILTER = r"(?:ip access-group (\S+) in|traffic-policy input (\S+))\b"
+ADDRESS = r"ip(?:v6)? address (?:virtual )?([\da-fA-F.:]+/\d+)"
+FILTER = r"(?:{} access-group (\S+) in|traffic-policy input (\S+))\b"
 POLICY = r"(?:service-policy type qos \w+|service-profile|traffic-policy \w+) (\S+)"
 WITH_WRED = re.compile(r"tx-queue (\d+)\s*\n(?:(?!.*tx-queue|!|interface ).*\n)*?\s*random-detect")
 DEFAULT_CLASSES = {dscp: "10234567"[dscp // 8] for dscp in range(64)}  # by EOS's manual; it does not print them
 MOST_VLANS = 4094
+
+
+def guard_of(family: int) -> str:
+    """A decap-group takes any source, so an ACL of this name on the ports has to keep others out."""
+    return f"{NAMES[family]}-decap"
 
 
 @dataclass(frozen=True)
@@ -24,9 +30,10 @@ class RunningConfig:
     interfaces: dict[str, list[str]]  # each one's commands, and then its profile's
     access_lists: dict[str, dict[int, str]]  # each one's rules, in the order of their numbers
     our_tunnel: tuple[str, ...] | None  # from where and to where an earlier load sends the copies
+    family: int = 4  # of those ACLs and that session
 
     @classmethod
-    def read(cls, path: Path) -> "RunningConfig":
+    def read(cls, path: Path, family: int = 4) -> "RunningConfig":
         text = read_text(path)
         if "--More--" in text:
             raise BadInput(f"{path}: has the pager's --More--, which hides lines. Save it after `terminal length 0`")
@@ -47,8 +54,8 @@ class RunningConfig:
         maps = re.findall(r"^qos map dscp ([\d ,-]+) to traffic-class (\d+)", text, re.MULTILINE)
         classes = {dscp: number for values, number in maps for dscp in _numbers(values)}
         management = [line for name, lines in interfaces.items() if name.startswith("Management") for line in lines]
-        networks = _values(management, r"ip address ([\d.]+/\d+)")
-        lists = {name: _numbered(lines) for name, lines in _blocks(text, "ip access-list").items()}
+        networks = _values(management, ADDRESS)
+        lists = {name: _numbered(lines) for name, lines in _blocks(text, f"{KEYWORDS[family]} access-list").items()}
         interfaces = {bundle: [] for bundle in bundle_of.values()} | interfaces
         hostname = next(iter(_values(text.splitlines(), r"hostname (\S+)")), "")
         routed, ports = _routed(interfaces), [*filter(PORT.fullmatch, interfaces)]
@@ -65,13 +72,16 @@ class RunningConfig:
             classes_with_wred={*WITH_WRED.findall(text)},
         )
         session = re.search(
-            rf"^monitor session {NAME} destination .*source (\S+) destination (\S+)", text, re.MULTILINE
+            rf"^monitor session {NAMES[family]} destination .*source (\S+) destination (\S+)", text, re.MULTILINE
         )
-        return cls(running, interfaces, lists, session.groups() if session else None)
+        return cls(running, interfaces, lists, session.groups() if session else None, family)
+
+    def _filters_on(self, interface: str) -> list[str]:
+        return _values(self.interfaces[interface], FILTER.format(KEYWORDS[self.family]))
 
     def filter_on(self, interface: str) -> str | None:
         """The operator's own ACL or traffic policy on what enters there."""
-        return next((name for name in _values(self.interfaces[interface], FILTER) if name != GUARD), None)
+        return next((name for name in self._filters_on(interface) if name != guard_of(self.family)), None)
 
     def may_share_filter(self, interface: str) -> bool:
         """Whether it has no filter, and its parent or a subinterface has one. The platform says which wins."""
@@ -87,7 +97,7 @@ class RunningConfig:
     @property
     def guarded(self) -> list[str]:
         """The interfaces on which an earlier load put our ACL."""
-        return [name for name, commands in self.interfaces.items() if GUARD in _values(commands, FILTER)]
+        return [name for name in self.interfaces if guard_of(self.family) in self._filters_on(name)]
 
     @property
     def ways_in(self) -> list[str]:
@@ -108,7 +118,7 @@ def _routed(interfaces: dict[str, list[str]]) -> dict[str, Routed]:
     vrfs, found = _values(tunnels, r"vxlan vrf (\S+) vni"), {}
     for name, commands in ({vlan: list[str]() for vlan in sorted(vlans)} | interfaces).items():
         is_switched = PORT.fullmatch(name) and "." not in name and "no switchport" not in commands
-        prefixes = ipv4_prefixes(_values(commands, r"ip address (?:virtual )?([\d.]+/\d+)"))
+        prefixes = prefixes_in(_values(commands, ADDRESS))
         if (prefixes or not is_switched) and not name.startswith("Management"):
             vrf = next(iter(_values(commands, r"vrf (?:forwarding )?(?!default$)(\S+)$")), "")
             found[name] = Routed(name, prefixes, vrf, name in vlans or vrf in vrfs)
@@ -144,7 +154,7 @@ def _blocks(text: str, heading: str) -> dict[str, list[str]]:
     """The lines under each `HEADING NAME`, wherever it is repeated. A block ends at `!` or the next heading, not with
     its indentation, which a paste may lose."""
     blocks = defaultdict[str, list[str]](list)
-    pattern = rf"^{heading} (\S+)[ \t]*$((?:\n(?!interface |ip access-list |! *$).*)*)"
+    pattern = rf"^{heading} (\S+)[ \t]*$((?:\n(?!interface |ip(?:v6)? access-list |! *$).*)*)"
     for name, body in re.findall(pattern, text, re.MULTILINE):
         blocks[name] += [" ".join(line.split()) for line in body.splitlines()]
     return dict(blocks)

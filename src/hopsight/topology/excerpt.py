@@ -14,7 +14,7 @@ import numpy as np
 
 from hopsight.topology.fabric import TO_SWITCH, Fabric
 from hopsight.topology.names import dotted
-from hopsight.topology.schema import TopologyFile, only_address
+from hopsight.topology.schema import TopologyFile
 
 MOST_TOUCHED = 1000  # measured: with more switches than this, checking the whole file is hardly slower
 FIRST_MADE_UP = 0xF0000001  # 240.0.0.1, which is reserved: for the one host of each ToR that is not touched
@@ -99,7 +99,7 @@ def _check_unique(new: Parsed, switches: set[str], hosts: set[str]) -> None:
     """Whether what has changed takes a name or an address from anything else, which an excerpt would not show."""
     if any(name in new.switches and name in new.hosts for name in switches | hosts):
         raise NotLocal("a switch and a host have one name")
-    of_switches = {name: only_address(entry["address"]) for name, entry in new.switches.items()}
+    of_switches = {name: entry["address"] for name, entry in new.switches.items()}
     taken = [of_switches[name] for name in switches if name in of_switches]
     taken += chain.from_iterable(new.hosts.get(host, ()) for host in hosts)
     if sum(map({*taken}.__contains__, chain(of_switches.values(), *new.hosts.values()))) > len(taken):

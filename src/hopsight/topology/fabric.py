@@ -50,6 +50,9 @@ class Fabric:
     unprobed_switches: list[str] = field(default_factory=list)
     unprobed_interfaces: list[str] = field(default_factory=list)
     unprobed_peers: list[str] = field(default_factory=list)
+    # All the addresses above are keys: see `addresses.py`. These have IPv6, in rising order; and 16 bytes for each.
+    ipv6_keys: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint32))
+    ipv6: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint8))
 
     def __len__(self) -> int:
         return len(self.names)

@@ -1,4 +1,4 @@
-"""NetBox's rows as a topology: its active devices, their connected cables and their IPv4 addresses."""
+"""NetBox's rows as a topology: its active devices, their connected cables and their addresses."""
 
 import re
 from collections import Counter, defaultdict
@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from hopsight.base.inputs import BadInput
+from hopsight.topology.dual_stack import family_of, in_family, one_address
 from hopsight.topology.rules import levels_of
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight.topology.watchable import some
@@ -23,6 +24,11 @@ class Selection:
     switch_roles: list[str]
     loopback: str | None  # the interface that has a switch's or prober's own address; or else any of the usual ones
     mirror: Mirror
+    families: tuple[int, ...] = (4,)
+
+    @property
+    def an_address(self) -> str:
+        return f"{' or '.join(f'IPv{family}' for family in self.families)} address"
 
 
 def ids_of(rows: list[Row]) -> set[int]:
@@ -51,15 +57,16 @@ class Inventory:
         self._addresses: dict[int, str] = {}  # by interface; of several, the primary or else the oldest
         self._loopbacks: dict[int, str] = {}  # by device
         self._interface_of = {row["id"]: row["assigned_object"] for row in addresses}  # by address
-        primary = {(device["primary_ip4"] or {}).get("id") for device in devices}
+        primary = {row.get("id") for device in devices for row in self._primaries(device)}
         self._with_primary = {row["assigned_object"]["id"] for row in addresses if row["id"] in primary}
         self._floating = {row["id"] for row in addresses if (row.get("role") or {}).get("value") in FLOATING_ROLES}
-        own = (row for row in addresses if row["id"] not in self._floating)
+        own = (row for row in addresses if row["id"] not in self._floating and not _is_link_local(row))
         for row in sorted(own, key=lambda row: (row["id"] in primary, -row["id"])):
             interface, address = row["assigned_object"], row["address"].partition("/")[0]
-            self._addresses[interface["id"]] = address
+            self._addresses[interface["id"]] = _in_place_of(self._addresses.get(interface["id"]), address)
             if self._is_loopback(interface["name"]):
-                self._loopbacks[interface["device"]["id"]] = address
+                device = interface["device"]["id"]
+                self._loopbacks[device] = _in_place_of(self._loopbacks.get(device), address)
         self._carried = defaultdict[int, list[int]](list)  # by interface: its VLANs' interfaces, and its bridge
         for row in (*interfaces, *virtual):
             if row.get("parent"):
@@ -71,6 +78,9 @@ class Inventory:
             if near["device"]["id"] in self._devices:
                 for end in self._far_ends(near):
                     self._add_cable(near, end)
+
+    def _primaries(self, device: Row) -> list[Row]:
+        return [row for family in self._selection.families if (row := device.get(f"primary_ip{family}"))]
 
     def _far_ends(self, near: Row) -> list[Row]:
         """The interfaces to which its cable leads."""
@@ -157,7 +167,9 @@ class Inventory:
                     hosts[self._name(far)].append(nics[far["id"]])
             listed.append(self._switch(device, cables))
         if not hosts:
-            self.problems.append("no host has an IPv4 address on an interface that is cabled to a switch")
+            self.problems.append(
+                f"no host has an {self._selection.an_address} on an interface that is cabled to a switch"
+            )
         addresses = {device["name"]: self._own_address(device) for device in probers}
         once = {host: own if len(set(own)) > 1 else own[:1] for host, own in hosts.items()}
         return TopologyFile.model_construct(switches=listed, hosts=once, probers=addresses)
@@ -198,7 +210,7 @@ class Inventory:
             first = members[0][0]
             where = f"left out: {host['name']} {(first['lag'] or first)['name']}"
             if not (address := addresses[interface] or routed):
-                self.notes.append(f"{where}: it has no IPv4 address")
+                self.notes.append(f"{where}: it has no {self._selection.an_address}")
             else:
                 by_switch = {far["device"]["id"]: near["id"] for near, far in reversed(members)}
                 found |= dict.fromkeys(by_switch.values(), address)
@@ -243,15 +255,17 @@ class Inventory:
         """A management port's will not do: no probe gets there, and no copy comes from there."""
         if address := self._loopbacks.get(device["id"]):
             return address
-        lack = f"{device['name']}: it has no IPv4 address on {self._selection.loopback or 'Loopback0, lo0 or the like'}"
-        primary = device["primary_ip4"] or {}
-        primary = {} if primary.get("id") in self._floating else primary
-        interface = self._interface_of.get(primary.get("id"), {})
-        if primary.get("address") and interface.get("id") not in self._management:
-            address = primary["address"].partition("/")[0]
+        loopback = self._selection.loopback or "Loopback0, lo0 or the like"
+        lack = f"{device['name']}: it has no {self._selection.an_address} on {loopback}"
+        primaries = [row for row in self._primaries(device) if row.get("id") not in self._floating]
+        interfaces = [self._interface_of.get(row.get("id"), {}) for row in primaries]
+        usable = (row for row, on in zip(primaries, interfaces, strict=True) if on.get("id") not in self._management)
+        interface: Row = next(filter(None, interfaces), {})
+        if own := [row["address"].partition("/")[0] for row in usable if row.get("address")]:
+            address = one_address(own)
             if device["id"] in self._switch_ids:
                 self.notes.append(f"guessed: {lack}, so it gets its primary one, {address}")
-            return str(address)
+            return address
         cabled = {self._address_on((near["lag"] or near)["id"]) for near, _ in self._cables[device["id"]]}
         if device["id"] not in self._switch_ids and len(cabled) == 1 and "" not in cabled:
             return cabled.pop()
@@ -260,6 +274,16 @@ class Inventory:
         else:
             self.problems.append(f"{lack}, nor a primary one")
         return ""
+
+
+def _in_place_of(before: str | None, address: str) -> str:
+    """That of the other family is kept."""
+    other = before and in_family(before, 4 if family_of(address) == 6 else 6)
+    return one_address([address, other] if other else address)
+
+
+def _is_link_local(row: Row) -> bool:
+    return str(row["address"]).lower().startswith("fe80:")
 
 
 def _has_tag(device: Row, slug: str) -> bool:

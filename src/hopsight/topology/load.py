@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from hopsight.base.inputs import BadInput, read_model
+from hopsight.topology.addresses import Keys
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric, addresses_of
 from hopsight.topology.order import in_order
 from hopsight.topology.rules import levels_of, mistakes_in
@@ -51,8 +52,8 @@ def build_fabric(described: TopologyFile) -> Fabric:
 @without_collection()
 def fabric_of(described: TopologyFile) -> Fabric:
     """For a topology that is known to keep the rules."""
-    part = watchable(described)
-    described, level = part.clos, levels_of(part.clos)
+    part, keys = watchable(described), Keys(described)
+    described, level = keys.in_place_of_addresses(part.clos), levels_of(part.clos)
     switches = in_order(described, level)
     addresses = _addresses_by_switch(described)
     return replace(
@@ -61,11 +62,13 @@ def fabric_of(described: TopologyFile) -> Fabric:
         with_unprobed_hosts=part.with_unprobed_hosts,
         untested=part.untested,
         upper_hosts=[nic.host for nic in part.upper_nics],
-        upper_addresses=[nic.address for nic in part.upper_nics],
+        upper_addresses=[keys.of(nic.address) for nic in part.upper_nics],
         upper_switches=[nic.switch for nic in part.upper_nics],
         unprobed_switches=[port.switch for port in part.unprobed_ports],
         unprobed_interfaces=[port.interface for port in part.unprobed_ports],
         unprobed_peers=[port.peer for port in part.unprobed_ports],
+        ipv6_keys=keys.ipv6_keys,
+        ipv6=keys.ipv6,
     )
 
 

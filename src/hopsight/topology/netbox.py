@@ -68,7 +68,10 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
     """Also says what was left out or guessed. The BadInput has a line for each thing to mend in NetBox."""
     with _asking(url, token) as api:
         devices = _rows(
-            api.dcim.devices, "id,name,role,location,primary_ip4,tags", site=selection.sites, status="active"
+            api.dcim.devices,
+            "id,name,role,location,primary_ip4,primary_ip6,tags",
+            site=selection.sites,
+            status="active",
         )
         interfaces = _rows(
             api.dcim.interfaces,
@@ -81,7 +84,7 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
         addresses = _rows(
             api.ipam.ip_addresses,
             "id,address,role,assigned_object",
-            family=4,
+            **({} if selection.families[1:] else {"family": selection.families[0]}),
             status=["active", "dhcp"],
             assigned_object_type="dcim.interface",
         )

@@ -4,6 +4,7 @@ from collections import defaultdict
 from ipaddress import ip_address
 
 from hopsight.base.config import Probing
+from hopsight.topology.dual_stack import FAMILIES, in_family
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.switch_setup import Routed, Running
 from hopsight.topology.watchable import some
@@ -15,7 +16,9 @@ def obstacles(
     switch: Switch, ports: list[str], topology: TopologyFile, probing: Probing, running: Running
 ) -> list[str]:
     """A sentence for each. `ports` are from `bound_ports`."""
-    found = [*_of_address(switch.address, running), *_of_overlays(switch, ports, topology, running)]
+    addresses = filter(None, (in_family(switch.address, family) for family in FAMILIES))
+    found = [text for own in addresses for text in _of_address(own, running)]
+    found += _of_overlays(switch, ports, topology, running)
     members = [member for member, bundle in running.bundle_of.items() if bundle in ports]
     rewriting = defaultdict[str, list[str]](list)
     for port in (*ports, *members):

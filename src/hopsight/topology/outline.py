@@ -7,6 +7,7 @@ from pydantic import BaseModel
 
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
+from hopsight.topology.addresses import checks_of
 from hopsight.topology.cabling import Cabling
 from hopsight.topology.fabric import EGRESS_NONE, TO_PROBER, TO_SWITCH, Fabric
 from hopsight.topology.tiers import tiers_over_servers
@@ -66,6 +67,11 @@ def hosts_not_below(fabric: Fabric, prober: str) -> list[np.ndarray]:
     return [fabric.target_address[reached == 0] for reached in of_nics]
 
 
+def barred_checks(fabric: Fabric, prober: str) -> list[np.ndarray]:
+    """The same hosts, as a sender knows them in each family."""
+    return [checks_of(fabric, keys).ravel() for keys in hosts_not_below(fabric, prober)]
+
+
 def tops_of(fabric: Fabric, prober: str) -> list[int]:
     """The switches that it links to."""
     rows = np.flatnonzero((fabric.port_kind == TO_PROBER) & (fabric.port_peer == fabric.prober_names.index(prober)))
@@ -76,7 +82,12 @@ def uplinks_of(config: Config, prober: str, fabric: Fabric) -> list[Uplink]:
     """The configuration may have more, to switches that have left the topology."""
     named = config.probers[prober].uplinks
     tops = tops_of(fabric, prober)
-    return [Uplink(named[fabric.names[top]], int(fabric.address[top]), int(fabric.mac[top])) for top in tops]
+    columns = (
+        fabric.address[tops].tolist(),
+        fabric.mac[tops].tolist(),
+        checks_of(fabric, fabric.address[tops])[-1].tolist(),
+    )
+    return [Uplink(named[fabric.names[top]], *own) for top, *own in zip(tops, *columns, strict=True)]
 
 
 def check_prober(config: Config, name: str, fabric: Fabric) -> None:

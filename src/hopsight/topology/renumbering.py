@@ -9,6 +9,7 @@ from functools import cached_property
 import numpy as np
 
 from hopsight.base.jit import hot, signed
+from hopsight.topology.addresses import octets_of
 from hopsight.topology.cells import Cells
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.folding import Folding
@@ -34,10 +35,12 @@ class Renumbering:
         (old, old_graph, old_cells), (new, new_graph, new_cells) = source, target
         found = np.array([new.number.get(name, NONE) for name in old.names])
         is_same = (new.address[found] == old.address) & (new.level[found] == old.level)
+        is_same &= _keep_ipv6(old, new, old.address)
         is_same &= (found >= new.first_tor) == (np.arange(len(old)) >= old.first_tor)
         switches = np.where(is_same & (new_cells.of_switch[found] == old_cells.of_switch), found, NONE)
         racks, nics = switches[old.first_tor :] - new.first_tor, np.full(len(old.nic_address), NONE, np.int32)
         _match_nics(racks, old.rack_start, old.nic_address, new.rack_start, new.nic_address, nics)
+        nics[~_keep_ipv6(old, new, old.nic_address)] = NONE
         return cls(old_graph, new_graph, np.append(switches, len(new) + np.arange(len(new.prober_names))), nics)
 
     def reversed(self) -> "Renumbering":
@@ -139,6 +142,13 @@ def _match_nics(racks, old_start, old_address, new_start, new_address, found):
                 if new_address[tried] == old_address[nic]:
                     found[nic] = tried
                     break
+
+
+def _keep_ipv6(old: Fabric, new: Fabric, keys: np.ndarray) -> np.ndarray:
+    """For each: whether it has the same IPv6 address in both, or none in either."""
+    if not (len(old.ipv6) or len(new.ipv6)):
+        return np.ones(len(keys), bool)
+    return np.asarray((octets_of(old, keys, 6) == octets_of(new, keys, 6)).all(axis=1))
 
 
 def _inverse(table: np.ndarray, length: int) -> np.ndarray:

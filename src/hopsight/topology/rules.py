@@ -3,10 +3,11 @@
 import re
 import socket
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from itertools import chain, cycle
 
 from hopsight.base.mistakes import Mistake, Place, did_you_mean
+from hopsight.topology.dual_stack import families_in, ipv6_of, is_of_one_machine, out_of_reach
 from hopsight.topology.schema import Switch, TopologyFile
 
 MOST_CHIPS = 64
@@ -63,9 +64,17 @@ def partners_in(described: TopologyFile) -> dict[str, set[str]]:
     return found
 
 
-def racks_in(described: TopologyFile, partners: dict[str, set[str]], level: dict[str, int]) -> set[str]:
-    """The switches whose hosts can be probed. Bonds must join them in pairs, each at one level."""
+def racks_in(
+    described: TopologyFile, partners: dict[str, set[str]], level: dict[str, int], foreign: Set[str] = frozenset()
+) -> set[str]:
+    """The switches whose hosts can be probed. Bonds must join them in pairs, each at one level. `foreign` are the
+    addresses that are `out_of_reach`."""
     racks = {s.name for s in described.switches if not described.hosts.keys().isdisjoint(s.ports)}
+    if foreign:
+        nics = {host: cycle(own) for host, own in described.hosts.items() if own}
+        racks = {
+            s.name for s in described.switches for peer in s.ports if peer in nics and next(nics[peer]) not in foreign
+        }
     tangled = (group for group in partners.values() if len(group) > 2 or len(set(map(level.get, group))) > 1)
     return racks.difference(*tangled)
 
@@ -95,21 +104,29 @@ def _addresses(described: TopologyFile) -> Iterator[Mistake]:
             yield from ((("hosts", host, nic), host, address) for nic, address in enumerate(addresses))
         yield from ((("switches", n, "address"), s.name, s.address) for n, s in enumerate(described.switches))
 
-    owners: dict[str, str] = {}
-    for place, name, address in everyone():
-        if not _is_address(socket.AF_INET, address):
-            bare = address.partition("/")[0]
-            if _is_address(socket.AF_INET6, bare):
-                yield Mistake(place, f"{address} is IPv6, which hopsight cannot probe yet", "Give an IPv4 address")
-            else:
-                cure = "Leave out the prefix length" if _is_address(socket.AF_INET, bare) else "Write it as 10.1.0.1"
-                yield Mistake(place, f"not an IPv4 address: {address}", cure)
-        elif NO_MACHINE.match(address):
-            yield Mistake(place, f"{address} is no address that a switch routes to one machine", "Give its own")
-        elif owners.get(address, name) != name:  # a host may have one on several ports
-            yield Mistake(place, f"{address} is used 2 times: {owners[address]} has it too", "Give each its own")
-        else:
-            owners[address] = name
+    owners, other_of = dict[str, str](), dict[str, str | None]()
+    for place, name, given in everyone():
+        ipv6 = ipv6_of(given)
+        if other_of.setdefault(given, ipv6) != ipv6 and owners.get(given) == name:
+            yield Mistake(place, f"{given} is listed with two IPv6 addresses", "Give the same on each port of a bond")
+        for address in (given, ipv6) if ipv6 and ipv6 != given else (given,):
+            is_ipv6 = address == ipv6
+            if not _is_address(socket.AF_INET6 if is_ipv6 else socket.AF_INET, address):
+                has_prefix = _is_address(socket.AF_INET, address.partition("/")[0])
+                cure = "Leave out the prefix length" if has_prefix else "Write it as 10.1.0.1 or 2001:db8::1"
+                yield Mistake(place, f"not an {'IPv6' if is_ipv6 else 'IPv4'} address: {address}", cure)
+            elif not is_of_one_machine(address) if is_ipv6 else NO_MACHINE.match(address):
+                yield Mistake(place, f"{address} is no address that a switch routes to one machine", "Give its own")
+            elif owners.setdefault(address, name) != name:  # a host may have one on several ports
+                yield Mistake(place, f"{address} is used 2 times: {owners[address]} has it too", "Give each its own")
+            elif is_ipv6 and address != given and other_of.setdefault(address, given) != given:
+                yield Mistake(place, f"{address} is listed with two IPv4 addresses", "Give each NIC its own")
+    nics = {address for addresses in described.hosts.values() for address in addresses}
+    if not (families := families_in(described.probers.values())):
+        yield Mistake(("probers",), "some have only IPv4, and some only IPv6", "Give them all an address in one family")
+    elif nics and nics <= out_of_reach(described.probers, described.hosts, {}):
+        problem = f"they have only IPv{min(families)}, and no host has that"
+        yield Mistake(("probers",), problem, "Give each prober an address in the hosts' family")
 
 
 def _is_address(family: int, text: str) -> bool:

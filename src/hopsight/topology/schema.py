@@ -1,34 +1,12 @@
 """The topology file, as people and importers write it. docs/topology.md describes it."""
 
 import re
-from ipaddress import IPv6Interface
 from typing import Annotated, Literal
 
-from pydantic import AfterValidator, BeforeValidator, Field
+from pydantic import BeforeValidator, Field
 
 from hopsight.base.inputs import Named, Strict
-
-
-def _is_ipv6(address: str) -> bool:
-    try:
-        return ":" in address and bool(IPv6Interface(address))
-    except ValueError:
-        return False
-
-
-def without_ipv6(addresses: list[str]) -> list[str]:
-    """Only IPv4 is probed. Addresses that are all IPv6 are kept, for the rules to refuse."""
-    return [address for address in addresses if not _is_ipv6(address)] or addresses
-
-
-def only_address(value: object) -> object:
-    """Of a switch or a prober, which may list IPv6 addresses beside its own."""
-    if not (isinstance(value, list) and value and all(isinstance(address, str) for address in value)):
-        return value
-    first, *others = without_ipv6(value)
-    if others and not _is_ipv6(first):
-        raise ValueError("give one IPv4 address, with or without IPv6 ones")
-    return first
+from hopsight.topology.dual_stack import Address, NicAddresses
 
 
 def _with_colons(mac: object) -> object:
@@ -38,15 +16,10 @@ def _with_colons(mac: object) -> object:
     return mac
 
 
-def _as_list(value: object) -> object:
-    return [value] if isinstance(value, str) else value
-
-
 def _as_number(value: object) -> object:
     return int(value) if value in ("1", "2", "3") else value
 
 
-Address = Annotated[str, BeforeValidator(only_address)]
 Mac = Annotated[str, Field(pattern=r"^[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}$"), BeforeValidator(_with_colons)]
 
 
@@ -76,7 +49,5 @@ class Switch(Named):
 
 class TopologyFile(Named):
     switches: list[Switch] = Field(min_length=1)
-    hosts: dict[str, Annotated[list[str], BeforeValidator(_as_list), AfterValidator(without_ipv6)]] = Field(
-        min_length=1, description="each host's NIC addresses"
-    )
+    hosts: dict[str, NicAddresses] = Field(min_length=1, description="each host's NIC addresses")
     probers: dict[str, Address] = Field(min_length=1, description="each prober's address")

@@ -5,9 +5,12 @@ import re
 import shlex
 from dataclasses import dataclass
 from functools import cached_property
+from ipaddress import ip_address, ip_network
+from itertools import product
 from typing import Any
 
 from hopsight.base.inputs import BadInput
+from hopsight.topology.dual_stack import family_of
 from hopsight.topology.port_names import sonic_name
 from hopsight.topology.sonic_config import ConfigDb, Entries
 from hopsight.topology.switch_setup import COPY_DSCP, COPY_TTL, NAME, UNTESTED, Dialect, Printout, SwitchSetup
@@ -17,6 +20,7 @@ PREFIX = NAME.upper()
 LEAST_PRIORITY = 9999  # that of the first rule that `acl-loader` writes
 MOST_PRIORITY = 999_999  # by SONiC's YANG model
 AS_BOUND = "_AS_BOUND"  # in the name of a rule in the operator's table, whose ports were left as they were
+FIELDS = {4: "IP", 6: "IPV6"}  # a rule matches an address by SRC_ or DST_ and one of these
 DIALECT = Dialect(
     "SONiC", re.compile(r"Ethernet\d+(/\d+)*|PortChannel\d{1,4}"), "Ethernet0 or PortChannel1", sonic_name
 )
@@ -149,18 +153,19 @@ class Sonic:
         }
         found: dict[str, Entries] = {"MIRROR_SESSION": {NAME: session}}
         found |= {"ACL_TABLE_TYPE": {}, "ACL_TABLE": {}, "ACL_RULE": {}}
-        for stage, ports in self._stages.items():
+        families = sorted({*map(family_of, self.setup.probers)})
+        for (stage, ports), family in product(self._stages.items(), families):
             action = f"MIRROR_{stage.upper()}_ACTION"
-            if not (table := self._shared_table(stage)):
+            if not (table := self._shared_table(stage) if family == 4 else None):
                 # A type of our own: one of type MIRROR would be refused if the switch has, or gets, another.
-                table = f"{PREFIX}_{stage.upper()}"
+                table = f"{PREFIX}_{stage.upper()}" + "_V6" * (family == 6)
                 found["ACL_TABLE_TYPE"][table] = {
-                    "MATCHES": ["DSCP", "SRC_IP", "DST_IP"],
+                    "MATCHES": ["DSCP", f"SRC_{FIELDS[family]}", f"DST_{FIELDS[family]}"],
                     "ACTIONS": [action, "COUNTER"],
                     "BIND_POINTS": ["PORT", "PORTCHANNEL"],
                 }
                 found["ACL_TABLE"][table] = {"type": table, "stage": stage, "policy_desc": UNTESTED, "ports": ports}
-            found["ACL_RULE"] |= self._rules(table, action)
+            found["ACL_RULE"] |= self._rules(table, action, family)
         if classes := self.setup.traffic_classes:
             found["DSCP_TO_TC_MAP"] = {self.qos_map: {str(mark): str(number) for mark, number in classes.items()}}
         return {name: entries for name, entries in found.items() if entries}
@@ -171,24 +176,28 @@ class Sonic:
         taken = [rule.PRIORITY for key, rule in rules if key.partition("|")[0] == table and not rule.is_ours]
         return max([LEAST_PRIORITY, *(number + 1 for number in taken)])
 
-    def _rules(self, table: str, action: str) -> Entries:
+    def _rules(self, table: str, action: str, family: int) -> Entries:
         former, shared = self._former_classes.items(), "" if table.startswith(PREFIX) else AS_BOUND
         notes = {mark: f"_WAS_{before}_IN_{qos_map}" for (qos_map, mark), before in former if qos_map == self.qos_map}
         return {
             f"{table}|{_rule_name(mark, end, prober)}{shared}{notes.get(mark, '')}": {
                 "PRIORITY": str(self._priority(table)),
                 "DSCP": str(mark),
-                f"{end.upper()}_IP": f"{prober}/32",
+                f"{end.upper()}_{FIELDS[family]}": ip_network(prober).with_prefixlen,
                 action: NAME,
             }
             for mark, end, prober in self.setup.matches
+            if family_of(prober) == family
         }
 
     def _tunnels(self, probers: list[str]) -> tuple[Entries, Entries]:
         """The tunnels and their ends. A tunnel takes one source for each destination, so each prober has its own."""
-        names = {f"{PREFIX}_{prober.replace('.', '_')}": prober for prober in probers}
+        names = {f"{PREFIX}_{_as_name(prober)}": prober for prober in probers if family_of(prober) in self.setup.ends}
         ends = {
-            f"TUNNEL_DECAP_TERM_TABLE:{name}:{self.setup.address}": {"term_type": "P2P", "src_ip": prober}
+            f"TUNNEL_DECAP_TERM_TABLE:{name}:{self.setup.ends[family_of(prober)]}": {
+                "term_type": "P2P",
+                "src_ip": prober,
+            }
             for name, prober in names.items()
         }
         return {f"TUNNEL_DECAP_TABLE:{name}": TUNNEL | self._tunnel_queues for name in names}, ends
@@ -215,6 +224,7 @@ class Sonic:
         later = _in_database("keys", f"ACL_RULE|*|{PREFIX}_*")
         lines += ["# Those of later loads.", f'{later} | while read -r key; do {_in_database("del")} "$key"; done']
         own = [f"{PREFIX}_INGRESS", f"{PREFIX}_EGRESS"]
+        own += [f"{table}_V6" for table in own if any(rule.startswith(f"{table}_V6|") for rule in rules)]
         lines += [_in_database("del", f"{kind}|{table}") for table in own for kind in ("ACL_TABLE", "ACL_TABLE_TYPE")]
         for table, ports in self._widened.items():
             notice = f"{table} ends with our ports, as release 0.2.0 added them. It keeps only {', '.join(ports)}"
@@ -228,15 +238,24 @@ class Sonic:
         for (qos_map, mark), before in self._former_classes.items():
             place = f"DSCP_TO_TC_MAP|{qos_map}", str(mark)
             lines.append(_in_database("hdel", *place) if before == "NONE" else _in_database("hset", *place, before))
-        earlier = re.findall(rf"\|{PREFIX}_\d+_SRC_(\d+_\d+_\d+_\d+)", " ".join(rules))
-        tunnels, ends = self._tunnels([*self.setup.probers, *(prober.replace("_", ".") for prober in earlier)])
+        earlier = re.findall(rf"\|{PREFIX}_\d+_SRC_(\d+_\d+_\d+_\d+|[0-9A-F]{{32}})", " ".join(rules))
+        tunnels, ends = self._tunnels([*self.setup.probers, *map(_from_name, earlier)])
         removals = json.dumps([{key: {}, "OP": "DEL"} for key in (*ends, *tunnels)])
         return [*lines, f"echo {shlex.quote(removals)} | docker exec -i swss swssconfig /dev/stdin"]
 
 
 def _rule_name(mark: int, end: str, prober: str) -> str:
     """For what it matches, since loading a rule merges its fields with those of any that has its name."""
-    return f"{PREFIX}_{mark}_{end.upper()}_{prober.replace('.', '_')}"
+    return f"{PREFIX}_{mark}_{end.upper()}_{_as_name(prober)}"
+
+
+def _as_name(address: str) -> str:
+    """A colon would end the name in the switch's database."""
+    return ip_address(address).packed.hex().upper() if ":" in address else address.replace(".", "_")
+
+
+def _from_name(name: str) -> str:
+    return name.replace("_", ".") if "_" in name else str(ip_address(bytes.fromhex(name)))
 
 
 def _in_database(*words: str) -> str:

@@ -7,7 +7,7 @@ from typing import Any
 from pydantic import BaseModel, Field, field_validator
 
 from hopsight.base.inputs import BadInput, read_data, validate
-from hopsight.topology.switch_setup import NAME, Routed, Running, ipv4_prefixes
+from hopsight.topology.switch_setup import NAME, Routed, Running, prefixes_in
 
 Entries = dict[str, dict[str, Any]]  # a table of config_db
 
@@ -96,7 +96,7 @@ class ConfigDb(BaseModel):
         for name, own in prefixes.items():
             vnet, vrf = (str(entries.get(name, {}).get(field, "")) for field in ("vnet_name", "vrf_name"))
             vrf = vnet or vrf * (vrf != "default")
-            found[name] = Routed(name, ipv4_prefixes(own), vrf, name in carried or bool(vnet))
+            found[name] = Routed(name, prefixes_in(own), vrf, name in carried or bool(vnet))
         return found
 
     def _vlans(self) -> dict[str, list[str]]:

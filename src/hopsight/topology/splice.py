@@ -21,6 +21,8 @@ UNPROBED_PORTS = "unprobed_switches", "unprobed_interfaces", "unprobed_peers"  #
 
 def changed_fabric(old: Parsed, fabric: Fabric, new: Parsed) -> Fabric:
     """`fabric` is the old file's. Raises NotLocal; and for a file with mistakes, whatever those lead to."""
+    if len(fabric.ipv6):
+        raise NotLocal("it has IPv6 addresses, whose keys may depend on each other")
     touched = touched_by(old, new)
     if [name for name in old.switches if name in new.switches] != [it for it in new.switches if it in old.switches]:
         raise NotLocal("the switches are in another order")

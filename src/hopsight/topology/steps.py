@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.topology.addresses import copy_families, octets_of
 from hopsight.topology.cells import Cells, divide
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE, Graph, build_graph
@@ -16,7 +17,7 @@ REMEMBERED = 16  # chosen: more than are applied before an api node sees the fir
 
 class Division(NamedTuple):
     cells: Cells
-    ways_in: list[list]  # all that a prober's sockets were set up by
+    ways_in: list[list]  # all that the probers' and analyzers' sockets were set up by
     levels: int
 
     @classmethod
@@ -81,5 +82,10 @@ def divided(fabric: Fabric, cell_size: int | None) -> Division:
 def _ways_in(fabric: Fabric, graph: Graph) -> list[list]:
     ports = np.flatnonzero(graph.owner >= len(fabric))
     tops = graph.peer[ports]
+    columns: tuple[np.ndarray, ...]
     columns = fabric.prober_address, graph.owner[ports] - len(fabric), fabric.address[tops], fabric.mac[tops]
+    columns += (
+        octets_of(fabric, np.append(fabric.prober_address, fabric.address[tops]), 6),
+        np.array(copy_families(fabric)),
+    )
     return [fabric.prober_names, [fabric.names[top] for top in tops], *(column.tolist() for column in columns)]

@@ -4,11 +4,12 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
-from ipaddress import IPv4Interface, ip_address, ip_interface
+from ipaddress import IPv4Interface, IPv6Interface, ip_address, ip_interface
 from itertools import product
 
 from hopsight.base.config import Probing
 from hopsight.base.inputs import BadInput
+from hopsight.topology.dual_stack import family_of, in_family, probed_addresses
 from hopsight.topology.schema import Switch, TopologyFile
 
 NAME = "hopsight"
@@ -31,14 +32,14 @@ class Routed:
     """An interface that has addresses, or could have: a port, a subinterface, a VLAN or a loopback."""
 
     name: str
-    prefixes: list[IPv4Interface]
+    prefixes: list[IPv4Interface | IPv6Interface]
     vrf: str = ""  # empty for the default one
     is_in_vxlan: bool = False
 
 
-def ipv4_prefixes(texts: Iterable[str]) -> list[IPv4Interface]:
+def prefixes_in(texts: Iterable[str]) -> list[IPv4Interface | IPv6Interface]:
     try:
-        return [IPv4Interface(text) for text in texts if ":" not in text]
+        return [*map(ip_interface, texts)]
     except ValueError as error:
         raise BadInput(f"an interface's address: {error}") from error
 
@@ -76,9 +77,10 @@ class Running:
 
 @dataclass(frozen=True)
 class SwitchSetup:
-    address: str  # the source of its copies, and where it ends IP-in-IP
+    address: str  # the source of its copies
     analyzers: str
-    probers: list[str]
+    probers: list[str]  # their addresses, in each family that is probed
+    ends: dict[int, str]  # by family: where it ends IP-in-IP
     erspan: int
     matches: list[tuple[int, str, str]]
     entering: list[str]  # the interfaces whose arriving packets are copied
@@ -114,12 +116,16 @@ def setup_of(
     assert switch.mirror
     ends = zip(ports, switch.ports, strict=True)
     edge = [port for port, peer in ends if peer in topology.hosts or peer in topology.probers]
+    if not (source := in_family(switch.address, family_of(analyzers))):
+        raise BadInput(f"--to: {switch.name} has no IPv{family_of(analyzers)} address for its copies to come from")
+    probers = probed_addresses(topology.probers.values())
     return SwitchSetup(
-        address=switch.address,
+        address=source,
         analyzers=analyzers,
-        probers=list(topology.probers.values()),
+        probers=probers,
+        ends={it: own for it in map(family_of, probers) if (own := in_family(switch.address, it))},
         erspan=switch.mirror.erspan,
-        matches=mirror_matches(marks, topology.probers.values()),
+        matches=mirror_matches(marks, probers),
         entering=list(dict.fromkeys(ports)),
         leaving=list(dict.fromkeys({"none": [], "edge": edge, "all": ports}[switch.mirror.egress])),
         traffic_classes=traffic_classes,

@@ -10,6 +10,7 @@ from functools import cache
 from itertools import groupby
 from typing import NamedTuple
 
+from hopsight.topology.dual_stack import out_of_reach
 from hopsight.topology.rules import MOST_LEVELS, bonded_hosts, levels_of, partners_in, rack_level, racks_in
 from hopsight.topology.schema import Switch, TopologyFile
 
@@ -18,6 +19,7 @@ OFF_LEVEL = "switches behind a rack or too deep, at another level than most rack
 PAIRED = "switches that servers' bonds join otherwise than in pairs of ToRs, with their hosts"
 PEER_LINKS = "links between switches of one level"
 BONDED = "the ports of servers that are bonded otherwise than to a pair of ToRs, on"
+OTHER_FAMILY = "switches and hosts that have no address in the probers' family"
 
 
 class UpperNic(NamedTuple):
@@ -42,20 +44,26 @@ class Watchable:
         default_factory=list
     )  # those of them that have hosts, but are too deep or behind a rack
     upper_nics: list[UpperNic] = field(default_factory=list)
-    with_unprobed_hosts: list[str] = field(default_factory=list)  # their bonds join no plain pair of ToRs
+    with_unprobed_hosts: list[str] = field(default_factory=list)  # for their bonds, or for their family
     peer_links: list[str] = field(default_factory=list)
     paired: list[str] = field(default_factory=list)  # those of `left_out` whose hosts' bonds join no plain pair of ToRs
     unprobed_ports: list[UnprobedPort] = field(default_factory=list)
+    other_family: list[str] = field(default_factory=list)  # those of `left_out`, and hosts, that no prober can address
+    bonded: list[str] = field(default_factory=list)  # those of `with_unprobed_hosts` that are so for their bonds
 
     @property
     def untested(self) -> list[str]:
-        told, rack = {*self.off_level, *self.paired}, "that is probed" if self.paired else "with a host"
+        told, rack = (
+            {*self.off_level, *self.paired, *self.other_family},
+            "that is probed" if self.paired else "with a host",
+        )
         uppers = [nic.switch for nic in self.upper_nics]
         gaps = {
             f"switches that lead to no rack {rack}, and their links": [n for n in self.left_out if n not in told],
             OFF_LEVEL: self.off_level,
             PAIRED: self.paired,
-            BONDED: self.with_unprobed_hosts,
+            BONDED: self.bonded,
+            OTHER_FAMILY: self.other_family,
             "single ports of hosts above the racks, which are tested only together, on": uppers,
             PEER_LINKS: self.peer_links,
         }
@@ -64,7 +72,7 @@ class Watchable:
 
 def has_unprobed_hosts(untested: list[str]) -> bool:
     """By a topology's `untested`, which is all that a stored one has of them."""
-    return any(sentence.startswith((OFF_LEVEL, PAIRED, BONDED)) for sentence in untested)
+    return any(sentence.startswith((OFF_LEVEL, PAIRED, BONDED, OTHER_FAMILY)) for sentence in untested)
 
 
 def _probed(
@@ -97,10 +105,23 @@ def _dead_ends(switches: list[Switch], level: dict[str, int], kept: set[str], to
     return found
 
 
+def _without_foreign_ends(
+    described: TopologyFile, level: dict[str, int], kept: set[str], tors: set[str], foreign: set[str]
+) -> set[str]:
+    """No loopback can be addressed to a switch of another family. So it stays only if other probes cross it."""
+    for switch in sorted(described.switches, key=lambda switch: -level[switch.name]) if foreign else ():
+        is_end = switch.name not in tors and not _leads_on(switch, level, kept)
+        if switch.address in foreign and is_end and level[switch.name]:
+            kept.discard(switch.name)
+    return kept
+
+
 def watchable(described: TopologyFile) -> Watchable:
     """For a topology that keeps the rules."""
     level, partners = levels_of(described), partners_in(described)
-    kept, tors = _probed(described, level, racks := racks_in(described, partners, level), partners)
+    foreign = out_of_reach(described.probers, described.hosts, {s.name: s.address for s in described.switches})
+    kept, tors = _probed(described, level, racks := racks_in(described, partners, level, foreign), partners)
+    kept = _without_foreign_ends(described, level, kept, tors, foreign)
     found, switches, hosts, seen = Watchable(described), [], dict[str, list[str]](), dict[str, int]()
     depth_of, addresses_of = {name: level[name] for name in kept}.get, described.hosts.get
     bonds = cache(lambda: bonded_hosts(described))
@@ -113,7 +134,12 @@ def watchable(described: TopologyFile) -> Watchable:
             elif listed := addresses_of(peer):
                 seen[peer] = place = seen.get(peer, -1) + 1
                 address = listed[place % len(listed)]
-                if switch.name in tors and address not in addresses:  # a bond is one NIC on each of its ToRs
+                if address in foreign:
+                    found.other_family.append(peer)
+                    found.with_unprobed_hosts += [switch.name] * (
+                        is_kept and switch.name not in found.with_unprobed_hosts[-1:]
+                    )
+                elif switch.name in tors and address not in addresses:  # a bond is one NIC on each of its ToRs
                     addresses.add(address)
                     hosts.setdefault(peer, []).append(address)
                     ports.append(port)
@@ -121,6 +147,7 @@ def watchable(described: TopologyFile) -> Watchable:
                     addresses.add(address)
                     if (switch.name in partners and (peer, address) in bonds()) or not _leads_on(switch, level, kept):
                         found.with_unprobed_hosts += [switch.name] * (switch.name not in found.with_unprobed_hosts[-1:])
+                        found.bonded.append(switch.name)
                     else:
                         found.upper_nics.append(UpperNic(peer, address, switch.name))
                         probed.add(peer)
@@ -134,7 +161,9 @@ def watchable(described: TopologyFile) -> Watchable:
             found.unprobed_ports += [UnprobedPort(switch.name, *port) for port in named if port[1] not in probed]
         if not is_kept:
             found.left_out.append(switch.name)
-            if not described.hosts.keys().isdisjoint(switch.ports):
+            if switch.address in foreign:
+                found.other_family.append(switch.name)
+            elif not described.hosts.keys().isdisjoint(switch.ports):
                 (found.off_level if switch.name in racks else found.paired).append(switch.name)
             continue
         is_whole = len(ports) == len(switch.ports) and not switch.bundles

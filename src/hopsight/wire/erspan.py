@@ -1,8 +1,9 @@
 """Finding the mirrored frame in ERSPAN I, II or III, and the innermost packet in that frame."""
 
 from hopsight.base.jit import step
+from hopsight.wire.layout import IPV4, IPV6, carries, destination_of, is_ipv6, source_of
 from hopsight.wire.octets import get8, get16, get32, get64
-from hopsight.wire.probe import GRE, IP_BYTES, IP_IN_IP
+from hopsight.wire.probe import GRE
 
 GRE_CHECKSUM, GRE_KEY, GRE_SEQUENCE = 0x8000, 0x2000, 0x1000
 ERSPAN_1_OR_2, ERSPAN_3 = 0x88BE, 0x22EB
@@ -10,14 +11,27 @@ BRIDGED = 0x6558  # a bare frame. It counts as type 1, or as type 2 if GRE numbe
 # NVIDIA's Spectrum chips. SONiC's Everflow tests show that the frame follows 22 bytes, but not what those hold,
 # so such a copy counts as type 1.
 SPECTRUM, SPECTRUM_BYTES = 0x8949, 22
-ETHERNET_BYTES, IPV4, IPV6, VLAN = 14, 0x0800, 0x86DD, 0x8100
+ETHERNET_BYTES, VLAN = 14, 0x8100
+IPV6_FRAGMENT = 44
+IPV6_EXTENSIONS = (0, 43, IPV6_FRAGMENT, 60)  # the others are hop-by-hop options, routing and destination options
 MAC_MASK = (1 << 48) - 1
 
 
 @step
-def gre_in(data, at):
-    """Where the payload of the IPv4 packet at `at` starts."""
-    return at + 4 * (get8(data, at) & 15)
+def find_gre(data, at, end):
+    """Where the GRE header of the packet at `at` starts, or 0; and the `address_number` of its source.
+    A first fragment is a short copy, and a later one is none."""
+    if at + IPV6.header_bytes <= end and is_ipv6(data, at):
+        following, gre = get8(data, at + IPV6.protocol_at), at + IPV6.header_bytes
+        while following in IPV6_EXTENSIONS and gre + 8 <= end:
+            if following == IPV6_FRAGMENT and get16(data, gre + 2) >> 3:
+                return 0, 0
+            following, gre = get8(data, gre), gre + 8 + 8 * get8(data, gre + 1)
+        return gre * (following == GRE), source_of(IPV6, data, at)
+    if at + IPV4.header_bytes > end or get8(data, at) >> 4 != IPV4.version or get8(data, at + IPV4.protocol_at) != GRE:
+        return 0, 0
+    gre = at + 4 * (get8(data, at) & 15)
+    return gre * (gre >= at + IPV4.header_bytes and not get16(data, at + 6) & 0x1FFF), source_of(IPV4, data, at)
 
 
 @step
@@ -27,22 +41,9 @@ def _after_gre(data, gre):
 
 
 @step
-def read_erspan(data, at, end):
-    """From an outer IPv4 header: the ERSPAN type (0 if this is no copy of an Ethernet frame), the switch's
-    address, the sequence number (-1 without one) and where the frame starts."""
-    nothing = (0, 0, -1, 0)
-    if at + IP_BYTES > end or get8(data, at) >> 4 != 4 or get8(data, at + 9) != GRE:
-        return nothing
-    gre = gre_in(data, at)
-    if gre < at + IP_BYTES or get16(data, at + 6) & 0x1FFF:  # a first fragment is a short copy
-        return nothing
-    kind, sequence, frame = read_gre(data, gre, end)
-    return (kind, get32(data, at + 12), sequence, frame) if kind else nothing
-
-
-@step
 def read_gre(data, gre, end):
-    """From a GRE header: the ERSPAN type, the sequence number and where the frame starts, as for `read_erspan`."""
+    """From a GRE header: the ERSPAN type (0 if this is no copy of an Ethernet frame), the sequence number (-1 without
+    one) and where the frame starts."""
     nothing = (0, -1, 0)
     if gre + 4 > end:
         return nothing
@@ -68,9 +69,10 @@ def read_gre(data, gre, end):
 
 
 @step
-def read_clock(data, at):
-    """The switch's clock in the ERSPAN III copy at `at`, in tenths of a millisecond; 0 if its unit is not standard."""
-    header = _after_gre(data, gre_in(data, at))
+def read_clock(data, gre):
+    """The switch's clock in the ERSPAN III header that follows this GRE header, in tenths of a millisecond; 0 if its
+    unit is not standard."""
+    header = _after_gre(data, gre)
     clock, granularity = get32(data, header + 4), get8(data, header + 11) >> 1 & 3
     if granularity == 0:
         return clock
@@ -94,15 +96,24 @@ def source_mac(data, frame):
 
 
 @step
-def read_frame(data, frame, end):
-    """Where the innermost IPv4 packet starts (`end` if there is none), the layers of IP-in-IP around it, and
-    the outermost destination."""
-    at = frame + ETHERNET_BYTES
-    if get16(data, at - 2) == VLAN:
-        at += 4
-    if at + IP_BYTES > end or get16(data, at - 2) != IPV4:
+def packet_in(data, frame):
+    """Where an Ethernet frame's packet starts. Its type is in the two bytes before."""
+    return frame + ETHERNET_BYTES + 4 * (get16(data, frame + ETHERNET_BYTES - 2) == VLAN)
+
+
+@step
+def holds_ipv6(data, frame, end):
+    return packet_in(data, frame) <= end and get16(data, packet_in(data, frame) - 2) == IPV6.ether_type
+
+
+@step
+def read_frame(layout, data, frame, end):
+    """Where the innermost packet starts (`end` if there is none of that family), the layers of IP-in-IP around it, and
+    the `address_number` of the outermost destination."""
+    at = packet_in(data, frame)
+    if at + layout.header_bytes > end or get16(data, at - 2) != layout.ether_type:
         return end, 0, 0
-    destination, layers = get32(data, at + 16), 0
-    while at + IP_BYTES <= end and get8(data, at) == 0x45 and get8(data, at + 9) == IP_IN_IP:
-        at, layers = at + IP_BYTES, layers + 1
+    destination, layers = destination_of(layout, data, at), 0
+    while at + layout.header_bytes <= end and carries(layout, data, at, layout.tunnel):
+        at, layers = at + layout.header_bytes, layers + 1
     return at, layers, destination

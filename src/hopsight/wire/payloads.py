@@ -22,22 +22,27 @@ from hopsight.wire.probe import (
 from hopsight.wire.rings import AHEAD_BYTES
 from hopsight.wire.streaming import LINE_BYTES, expect_later
 
-RESET_BYTES, HEAD_BYTES = IP_BYTES + TCP_BYTES, IP_BYTES + TCP_BYTES + ID_BYTES
+RESET_BYTES, HEAD_BYTES = IP_BYTES + TCP_BYTES, IP_BYTES + TCP_BYTES + ID_BYTES  # in IPv4
 
 
 @inner
-def _pattern_of(data, at):
-    return get8(data, at + HEAD_BYTES - 1) % PATTERN_COUNT
+def _head_bytes(layout):
+    return layout.header_bytes + TCP_BYTES + ID_BYTES
 
 
 @inner
-def has_its_pattern(data, at, payload):
+def _pattern_of(layout, data, at):
+    return get8(data, at + _head_bytes(layout) - 1) % PATTERN_COUNT
+
+
+@inner
+def has_its_pattern(layout, data, at, payload):
     """Of the SYN at `at`; False for lengths that no probe has. It fetches a later line for each that it compares, so
     that memory is never idle and no burst of fetches holds up the core."""
-    start, length = at + HEAD_BYTES, payload - ID_BYTES
+    start, length = at + _head_bytes(layout), payload - ID_BYTES
     if length < LINE_BYTES or length % 4:
         return length == 0
-    pattern, last, done = _pattern_of(data, at) * MAX_PAYLOAD + ID_BYTES, length - LINE_BYTES, 0
+    pattern, last, done = _pattern_of(layout, data, at) * MAX_PAYLOAD + ID_BYTES, length - LINE_BYTES, 0
     differences = load(data, start) ^ load(PATTERNS, pattern)
     while done < last:
         expect_later(data, start + done + AHEAD_BYTES)
@@ -49,32 +54,33 @@ def has_its_pattern(data, at, payload):
 
 
 @inner
-def _is_bad(data, at, summed, length, rest):
+def _is_bad(layout, data, at, summed, length, rest):
     """`rest` is the sum of all but the first bytes. Those are summed in the machine's own byte order, which in ones'
     complement only shifts the sum by a byte."""
-    total = rest + TCP + length - IP_BYTES << 8
-    for word in range(3, summed >> 2):
+    total = rest + TCP + length - layout.header_bytes << 8
+    for word in range(layout.source_at >> 2, summed >> 2):
         total += raw32(data, at + 4 * word)
     return np.uint64(total) % np.uint64(0xFFFF) != 0
 
 
 @inner
-def is_bad_reset(data, at):
-    """As `has_bad_checksum`, for a packet of RESET_BYTES."""
-    return _is_bad(data, at, RESET_BYTES, RESET_BYTES, 0)
+def is_bad_reset(layout, data, at):
+    """As `has_bad_checksum`, for a packet with no payload."""
+    return _is_bad(layout, data, at, layout.header_bytes + TCP_BYTES, layout.header_bytes + TCP_BYTES, 0)
 
 
 @inner
-def inspect_head(data, at, payload):
+def inspect_head(layout, data, at, payload):
     """As `inspect_syn`, for one that `has_its_pattern`."""
-    rest = PATTERN_SUMS[np.uint64(_pattern_of(data, at)), np.uint64(payload >> 2)]
-    is_bad = _is_bad(data, at, HEAD_BYTES, RESET_BYTES + payload, rest)
-    return digest_as_sent(get64(data, at + RESET_BYTES), payload), is_bad
+    rest = PATTERN_SUMS[np.uint64(_pattern_of(layout, data, at)), np.uint64(payload >> 2)]
+    is_bad = _is_bad(layout, data, at, _head_bytes(layout), layout.header_bytes + TCP_BYTES + payload, rest)
+    return digest_as_sent(get64(data, at + layout.header_bytes + TCP_BYTES), payload), is_bad
 
 
 @step
-def inspect_syn(data, at, payload):
+def inspect_syn(layout, data, at, payload):
     """Its payload's `digest`, and whether it `has_bad_checksum`."""
-    if has_its_pattern(data, at, payload):
-        return inspect_head(data, at, payload)
-    return digest(data, at + RESET_BYTES, payload), has_bad_checksum(data, at, at + RESET_BYTES + payload)
+    if has_its_pattern(layout, data, at, payload):
+        return inspect_head(layout, data, at, payload)
+    start = at + layout.header_bytes + TCP_BYTES
+    return digest(data, start, payload), has_bad_checksum(layout, data, at, start + payload)

@@ -6,8 +6,10 @@ from pathlib import Path
 from typing import BinaryIO
 
 from hopsight.base.inputs import BadInput, blaming
-from hopsight.wire.erspan import IPV4, IPV6, VLAN
+from hopsight.wire.erspan import VLAN
+from hopsight.wire.layout import IPV4, IPV6
 
+IP_TYPES = IPV4.ether_type, IPV6.ether_type
 FILE_HEADER_BYTES, RECORD_HEADER_BYTES = 24, 16
 MAGICS = (0xA1B2C3D4, 0xA1B23C4D)  # for microseconds and for nanoseconds
 # For each link type: where the EtherType is, and where the packet starts. Ethernet, three of raw IP, two of `-i any`.
@@ -58,7 +60,7 @@ def _pcapng_records(path: Path, start: bytes, file: BinaryIO) -> Iterator[tuple[
 
 
 def _ip_packet(record: bytes, type_at: int | None, start: int) -> bytes:
-    while type_at is not None and (ethertype := int.from_bytes(record[type_at : type_at + 2])) not in (IPV4, IPV6):
+    while type_at is not None and (ethertype := int.from_bytes(record[type_at : type_at + 2])) not in IP_TYPES:
         if ethertype != VLAN:
             return b""
         type_at, start = start + 2, start + 4

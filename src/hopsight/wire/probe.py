@@ -1,20 +1,32 @@
-"""A probe as bytes: a TCP SYN whose payload is its ID and then a pattern, inside any layers of IP-in-IP."""
+"""A probe as bytes: a TCP SYN whose payload is its ID and then a pattern, inside any layers of IP-in-IP.
+
+Its layers are all of its own family. `layout.py` says how their headers differ.
+"""
 
 import hashlib
 
 import numpy as np
 
 from hopsight.base.jit import step
-from hopsight.wire.octets import copy_bytes, fold, get8, get16, get32, mix, put64, raw32, word_sum
+from hopsight.wire.layout import (
+    IPV4,
+    LOW_32,
+    address_sum,
+    carries,
+    destination_of,
+    flow_label,
+    length_of,
+    source_of,
+    write_header,
+)
+from hopsight.wire.octets import copy_bytes, fold, get8, get16, get32, mix, put32, put64, raw32, word_sum
 
-IP_BYTES, TCP_BYTES, ID_BYTES, MTU = 20, 20, 8, 1500
-MAX_PAYLOAD = MTU - IP_BYTES - TCP_BYTES
-IP_IN_IP, TCP, GRE = 4, 6, 47
+TCP_BYTES, ID_BYTES, MTU = 20, 8, 1500
+IP_BYTES, IP_IN_IP = IPV4.header_bytes, IPV4.tunnel
+MAX_PAYLOAD = MTU - IP_BYTES - TCP_BYTES  # in any family
+TCP, GRE = 6, 47
 SYN, RST, ACK = 0x02, 0x04, 0x10
-TTL, DONT_FRAGMENT, WINDOW = 64, 0x4000, 1024
-# Version 4, no options, and ECN-capable as ECT(0). A busy queue with WRED then marks a probe, as it does RoCE, where it
-# would drop another packet. Nothing here reads the ECN bits, which a switch may change.
-FIRST_HALF_WORD = 0x4502
+WINDOW = 1024
 
 
 def _noise(label: bytes, length: int) -> np.ndarray:
@@ -42,64 +54,63 @@ PATTERN_DIGESTS = _running(_patterns.view(np.uint32).astype(np.int64) * DIGEST_W
 
 
 @step
-def _write_ip(data, at, length, protocol, dscp, source, destination):
-    first = (FIRST_HALF_WORD | dscp << 2) << 16 | length
-    third = (TTL << 8 | protocol) << 16
-    checksum = fold(first + DONT_FRAGMENT + third + source + destination) ^ 0xFFFF
-    put64(data, at, first << 32 | DONT_FRAGMENT)
-    put64(data, at + 8, (third | checksum) << 32 | source)
-    put64(data, at + 16, destination << 32)  # the four spare bytes belong to the next header, written next
+def largest_payload(layout, layers):
+    return MTU - layout.header_bytes * (layers + 1) - TCP_BYTES
 
 
 @step
-def write_layer(data, at, length, dscp, source, waypoint):
-    _write_ip(data, at, length, IP_IN_IP, dscp, source, waypoint)
+def write_layer(layout, data, at, length, dscp, source, waypoint):
+    """It has no flow label, so that a layer of either family is hashed by its addresses alone."""
+    write_header(layout, data, at, length, layout.tunnel, dscp, 0, source, waypoint)
 
 
 @step
-def write_head(data, at, probe_id, token, payload, dscp, source, destination, source_port, closed_port):
+def write_head(layout, data, at, probe_id, token, payload, dscp, source, destination, source_port, closed_port):
     """All of a SYN but its pattern. The sequence number is such that the reset acknowledges the token."""
-    _write_ip(data, at, IP_BYTES + TCP_BYTES + payload, TCP, dscp, source, destination)
-    ports, sequence = source_port << 16 | closed_port, (token - 1 - payload) & 0xFFFFFFFF
+    length, tcp = layout.header_bytes + TCP_BYTES + payload, at + layout.header_bytes
+    write_header(layout, data, at, length, TCP, dscp, flow_label(source_port), source, destination)
+    ports, sequence = source_port << 16 | closed_port, (token - 1 - payload) & LOW_32
     flags, pattern = (0x5000 | SYN) << 16 | WINDOW, probe_id % PATTERN_COUNT
-    total = source + destination + TCP + TCP_BYTES + payload + ports + sequence + flags
-    total += (probe_id >> 32) + (probe_id & 0xFFFFFFFF) + PATTERN_SUMS[pattern, payload >> 2]
-    put64(data, at + 20, ports << 32 | sequence)
-    put64(data, at + 28, flags)
-    put64(data, at + 36, (fold(total) ^ 0xFFFF) << 48)
-    put64(data, at + 40, probe_id)
+    total = address_sum(source) + address_sum(destination) + TCP + TCP_BYTES + payload + ports + sequence + flags
+    total += (probe_id >> 32) + (probe_id & LOW_32) + PATTERN_SUMS[pattern, payload >> 2]
+    put64(data, tcp, ports << 32 | sequence)
+    put64(data, tcp + 8, flags)
+    put32(data, tcp + 16, (fold(total) ^ 0xFFFF) << 16)
+    put64(data, tcp + TCP_BYTES, probe_id)
 
 
 @step
-def write_pattern(data, at, probe_id, payload):
+def write_pattern(layout, data, at, probe_id, payload):
     """The rest of the SYN that starts at `at`."""
     if payload > ID_BYTES:
-        copy_bytes(data, at + 48, PATTERNS, probe_id % PATTERN_COUNT * MAX_PAYLOAD + ID_BYTES, payload - ID_BYTES)
+        start, pattern = at + layout.header_bytes + TCP_BYTES + ID_BYTES, probe_id % PATTERN_COUNT * MAX_PAYLOAD
+        copy_bytes(data, start, PATTERNS, pattern + ID_BYTES, payload - ID_BYTES)
 
 
 @step
-def read_segment(data, at, end, closed_port):
-    """Reads an IPv4 packet that may be one of our SYNs or resets, perhaps cut short at `end`.
+def read_segment(layout, data, at, end, closed_port):
+    """Reads a packet of that family that may be one of our SYNs or resets, perhaps cut short at `end`.
 
-    Returns SYN, RST or 0; the token; the prober's address; the target's address; the prober's port; where the
+    Returns SYN, RST or 0; the token; the `address_number` of the prober and of the target; the prober's port; where the
     payload starts; and its length as sent.
     """
-    nothing = (0, 0, 0, 0, 0, 0, 0)
-    if at + IP_BYTES + TCP_BYTES > end or get8(data, at) != 0x45 or get8(data, at + 9) != TCP:
+    nothing, tcp = (0, 0, 0, 0, 0, 0, 0), at + layout.header_bytes
+    if tcp + TCP_BYTES > end or not carries(layout, data, at, TCP):
         return nothing
-    source, destination, flags = get32(data, at + 12), get32(data, at + 16), get8(data, at + 33)
-    if flags == RST | ACK and get16(data, at + 20) == closed_port:
-        return RST, get32(data, at + 28), destination, source, get16(data, at + 22), 0, 0
-    payload = get16(data, at + 2) - IP_BYTES - TCP_BYTES
-    if flags == SYN and get16(data, at + 22) == closed_port and ID_BYTES <= payload <= MAX_PAYLOAD:
-        token = (get32(data, at + 24) + 1 + payload) & 0xFFFFFFFF
-        return SYN, token, source, destination, get16(data, at + 20), at + 40, payload
+    source, destination, flags = source_of(layout, data, at), destination_of(layout, data, at), get8(data, tcp + 13)
+    if flags == RST | ACK and get16(data, tcp) == closed_port:
+        return RST, get32(data, tcp + 8), destination, source, get16(data, tcp + 2), 0, 0
+    payload = length_of(layout, data, at) - layout.header_bytes - TCP_BYTES
+    if flags == SYN and get16(data, tcp + 2) == closed_port and ID_BYTES <= payload <= MAX_PAYLOAD:
+        token = (get32(data, tcp + 4) + 1 + payload) & LOW_32
+        return SYN, token, source, destination, get16(data, tcp), tcp + TCP_BYTES, payload
     return nothing
 
 
 @step
-def flow_check(target_address, port):
-    return mix(target_address << 16 | port) & 0xFFFFFFFF
+def flow_check(target, port):
+    """`target` is an `address_number`, or its check."""
+    return mix((target & LOW_32) << 16 | port) & LOW_32
 
 
 @step
@@ -112,9 +123,10 @@ def digest(data, at, length):
 
 
 @step
-def has_bad_checksum(data, at, end):
-    """Of the TCP segment in the IPv4 packet at `at`. The addresses lie just before it, so one sum covers them too."""
-    return fold(word_sum(data, at + 12, end - at - 12) + TCP + end - at - IP_BYTES) != 0xFFFF
+def has_bad_checksum(layout, data, at, end):
+    """Of the TCP segment in the packet at `at`. The addresses lie just before it, so one sum covers them too."""
+    start = at + layout.source_at
+    return fold(word_sum(data, start, end - start) + TCP + end - at - layout.header_bytes) != 0xFFFF
 
 
 @step

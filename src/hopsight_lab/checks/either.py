@@ -32,7 +32,7 @@ def is_group_cut_off(record: Record, alert: Alert) -> bool:
 
 def is_total(fault: Episode[Any]) -> bool:
     spec = fault.spec
-    return spec.kind != "corruption" and spec.rate == 1 and spec.queue == "any" and not spec.min_bytes
+    return spec.kind != "corruption" and spec.rate == 1 and spec.is_in_every_class and not spec.min_bytes
 
 
 def _cuts_of_its_prober(record: Record, cause: Cause) -> list[Episode[Any]]:

@@ -61,7 +61,7 @@ def conditions_bit(record: Record) -> Iterator[str]:
         nic_seconds = behind * downtime.fewer_probes.seconds_clear(episode.start, episode.end)
         met = max(marked_per_nic(record) * nic_seconds, episode.matched)
         if spec.kind == "congestion":
-            due = max(met, median_rate * nic_seconds * (spec.queue == "any")) * spec.rate / 10
+            due = max(met, median_rate * nic_seconds * spec.is_in_every_class) * spec.rate / 10
         else:
             due = met * (spec.rate / record.sample if is_prober else 1) / 4
         if (dropped := (by_prober if is_prober else by_switch)[episode.index]) < fewest(due):
@@ -103,7 +103,7 @@ def _at_its_rate(record: Record, downtime: Downtime, fault: Fault, harmed: int, 
     spec = fault.spec
     low, high = 0.0, math.inf
     payloadless = spec.kind == "corruption" and spec.direction == "up"
-    may_go_unmet = spec.per_bytes or spec.burst_ms or spec.queue != "any"  # which is then the system's miss
+    may_go_unmet = spec.per_bytes or spec.burst_ms or not spec.is_in_every_class  # which is then the system's miss
     narrow = spec.direction == "across" or spec.peer or spec.min_bytes or spec.chip is not None
     if not (payloadless or may_go_unmet or narrow):
         nics = _nics_met(record, fault)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
+from hopsight.plan.classes import parts_of
 from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.limits import NARROW_S, RECOVERY_S, RESOLVE_S
 from hopsight_lab.checks.matching import names, tells
@@ -194,7 +195,8 @@ def _wrong_direction(record: Record, alert: Alert, fault: SwitchFault) -> str | 
 
 
 def _wrong_class(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
-    is_true = alert.traffic_class in (None, fault.queue)
+    queue, family = parts_of(alert.traffic_class or "")
+    is_true = queue in ("", fault.queue) and family in ("", f"IPv{fault.family}")
     return None if is_true else f"says that the loss is in the class {alert.traffic_class} alone"
 
 
@@ -228,6 +230,7 @@ def _kinds(record: Record, fault: SwitchFault) -> set[str]:
     if record.is_strict or (fault.kind != "loss" and (fault.kind, fault.rate) != ("blackhole", 1)):
         return {fault.kind.removeprefix("switch_")}
     every_class = fault.queue == "any" or set(record.scenario.classes) == {fault.queue}
+    every_class = every_class and not fault.family
     every_size = not (fault.min_bytes or fault.per_bytes)
     every_packet = fault.rate == 1 and fault.peer is None and fault.chip is None and every_size and every_class
     every_way_in = fault.direction == "any" or (record.layout.tier_of(fault.switch), fault.direction) == ("tor", "down")

@@ -3,14 +3,17 @@
 import fnmatch
 import random
 import socket
+from ipaddress import IPv6Address
 
 from hopsight.base.inputs import BadInput
+from hopsight.topology.dual_stack import DualStack
 from hopsight.topology.load import without_collection
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight_lab.scenario.schema import Scenario, Shape
 
 # Made-up addresses in 10.0.0.0/8. They are dense, so the lab's switches look them up in a plain array.
 FIRST_PROBER, FIRST_SWITCH, FIRST_RACK = 0x0A000001, 0x0A000101, 0x0A020000
+DOCUMENTATION = 0x2001_0DB8  # the first 32 bits of the IPv6 addresses
 
 
 @without_collection()
@@ -19,7 +22,9 @@ def topology_of(scenario: Scenario) -> TopologyFile:
     if not isinstance(shape, Shape):
         return shape.topology.model_copy(deep=True)
     names = shape.switches()
-    probers = {f"prober-{number}": _dotted(FIRST_PROBER + number) for number in range(scenario.cluster.probers)}
+    probers = {
+        f"prober-{n}": address_of(shape, f"prober-{n}", FIRST_PROBER + n) for n in range(scenario.cluster.probers)
+    }
     racks = _racks(shape, [name for name in names if name.startswith("tor")], chance)
     unmirrored = {name for glob in shape.unmirrored for name in fnmatch.filter(names, glob)}
     switches = []
@@ -31,7 +36,7 @@ def topology_of(scenario: Scenario) -> TopologyFile:
         switches.append(
             Switch(
                 name=name,
-                address=_dotted(FIRST_SWITCH + number),
+                address=address_of(shape, name, FIRST_SWITCH + number),
                 mac=mac_of(FIRST_SWITCH + number).to_bytes(6).hex(":"),
                 tier=tier,
                 pod=f"pod-{place[0]}" if tier in ("leaf", "tor") else "",
@@ -61,8 +66,13 @@ def mac_of(address: int) -> int:
     return 0x0200 << 32 | address
 
 
-def _dotted(address: int) -> str:
-    return socket.inet_ntoa(address.to_bytes(4))
+def address_of(shape: Shape, name: str, number: int) -> str:
+    """In the families of that switch, host or prober. Its IPv6 address is made of its IPv4 one."""
+    ipv4, families = socket.inet_ntoa(number.to_bytes(4)), shape.families_of(name)
+    if 6 not in families:
+        return ipv4
+    ipv6 = str(IPv6Address(DOCUMENTATION << 96 | number >> 16 << 80 | number & 0xFFFF))
+    return DualStack(ipv4, ipv6) if 4 in families else ipv6
 
 
 def _racks(shape: Shape, tors: list[str], chance: random.Random) -> dict[str, dict[str, list[str]]]:
@@ -71,10 +81,11 @@ def _racks(shape: Shape, tors: list[str], chance: random.Random) -> dict[str, di
     subnet_size = 1 << (shape.hosts_per_tor[1] * nics + 1).bit_length()
     return {
         tor: {
-            f"{tor.replace('tor', 'host')}-{host}": [
-                _dotted(FIRST_RACK + rack * subnet_size + 1 + host * nics + nic) for nic in range(nics)
+            name: [
+                address_of(shape, name, FIRST_RACK + rack * subnet_size + 1 + host * nics + nic) for nic in range(nics)
             ]
             for host in range(chance.randint(*shape.hosts_per_tor))
+            for name in [f"{tor.replace('tor', 'host')}-{host}"]
         }
         for rack, tor in enumerate(tors)
     }

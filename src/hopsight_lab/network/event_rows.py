@@ -90,7 +90,7 @@ def row_of(event: LabEvent, targets: Targets) -> dict[str, float]:
             fields = {}
         case _:
             return {}
-    return fields | {"kind": KINDS[event.kind]}
+    return fields | {"kind": KINDS[event.kind], "family": getattr(event, "family", None) or 0}
 
 
 def _delays(delay_ms: tuple[float, float]) -> dict[str, float]:

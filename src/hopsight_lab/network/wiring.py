@@ -10,12 +10,14 @@ from statistics import NormalDist
 import numpy as np
 import numpy.typing as npt
 
+from hopsight.topology.addresses import numbers_of, words_of
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, Fabric, address_table
 from hopsight.topology.outline import tops_of
+from hopsight.wire.layout import number_table
 from hopsight.wire.trains import TRAIN
 from hopsight_lab.network.clos import mac_of
 from hopsight_lab.network.dataplane import tables as t
-from hopsight_lab.network.dataplane.hosts import LONGEST_STALL_S, RESET_BYTES, SHORTEST_STALL_S
+from hopsight_lab.network.dataplane.hosts import LONGEST_RESET_BYTES, LONGEST_STALL_S, SHORTEST_STALL_S
 from hopsight_lab.network.dataplane.listed import UNREACHABLE, all_distances
 from hopsight_lab.network.dataplane.mirror import CLOCK_HZ, QUANTILES, SESSION_WORDS
 from hopsight_lab.network.dataplane.waiting import BLOCK_BYTES, RUN, TICK_S, WHEEL_TICKS
@@ -85,6 +87,8 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
         "settings": _settings(scenario, fabric, marks),
         "nodes": nodes,
         "node_at": node_at,
+        "node_at_ipv6": number_table(numbers_of(fabric, nodes["address"], 6)),
+        "ipv6": words_of(fabric, fabric.address, 6),
         "links": _links(fabric, nodes, listed),
         "eventful": zeros(len(fabric.port_peer) // 8 + 1, np.uint8, shared=True),
         "sessions": zeros(len(fabric) * SESSION_WORDS, np.int64, shared=True),
@@ -112,7 +116,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
         "patterns": zeros(t.PATTERNS * t.MAX_PACKET_BYTES, np.uint8),
         "pattern_lengths": zeros(t.PATTERNS, np.int64),
         "held_probes": zeros(WAITING_REPLIES, t.TRUTH),
-        "held_resets": zeros(WAITING_REPLIES * RESET_BYTES, np.uint8),
+        "held_resets": zeros(WAITING_REPLIES * LONGEST_RESET_BYTES, np.uint8),
         "held_wire_times": zeros(WAITING_REPLIES, np.float64),
         "queued": zeros(QUEUED_PACKETS, t.QUEUED),
         "queued_bytes": zeros(QUEUED_PACKETS * t.MAX_PACKET_BYTES, np.uint8),

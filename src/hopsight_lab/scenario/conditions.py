@@ -8,6 +8,7 @@ from hopsight.base.inputs import Strict
 
 Chance = Annotated[float, Field(ge=0, le=1)]
 Queue = Literal["any", "default", "priority", "storage"]
+Family = Annotated[Literal[4, 6] | None, Field(description="it spares the packets of the other")]
 
 
 class Timed(Strict):
@@ -101,6 +102,10 @@ class Congestion(Timed):
             raise ValueError("rate: a queue that is always full loses only `drop`")
         return self
 
+    @property
+    def is_in_every_class(self) -> bool:
+        return self.queue == "any"
+
 
 class Rebalance(Timed):
     kind: Literal["rebalance"]
@@ -111,6 +116,7 @@ class Rebalance(Timed):
 class SwitchLimit(Policer):
     kind: Literal["decap_limit", "mirror_limit"]
     switch: str
+    family: Family = None
 
 
 class ProberLoss(Timed):
@@ -131,6 +137,7 @@ class HostFirewall(OnHosts, Policer):
     """No reset is sent. The limit on ICMP is Linux's."""
 
     kind: Literal["host_firewall"]
+    family: Family = None
     icmp: bool = Field(False, description="whether it answers `administratively prohibited`, within the limit")
     per_second: float = Field(1, ge=0)
     burst: float = Field(6, ge=1)

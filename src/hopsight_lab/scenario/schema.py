@@ -4,6 +4,7 @@ import fnmatch
 import itertools
 import math
 import re
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal, Self
 
@@ -18,6 +19,7 @@ from hopsight_lab.scenario.conditions import (
     ChipDesign,
     Condition,
     Congestion,
+    Family,
     InBandCopies,
     LinkDown,
     MirrorMtu,
@@ -67,6 +69,9 @@ class Shape(Strict):
     unmirrored: list[str] = []
     levels: Literal[2, 4] = Field(4, description="with 2 there are no spines or leaves: each ToR links to each border")
     parallel_links: int = Field(1, ge=1, le=16, description="in the bundle between two linked switches")
+    families: list[Literal[4, 6]] = Field([4], min_length=1, description="in which everything has an address")
+    ipv4_only: list[str] = Field([], description="globs of the switches, hosts and probers that have only that")
+    ipv6_only: list[str] = []
 
     @field_validator("hosts_per_tor", mode="before")
     @classmethod
@@ -88,7 +93,14 @@ class Shape(Strict):
     @property
     def is_regular(self) -> bool:
         """Whether the lab can work out its routes from a switch's place alone."""
-        return (self.levels, self.parallel_links) == (4, 1)
+        return (self.levels, self.parallel_links) == (4, 1) and 4 in self.families and not self.ipv6_only
+
+    def families_of(self, name: str) -> Sequence[int]:
+        """Of a switch, a host or a prober."""
+        for family, globs in ((4, self.ipv4_only), (6, self.ipv6_only)):
+            if globs and any(fnmatch.fnmatchcase(name, glob) for glob in globs):
+                return [family]
+        return self.families
 
     def grid(self) -> dict[str, tuple[int, ...]]:
         """How far each number in a switch's name runs, tier by tier from the probers down."""
@@ -235,6 +247,7 @@ class SwitchFault(Timed):
     member: int | None = Field(None, ge=0, description="of the bundle to `peer`; `rate` is then that member's own")
     min_bytes: int = Field(0, ge=0, le=65535)
     queue: Queue = "any"
+    family: Family = None
     per_bytes: int | None = Field(None, gt=0, description="bit errors: `rate` holds for IP packets this long")
     burst_ms: float | None = Field(None, gt=0, description="all is lost for this long at a time; `rate` is the mean")
     eats_mirror: bool = False
@@ -247,11 +260,17 @@ class SwitchFault(Timed):
     def _complete(self) -> Self:
         if self.kind != "switch_down" and "rate" not in self.model_fields_set:
             raise ValueError(f"rate: {self.kind} needs one")
+        if self.family and self.kind == "switch_down":
+            raise ValueError("family: a switch that is down forwards neither")
         if self.member is not None and self.peer is None:
             raise ValueError("member: needs the `peer` at the bundle's far end")
         if (self.every is None) != (self.active is None):
             raise ValueError("every: give both `every` and `active`, or neither")
         return self
+
+    @property
+    def is_in_every_class(self) -> bool:
+        return self.queue == "any" and not self.family
 
 
 class HostTrouble(OnHosts):
@@ -265,6 +284,7 @@ class MirrorTrouble(Timed):
     switch: str
     rate: Chance = 1
     delay_ms: Range = (0, 0)
+    family: Family = None
 
     @model_validator(mode="after")
     def _complete(self) -> Self:

@@ -170,6 +170,7 @@ def shape_of(fault: SwitchFault, tier_of: Callable[[str], str] = Shape.tier_of) 
         "per_bytes": fault.per_bytes,
         "min_bytes": fault.min_bytes,
         "queue": fault.queue != "any",
+        "family": fault.family is not None,
         "across": fault.direction == "across",
         "eats_mirror": fault.eats_mirror,
     }

@@ -19,7 +19,8 @@ from hopsight.base.records import PORT_MEMORY_S, Reason
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.ledger.repairs.stretch import LINK_UNSEEN, REWIRED
-from hopsight.topology.names import dotted, interface_of_nic
+from hopsight.topology.addresses import address_text
+from hopsight.topology.names import interface_of_nic
 from hopsight.topology.unprobed import LINKS_LOST, PORTS_LOST
 
 MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
@@ -88,6 +89,7 @@ def answer(
     )
     doubts = [*unprobed, *(_doubts_about_links(paths, seen, found) if is_whole else ())]
     doubts += [happening.text for happening in found if happening.kind == CLOCKS_DIFFER][:1]
+    doubts += [f"IPv{it} is not probed, since the probers have no such address." for it in chosen.unprobed_families]
     report.doubts = doubts
     is_clear = report.floor < 1 and report.port_floor < 1 and not (chosen.unknown or doubts)
     if not is_stale:
@@ -155,7 +157,7 @@ def _nics(paths: Paths, seen: Seen, found: list[Happening]) -> tuple[list[NicRep
             first, end = np.searchsorted(hosts, wiring.host_number[host] + np.arange(2, dtype=np.int32), sorter=by_host)
             for at, nic in ((at, paths.nics[at]) for at in by_host[first:end].tolist()):
                 is_there = switch == fabric.names[fabric.nic_switch[nic]] or happening.source != "alert"
-                if is_there and address in (None, dotted(fabric.nic_address[nic])):
+                if is_there and address in (None, address_text(fabric, fabric.nic_address[nic])):
                     named.setdefault(at, (happening, loss))
     whole = [fabric.number.get(p[0]) for each in found if each.source == "alert" for p in each.places if p[1] is None]
     floors[[*named]] = floors[np.isin(fabric.nic_switch[paths.nics], [n for n in whole if n is not None])] = 1
@@ -166,7 +168,7 @@ def _nics(paths: Paths, seen: Seen, found: list[Happening]) -> tuple[list[NicRep
         trouble = happening and (happening.kind if happening.source == "notice" else happening.source)
         return NicReport(
             host=fabric.nic_host[nic],
-            address=dotted(fabric.nic_address[nic]),
+            address=address_text(fabric, fabric.nic_address[nic]),
             switch=fabric.names[fabric.nic_switch[nic]],
             interface=interface_of_nic(fabric, nic),
             floor=float(f"{floors[at]:.2g}"),

@@ -16,8 +16,9 @@ from hopsight.ledger.alerts.state import CLAIMS, Alert
 from hopsight.ledger.codec import NOTICES_CACHED
 from hopsight.ledger.repairs.happening import Happening, without
 from hopsight.ledger.repairs.stretch import SWITCH
+from hopsight.topology.addresses import address_text
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.names import dotted, interface_of_nic
+from hopsight.topology.names import interface_of_nic
 
 MITIGATED = "mitigated"
 UNNOTICED_S = 10.0  # the promise: a part may have been at fault for so long before an alert names it
@@ -145,7 +146,7 @@ def _places_of(claim: AlertEvent, wiring: Wiring) -> Iterator[tuple]:
     for part in claim.all_parts:
         nics = wiring.nics_at(Place(claim.switch, part.peer)) if part.peer and part.peer not in fabric.number else []
         nics = [nic for nic in nics if interface_of_nic(fabric, nic) == part.interface]
-        address = dotted(fabric.nic_address[nics[0]]) if nics else None
+        address = address_text(fabric, fabric.nic_address[nics[0]]) if nics else None
         yield claim.switch, part.peer, address, part.share_lost if part.claims_loss else None
 
 

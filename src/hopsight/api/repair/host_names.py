@@ -20,7 +20,7 @@ class HostNames:
                 names[form] = None if form in names else host
 
     def meant(self, given: Iterable[str], named: set[str]) -> dict[str, str]:
-        """For those of the given names that mean one host: its name, or its IPv4 address. `named` are the hosts that
+        """For those of the given names that mean one host: its name, or its address. `named` are the hosts that
         the same request has as the topology spells them.
 
         Two names with different domains are two machines, such as a server and its BMC, or two halls' servers. If both
@@ -54,5 +54,9 @@ def _address_in(name: str) -> str | None:
     if found := ADDRESS.fullmatch(name):
         with suppress(OSError):
             packed = socket.inet_pton(socket.AF_INET6, found[1] if ":" in found[1] else f"::ffff:{found[1]}")
-            return socket.inet_ntoa(packed[-4:]) if packed.startswith(IPV4_IN_IPV6) else found[1]
+            return (
+                socket.inet_ntoa(packed[-4:])
+                if packed.startswith(IPV4_IN_IPV6)
+                else socket.inet_ntop(socket.AF_INET6, packed)
+            )
     return None

@@ -40,6 +40,7 @@ from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.ledger.repairs.works import read_works
+from hopsight.plan.classes import class_names
 from hopsight.topology.fabric import Fabric
 
 NOTE_S, FOLLOW_S, DELAYS_S = 1.0, 1.0, 2.0
@@ -55,9 +56,9 @@ class RepairKeeper:
     def __init__(self, config: Config, ledger: Ledger, tracker: Tracker, node: str = "") -> None:
         self._countdown = Countdown(ledger.etcd, node)
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
-        self._relapses = Relapses(ledger, tracker)
+        self._relapses, self._probing = Relapses(ledger, tracker), config.probing
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
-        self.recorder, self.delays = Recorder(self._timeline), Delays([*config.probing.classes])
+        self.recorder, self.delays = Recorder(self._timeline), Delays(class_names(config.probing, tracker.fabric))
         self.slow_racks = SlowRacks(self.delays.classes)
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
         self.stored_labels = partial(stored_labels, ledger.etcd)
@@ -186,6 +187,8 @@ class RepairKeeper:
             self._works = max(self._works, read, key=lambda each: each[0])
 
     def _read_delays(self) -> None:
+        if (classes := class_names(self._probing, self._tracker.fabric)) != self.delays.classes:
+            self.delays, self.slow_racks = Delays(classes), SlowRacks(classes)
         asked_at = time.monotonic()
         self.delays.take(delays.read(self._etcd), asked_at)
 

@@ -1,9 +1,7 @@
 """The labels as they fall on one topology's hosts, and hosts by name, pattern, address or label. No I/O."""
 
 import fnmatch
-import socket
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -12,9 +10,11 @@ from hopsight.api.repair.patterns import Matcher, is_glob
 from hopsight.api.repair.schema import ImportReport
 from hopsight.api.repair.wiring import Wiring
 from hopsight.base.repairs import Label
+from hopsight.topology.addresses import NO_KEY, address_text, families_of, keys_of
+from hopsight.topology.fabric import addresses_of
 from hopsight.topology.watchable import has_unprobed_hosts
 
-NO_IPV6 = "hopsight keeps no IPv6 address: give such a host by its name."
+NO_IPV6 = "An IPv6 address names a host only if the topology lists it."
 
 
 class Selection(NamedTuple):
@@ -22,6 +22,7 @@ class Selection(NamedTuple):
     unknown: list[str]  # the terms that name no probed host, and the hosts that have a port that is not measured
     uppers: Sequence[int] = ()  # those of their NICs that are on switches above the racks
     unprobed: Sequence[str] = ()  # those of them that have a port which no probe crosses
+    unprobed_families: Sequence[int] = ()  # in which some were given by address, though no probe is sent in them
 
 
 class Labels:
@@ -87,7 +88,8 @@ class Labels:
         unknown += unprobed
         unknown += [fabric.upper_hosts[nic] for nic in uppers]
         unknown += [term for term in others if self._may_mean_more(term)]
-        return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)], uppers, unprobed)
+        families = sorted({6 if ":" in address else 4 for address in addressed}.difference(families_of(fabric)))
+        return Selection(np.flatnonzero(is_chosen), [*dict.fromkeys(unknown)], uppers, unprobed, families)
 
     def is_listed(self, name: str) -> bool:
         """Whether the topology has that host, probed or not."""
@@ -102,7 +104,7 @@ class Labels:
     def match_import(self, names: list[str], keys: set[str]) -> ImportReport:
         wiring, meant = self.wiring, self._meant(names)
         fabric, switches = wiring.fabric, wiring.unprobed.number
-        by_address = dict(zip(fabric.upper_addresses, fabric.upper_hosts, strict=True))
+        by_address = {address: fabric.upper_hosts[nic] for nic, address in self._upper_addresses()}
         by_address |= {address: wiring.hosts[host] for address, (host,) in self._by_address([*meant.values()]).items()}
         hosts = {name: by_address.get(own := meant.get(name, name), own) for name in names}
         labelled = {
@@ -135,8 +137,17 @@ class Labels:
         """The NICs above the racks that those terms mean, or that belong to the chosen hosts."""
         fabric, known = self.wiring.fabric, self.wiring.host_number
         terms = self._with_matches(terms, fabric.upper_hosts)
-        nics = enumerate(zip(fabric.upper_hosts, fabric.upper_addresses, fabric.upper_switches, strict=True))
-        return [nic for nic, own in nics if terms.intersection(own) or (own[0] in known and is_chosen[known[own[0]]])]
+        addressed = {nic for nic, address in self._upper_addresses() if address in terms}
+        return [
+            nic
+            for nic, (host, switch) in enumerate(zip(fabric.upper_hosts, fabric.upper_switches, strict=True))
+            if nic in addressed or host in terms or switch in terms or (host in known and is_chosen[known[host]])
+        ]
+
+    def _upper_addresses(self) -> list[tuple[int, str]]:
+        """Each NIC above the racks, with each of its addresses."""
+        keys = enumerate(addresses_of(self.wiring.fabric.upper_addresses))
+        return [(nic, address_text(self.wiring.fabric, key, family)) for nic, key in keys for family in (4, 6)]
 
     def _may_mean_more(self, term: str) -> bool:
         """Whether it may also stand for hosts that are not probed, whose names an api node does not have."""
@@ -162,9 +173,7 @@ class Labels:
         return [wiring.host_number[host] for host in matcher.globbed(term, wiring.hosts)] if is_glob(term) else []
 
     def _by_address(self, terms: list[str]) -> dict[str, list[int]]:
-        wanted, addresses = {}, self.wiring.fabric.nic_address
-        for term in terms:
-            with suppress(OSError, ValueError):
-                wanted[int.from_bytes(socket.inet_pton(socket.AF_INET, term))] = term
-        nics = np.flatnonzero(np.isin(addresses, [*wanted])).tolist() if wanted else []
-        return {wanted[int(addresses[nic])]: [int(self.wiring.host_of_nic[nic])] for nic in nics}
+        keys, addresses = keys_of(self.wiring.fabric, terms), self.wiring.fabric.nic_address
+        nics = np.flatnonzero(np.isin(addresses, keys[keys != NO_KEY])).tolist() if keys.any() else []
+        hosts = {int(addresses[nic]): [int(self.wiring.host_of_nic[nic])] for nic in nics}
+        return {term: hosts[key] for term, key in zip(terms, keys.tolist(), strict=True) if key in hosts}

@@ -14,7 +14,7 @@ from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.base.records import STORED_UNREACHABLE, Reason
 from hopsight.base.sightings import STOPPED, UNCOPIED, WENT_DOWN, WENT_UP, age_in, ages_of
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.topology.fabric import addresses_of
+from hopsight.topology.addresses import keys_of
 
 SHUT = "link_shut", "unreachable", STORED_UNREACHABLE  # kinds of notice
 LATELY_S = 12.0  # derived: the census crosses a link of a large fleet twice a second, and under a budget a port in 4 s
@@ -119,7 +119,7 @@ class Parts:
         """For each NIC. The two of a bond have one address, so its ToR counts too."""
         fabric, notices = self.wiring.fabric, [each for each in self.picture.notices if each.kind == "hosts_off"]
         tors = np.array([fabric.number.get(each.switch, -1) for each in notices for _ in each.ports], np.int64)
-        named = tors << 32 | addresses_of(address for each in notices for address in each.ports)
+        named = tors << 32 | keys_of(fabric, (address for each in notices for address in each.ports))
         return np.isin(fabric.nic_switch.astype(np.int64) << 32 | fabric.nic_address, named)
 
     def _is_still_out(self, place: Place) -> bool:

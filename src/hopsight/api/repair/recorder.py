@@ -20,7 +20,7 @@ from hopsight.ledger.lineage import Generation
 from hopsight.ledger.repairs.happening import Happening, Spans, add_happenings, joined
 from hopsight.ledger.repairs.stretch import FLOORS, LINK_UNSEEN, SWITCH, Filed, Stretch
 from hopsight.ledger.repairs.timeline import WIDTHS, TimelineStore
-from hopsight.topology.fabric import addresses_of
+from hopsight.topology.addresses import keys_of
 
 MINUTE = WIDTHS[-1]
 LOOK_BACK_S = 2 * MINUTE, 3600, 7 * 86_400  # chosen: the nearest first, since a large fleet's hour takes a megabyte
@@ -166,7 +166,9 @@ def _coverage_by_switch(parts: Parts, slots: np.uint64) -> np.ndarray:
     is_whole = switches["gaps"] == 0
     lowers = wiring.lower[is_unknown[parts.links] & is_whole[wiring.upper] & is_whole[wiring.lower]]
     switches["gaps"][lowers], switches["reasons"][lowers] = slots, LINK_UNSEEN
-    is_named = np.isin(fabric.nic_address, addresses_of(port for notice in picture.notices for port in notice.ports))
+    is_named = np.isin(
+        fabric.nic_address, keys_of(fabric, (port for notice in picture.notices for port in notice.ports))
+    )
     is_named |= picture.restricted.restriction.is_apart if picture.restricted else False
     switches["port_gaps"][fabric.nic_switch[is_unknown[parts.ports] & ~is_named]] = slots
     return switches

@@ -15,8 +15,10 @@ from hopsight.base.repairs import Verification
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.ledger.repairs.stretch import REWIRED
+from hopsight.topology.addresses import families_of
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.watchable import PEER_LINKS
+from hopsight.wire.layout import LAYOUTS
 from hopsight.wire.probe import IP_BYTES, MTU, TCP_BYTES
 
 CLEAN_S = 5.0  # derived: an alert's own probes meet its fault about once a second
@@ -113,11 +115,12 @@ def _why_untested(fault: Part, asked: Verification, wiring: Wiring) -> str | Non
 def _sizes(asked: Verification, wiring: Wiring) -> tuple[tuple[str, int], ...]:
     """A loopback sheds a header at each switch, and a host's reply is a reset."""
     fabric, sizes = wiring.fabric, []
+    header = max(LAYOUTS[family].header_bytes for family in families_of(fabric))
     if legs := [leg for leg in asked.legs if leg.kind == "link" and leg.switch in fabric.number]:
-        down = MTU - IP_BYTES * max(int(fabric.level[fabric.number[leg.switch]]) for leg in legs)
+        down = MTU - header * max(int(fabric.level[fabric.number[leg.switch]]) for leg in legs)
         ways = (f"towards {legs[0].switch}", f"from {legs[0].switch}")
         ways = ("away from the probers", "towards the probers") if legs[1:] else ways
-        sizes += [(ways[0], down), (ways[1], down - IP_BYTES)]
+        sizes += [(ways[0], down), (ways[1], down - header)]
     if any(leg.kind == "nic" for leg in asked.legs):
         sizes += [("to a server", MTU), ("from a server", IP_BYTES + TCP_BYTES)]
     return tuple(sizes)

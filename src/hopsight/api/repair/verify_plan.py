@@ -13,7 +13,9 @@ from hopsight.api.wording import listed
 from hopsight.base.config import Probing, Promise
 from hopsight.base.repairs import Leg, Verification
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.topology.names import dotted, may_be_bonded
+from hopsight.plan.classes import class_names
+from hopsight.topology.addresses import address_text
+from hopsight.topology.names import may_be_bonded
 
 EXPECTED_LOSSES = (
     16  # derived: on a leg that loses just `under`. One that loses a quarter of that passes 19 times in 20
@@ -51,7 +53,7 @@ def plan(
         part.loss.estimate / 2 for claim in claims for part in claim.all_parts if part.loss and part.loss.estimate
     )
     under = asked.under or float(f"{min([promise.loss * (1 if nics else SWITCH_SHARE), *alerted]):.2g}")
-    needed, classes = EXPECTED_LOSSES / under, len(probing.classes)
+    needed, classes = EXPECTED_LOSSES / under, len(class_names(probing, fabric))
     most = [min(MOST_RATE / len(legs), NIC_SHARE * probing.nic_cap if leg.kind == "nic" else LEG_RATE) for leg in legs]
     seconds = asked.seconds or min(max(math.ceil(classes * needed / min(most)), LEAST_S), LONGEST_BY_DEFAULT_S)
     bundles = [str(wiring.place_of_link(link)) for link in links if wiring.cables[link] > 1]
@@ -113,13 +115,13 @@ def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int]
     for nic in nics:
         place = wiring.place_of_nic(nic)
         others = [n for n in wiring.nics_under(fabric.number[place.switch]) if n not in nics][:SIBLINGS]
-        controls = [add("nic", place.switch, peer=dotted(fabric.nic_address[other])) for other in others]
+        controls = [add("nic", place.switch, peer=address_text(fabric, fabric.nic_address[other])) for other in others]
         if is_switch:
             controls = [add("bounce", wiring.place_of_link(link).switch) for link in links]
         add(
             "nic",
             place.switch,
-            peer=dotted(fabric.nic_address[nic]),
+            peer=address_text(fabric, fabric.nic_address[nic]),
             name=str(place),
             controls=controls,
             excused=excused if fabric.bond_mate[nic] == nic else 1.0,  # its other cable may have lost them all

@@ -14,6 +14,7 @@ from hopsight.api.routes import Node, problems
 from hopsight.api.wording import listed
 from hopsight.ledger import codec
 from hopsight.ledger.repairs import verifications
+from hopsight.plan.classes import class_names
 
 MOST_AT_ONCE = 4  # chosen: they share a quarter of the probers' allowance for follow-up
 
@@ -44,7 +45,7 @@ def verify(node: Node, asked: VerifyRequest, caller: Caller) -> VerifyReport:
                 409, f"wait for one of those that are being verified: {listed([old.part for old in running])}"
             )
         if verifications.begin(node.ledger.etcd, new, revision):
-            return judge(new, [], [*config.probing.classes])
+            return judge(new, [], class_names(config.probing, picture.fabric))
 
 
 @router.get("/verifications/{id}", responses=problems(404, 503), dependencies=LOOKUPS.for_route)
@@ -52,7 +53,7 @@ def verification(node: Node, id: Annotated[str, Path(pattern="^[0-9a-f]{1,32}$")
     """Its counts so far, or its result, which is kept for as long as outcomes are."""
     asked, tables, result = verifications.read(node.ledger.etcd, id)
     if asked:
-        return judge(asked, tables, [*node.config.probing.classes])
+        return judge(asked, tables, class_names(node.config.probing, node.tracker.fabric))
     if not result:
         raise HTTPException(404, f"there is no verification {id}")
     return codec.decode_model(VerifyReport, result)

@@ -12,9 +12,10 @@ from hopsight.api.repair.host_names import HostNames
 from hopsight.api.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher, split_term
 from hopsight.base.caches import cached_method
 from hopsight.base.sightings import Rows
+from hopsight.topology.addresses import address_text
 from hopsight.topology.cabling import Cabling, spread
 from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
-from hopsight.topology.names import dotted, interface_of, interface_of_nic, number_hosts
+from hopsight.topology.names import interface_of, interface_of_nic, number_hosts
 from hopsight.topology.tiers import Tiers, tiers_over_servers
 from hopsight.topology.unprobed import Unprobed
 
@@ -133,7 +134,10 @@ class Wiring(Cabling):
 
     def _port_of(self, nic: int) -> Place:
         fabric = self.fabric
-        return Place(fabric.names[fabric.nic_switch[nic]], f"{fabric.nic_host[nic]}/{dotted(fabric.nic_address[nic])}")
+        return Place(
+            fabric.names[fabric.nic_switch[nic]],
+            f"{fabric.nic_host[nic]}/{address_text(fabric, fabric.nic_address[nic])}",
+        )
 
     def nics_under(self, tor: int) -> range:
         rack = tor - self.fabric.first_tor

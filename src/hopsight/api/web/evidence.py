@@ -11,8 +11,8 @@ from hopsight.plan.rounds import Plan
 from hopsight.plan.site import Site
 from hopsight.prober.writer import Writer
 from hopsight.topology.fabric import Fabric
-from hopsight.wire.erspan import IPV4
-from hopsight.wire.probe import ACK, DONT_FRAGMENT, IP_BYTES, IP_IN_IP, RST, TCP, TCP_BYTES, TTL
+from hopsight.wire.layout import DONT_FRAGMENT, IPV6, PLAIN_IPV4, TTL, layout_of
+from hopsight.wire.probe import ACK, RST, TCP, TCP_BYTES
 
 REBUILT = (
     "REBUILT, NOT CAPTURED. hopsight keeps which mirrors saw each probe, but not the copies' bytes. Each probe here is "
@@ -49,8 +49,8 @@ def _is_in(plan: Plan, probe_id: int) -> bool:
 
 def _frames(probe: Evidence, packet: bytes, hops: list[dict], fabric: Fabric) -> Iterator[pcapng.Frame]:
     """Where the seal kept no hops, the alert still vouches for the last mirror that saw the probe."""
-    layers = 0
-    while packet[IP_BYTES * layers + 9] == IP_IN_IP:
+    layers, layout = 0, layout_of(packet)
+    while packet[layout.header_bytes * layers + layout.protocol_at] == layout.tunnel:
         layers += 1
     outward_hops = layers or len(probe.path) // 2
     path = [hop["switch"] or known for hop, known in zip(hops, probe.path, strict=False)] or probe.path
@@ -60,34 +60,43 @@ def _frames(probe: Evidence, packet: bytes, hops: list[dict], fabric: Fabric) ->
     ]
     points = seen or [probe.last_point] * (probe.last_point >= 0)
     story = f"probe {probe.probe_id}, rebuilt:"
-    yield pcapng.Frame("prober", _ethernet(0, macs[0]) + packet, f"{story} as sent")
+    yield pcapng.Frame("prober", _frame(0, macs[0], packet), f"{story} as sent")
     for point in points:
         hop, leaving = divmod(point, 2)
         other = hop + 1 if leaving else hop - 1
         to_switch = 0 <= other < len(path) and (other < outward_hops) == (hop < outward_hops)
         ends = (macs[other] if to_switch else 0, macs[hop])
         is_reply = hop >= outward_hops
-        inner = packet[IP_BYTES * min(layers, hop + leaving) :]
+        inner = packet[layout.header_bytes * min(layers, hop + leaving) :]
         remark = f"{story} {'its reset' if is_reply else 'seen'} {'leaving' if leaving else 'entering'} {path[hop]}"
         if hops and hops[hop]["changed"]:
             remark += "; a copy from this switch had a CHANGED payload, shown here as sent"
         elif point == probe.last_point:
             remark += "; LAST SEEN WELL HERE"
-        octets = _ethernet(*(ends[::-1] if leaving else ends)) + (_reset_for(inner) if is_reply else inner)
+        source, destination = ends[::-1] if leaving else ends
+        octets = _frame(source, destination, _reset_for(inner) if is_reply else inner)
         yield pcapng.Frame(f"{path[hop]} {'egress' if leaving else 'ingress'}", octets, remark)
 
 
-def _ethernet(source: int, destination: int) -> bytes:
-    return destination.to_bytes(6) + source.to_bytes(6) + IPV4.to_bytes(2)
+def _frame(source: int, destination: int, packet: bytes) -> bytes:
+    return destination.to_bytes(6) + source.to_bytes(6) + layout_of(packet).ether_type.to_bytes(2) + packet
 
 
 def _reset_for(syn: bytes) -> bytes:
-    source_port, closed_port, sequence = struct.unpack_from("!HHI", syn, IP_BYTES)
-    addresses, token = syn[16:20] + syn[12:16], (sequence + 1 + len(syn) - IP_BYTES - TCP_BYTES) % 2**32
-    ip = struct.pack("!BBHHHBB", 0x45, syn[1] & 0xFC, IP_BYTES + TCP_BYTES, 0, DONT_FRAGMENT, TTL, TCP)
+    """It keeps the DSCP and clears the ECN bits. The flow label that a host would choose is not known."""
+    layout = layout_of(syn)
+    source_port, closed_port, sequence = struct.unpack_from("!HHI", syn, layout.header_bytes)
+    addresses = syn[layout.destination_at : layout.header_bytes] + syn[layout.source_at : layout.destination_at]
+    token = (sequence + 1 + len(syn) - layout.header_bytes - TCP_BYTES) % 2**32
+    if layout == IPV6:
+        ip = struct.pack("!IHBB", int.from_bytes(syn[:4]) & 0xFFC00000, TCP_BYTES, TCP, TTL)
+    else:
+        ip = struct.pack(
+            "!BBHHHBB", PLAIN_IPV4, syn[1] & 0xFC, layout.header_bytes + TCP_BYTES, 0, DONT_FRAGMENT, TTL, TCP
+        )
+        ip += _checksum(ip + addresses)
     tcp = struct.pack("!HHIIBBH", closed_port, source_port, 0, token, 0x50, RST | ACK, 0)
-    pseudo_header = addresses + struct.pack("!HH", TCP, TCP_BYTES)
-    return ip + _checksum(ip + addresses) + addresses + tcp + _checksum(pseudo_header + tcp) + bytes(2)
+    return ip + addresses + tcp + _checksum(addresses + struct.pack("!HH", TCP, TCP_BYTES) + tcp) + bytes(2)
 
 
 def _checksum(words: bytes) -> bytes:

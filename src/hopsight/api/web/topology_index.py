@@ -1,7 +1,6 @@
 """The topology as people ask about it: pods by tiers, names to search, and which servers lie under what."""
 
 import hashlib
-import ipaddress
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import islice
@@ -9,8 +8,9 @@ from itertools import islice
 import numpy as np
 
 from hopsight.api.web.schema import Match, Nic, Pod, Row
+from hopsight.topology.addresses import address_text, keys_of
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.names import dotted, interface_of_nic, number_hosts
+from hopsight.topology.names import interface_of_nic, number_hosts
 
 MOST_MATCHES = 20
 
@@ -51,7 +51,7 @@ class TopologyIndex:
         fabric = self.fabric
         return [
             Nic(
-                address=dotted(fabric.nic_address[nic]),
+                address=address_text(fabric, fabric.nic_address[nic]),
                 switch=fabric.names[fabric.nic_switch[nic]],
                 interface=interface_of_nic(fabric, nic),
             )
@@ -62,12 +62,9 @@ class TopologyIndex:
         """By a probe's ID, an address, or any part of a name. Exact matches come first."""
         text, fabric = text.strip().lower(), self.fabric
         found: list[tuple[str, str, bool]] = []
-        try:
-            address = int(ipaddress.IPv4Address(text))
-            found += [("switch", fabric.names[at], True) for at in np.flatnonzero(fabric.address == address)]
-            found += [("host", fabric.nic_host[at], True) for at in np.flatnonzero(fabric.nic_address == address)]
-        except ValueError:
-            pass
+        key = keys_of(fabric, [text])
+        found += [("switch", fabric.names[at], True) for at in np.flatnonzero(fabric.address == key)]
+        found += [("host", fabric.nic_host[at], True) for at in np.flatnonzero(fabric.nic_address == key)]
         for kind, spelling in self._spellings.items():
             exact = [*_find(spelling, f"\n{text}\n")]
             for at in dict.fromkeys([*exact, *islice(_find(spelling, text), MOST_MATCHES)]):

@@ -38,7 +38,7 @@ from hopsight.api.wording import (
 from hopsight.base.records import AlertEvent, Evidence, Loss, Reason
 from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 from hopsight.ledger.repairs import happening
-from hopsight.topology.names import dotted
+from hopsight.topology.addresses import address_text
 
 CLAIMED = {"kind", "direction", "chip", "peer", "interface", "traffic_class", "large_packets", "loss", "ruled_out"}
 FIRST_LETTER, MOST_GAPS = ord("a"), 20
@@ -114,7 +114,7 @@ class Views:
         return SwitchView(
             **self.picture.switch(number).model_dump(),
             alert_events=self.alerts.cursor,
-            address=dotted(fabric.address[number]),
+            address=address_text(fabric, fabric.address[number]),
             alerts=[self._line(alert) for alert in self._alerts_naming(number)],
             lacking=self.alerts.lacking,
             notices=self.picture.notices_on(name),

@@ -42,6 +42,7 @@ from hopsight.localizer.tuning import (
     VIEW_AGE_S,
     WINDOW_S,
 )
+from hopsight.plan.classes import idle_ways
 from hopsight.plan.rates import shares_routed_home
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
 from hopsight.topology.routes import ROUTED_HOME
@@ -72,6 +73,7 @@ class LossBounds:
         # By period, whether marked, node, way and class. A marked run counts as one probe, since an outage takes it
         # whole.
         self._gains, self._probes = np.zeros((2, periods, 2, site.nodes, WAYS, site.classes), np.float32)
+        self._is_idle = idle_ways(site.fabric, site.probing)
         self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
         self._kept, self.unheard = 0, UnheardLosses(site)
         self._lapsed, self._lasting = set[int](), evidence.known  # see `_allow_for_lapsed`; the other known faults
@@ -176,6 +178,7 @@ class LossBounds:
         """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
         probes, fabric = self._probes[self._period % self._periods], self._evidence.site.fabric
         probes[0] += self._telling(unmarked)
+        probes[0][self._is_idle] = self.limit.clean / self._rates[0] * PERIODS  # more than any test needs
         looped, is_bundled = marked[..., 1, LARGE, RUNS].copy(), self._evidence.site.is_bundled_upwards
         for way in (BOUNCE, UP):
             looped[is_bundled, way] = marked[is_bundled, way, :, 0, LARGE, RUNS]

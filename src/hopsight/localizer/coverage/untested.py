@@ -8,11 +8,14 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.tuning import LOUD
+from hopsight.plan.classes import unprobed_families
 from hopsight.plan.rounds import Avoided
 from hopsight.plan.site import Site
+from hopsight.topology.addresses import families_of
 from hopsight.topology.graph import NONE, UPPER, ports_of
 from hopsight.topology.routes import MAX_HOPS
-from hopsight.wire.probe import IP_BYTES, MTU
+from hopsight.wire.layout import LAYOUTS
+from hopsight.wire.probe import MTU
 
 MOST_SPARED_SHARE = 0.25  # chosen: of a line chip's ports on one side; the others still bring it most of its probes
 OVERLOADED = "loss that is due only a warning, while a localizer is short of CPU"
@@ -21,14 +24,17 @@ UNVISITED = "east-west traffic, and large packets on their way up, at and beside
 
 def sentences(evidence: Evidence, is_overloaded: bool) -> list[str]:
     """A view's `untested`."""
+    fabric, probed = evidence.site.fabric, families_of(evidence.site.fabric)
+    smallest = MTU - LAYOUTS[max(probed)].header_bytes * MAX_HOPS
     always = [
         "traffic between the hosts of one rack",
         "large packets as they enter a ToR from a host, since a reset is small",
-        f"loss between switches that spares packets of {MTU - IP_BYTES * MAX_HOPS:,} bytes, since loopbacks shrink",
+        f"loss between switches that spares packets of {smallest:,} bytes, since loopbacks shrink",
         "loss on one link that is under its lower switch's floor times that switch's uplinks, or if that has no floor",
         "the ports of hosts that are off, and links that are shut",
         f"classes of traffic other than {', '.join(evidence.site.probing.classes)}",
     ]
+    always += [f"IPv{it}, in which some prober has no address" for it in unprobed_families(fabric)]
     return always + [OVERLOADED] * is_overloaded + [UNVISITED] * (not evidence.can_loop.all())
 
 

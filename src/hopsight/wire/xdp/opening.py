@@ -8,7 +8,7 @@ import structlog
 
 from hopsight.wire.trains import TRAIN
 from hopsight.wire.xdp import port, sender
-from hopsight.wire.xdp.program import Step
+from hopsight.wire.xdp.program import Wanted
 
 RELEASE_S = 2.0  # measured: the kernel lets go of a killed process's queues in under a tenth of this
 NEEDS = "AF_XDP needs Linux 6.6, CAP_NET_ADMIN, CAP_BPF and CAP_IPC_LOCK, and interfaces that no other XDP program has"
@@ -16,7 +16,7 @@ NEEDS = "AF_XDP needs Linux 6.6, CAP_NET_ADMIN, CAP_BPF and CAP_IPC_LOCK, and in
 log = structlog.get_logger()
 
 
-def open_port(interfaces: list[str], wanted: list[Step], at_once: int, senders: int = 0) -> port.XdpPort | None:
+def open_port(interfaces: list[str], wanted: Wanted, at_once: int, senders: int = 0) -> port.XdpPort | None:
     give_up_at = time.monotonic() + RELEASE_S
     while True:
         try:

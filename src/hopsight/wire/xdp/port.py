@@ -21,7 +21,7 @@ from hopsight.wire.pacing import read_clock
 from hopsight.wire.rings import CHUNK_BYTES, CONTINUED, DESCRIPTOR, STAMP_S, WRAP, age_of, stamp_of
 from hopsight.wire.tap import interface_index
 from hopsight.wire.trains import TRAIN, Packets
-from hopsight.wire.xdp.program import Step, attach
+from hopsight.wire.xdp.program import Wanted, attach
 
 AF_XDP, SOL_XDP = 44, 283
 MMAP_OFFSETS, RX, TX, UMEM, FILL, COMPLETION, STATISTICS, OPTIONS, TX_BUDGET = range(1, 10)
@@ -90,7 +90,7 @@ class XdpPort:
     """It is zero-copy if the drivers can be. `data` starts with `send_bytes` for any senders.
     Raises OSError, and leaves nothing behind, where AF_XDP cannot be had."""
 
-    def __init__(self, interfaces: list[str], wanted: list[Step], at_once: int, send_bytes: int = 0) -> None:
+    def __init__(self, interfaces: list[str], wanted: Wanted, at_once: int, send_bytes: int = 0) -> None:
         self.queues = [(name, queue) for name in interfaces for queue in range(queues_of(name))]
         if len(self.queues) > MOST_QUEUES:
             raise OSError(errno.E2BIG, f"over {MOST_QUEUES} receive queues in all; `ethtool -L` sets fewer")

@@ -1,6 +1,7 @@
 """What sound gear does to a packet: queues that fill, policers, and a prober's own NIC that loses some."""
 
 from hopsight.base.jit import inner
+from hopsight.wire.layout import IPV4, IPV6, is_ipv6
 from hopsight.wire.octets import get8, mix
 from hopsight_lab.network.dataplane.dice import happens, is_in_burst
 from hopsight_lab.network.dataplane.tables import (
@@ -21,6 +22,20 @@ FRAMING_BYTES, SMALLEST_FRAME_BYTES, PREAMBLE_AND_GAP_BYTES = 18, 64, 20
 def event_in(net, node, slot):
     """The index of the event in one of a node's slots, or NONE."""
     return net.node_events[node * EVENTS_PER_NODE + slot] if net.nodes[node].events >> slot & 1 else NONE
+
+
+@inner
+def takes_family(event, is_over_ipv6):
+    return event.family != (IPV4.version if is_over_ipv6 else IPV6.version)
+
+
+@inner
+def event_for_packet(net, node, slot):
+    """As `event_in`, unless that spares the family of the packet in the frame."""
+    index = event_in(net, node, slot)
+    return (
+        index if index != NONE and takes_family(net.events[index], is_ipv6(net.frame, net.current[0].start)) else NONE
+    )
 
 
 @inner
@@ -71,7 +86,7 @@ def is_over_limit(net, node, slot, limit):
 def policed_by(net, here, kind):
     """The event of that kind for which a switch drops a packet that is addressed to it, or NONE."""
     for slot in range(EVENTS_PER_NODE):
-        index = event_in(net, here, slot)
+        index = event_for_packet(net, here, slot)
         if index != NONE and net.events[index].kind == kind and is_over_limit(net, here, slot, net.events[index]):
             return index
     return NONE

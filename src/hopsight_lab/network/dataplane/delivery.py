@@ -5,13 +5,16 @@ import numpy as np
 from hopsight.base.jit import hot, inner, signed
 from hopsight.base.memory import claim, expect
 from hopsight.topology.fabric import look_up
+from hopsight.wire.layout import IPV4, IPV6, is_ipv6
 from hopsight.wire.octets import copy_bytes, put16, put32, put64
 from hopsight.wire.streaming import LINE_BYTES
-from hopsight_lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
+from hopsight_lab.network.dataplane.headers import GRE, hop_word_at, write_ip, write_ipv6
+from hopsight_lab.network.dataplane.routing import is_made_up
 from hopsight_lab.network.dataplane.tables import MAX_COPY_BYTES, MAX_PACKET_BYTES
 from hopsight_lab.network.dataplane.waiting import RUN, expect_packet, let_go, take_due
 
 ANYCAST_ADDRESS, SESSION, MAC_PREFIX = 0x0A0000FE, 1, 0x0200
+ANYCAST_IPV6 = 0x2001_0DB8_0A00_0000, 0xFE
 WRAPPING_BYTES = np.array([0, 4, 8 + 8, 8 + 12 + 8])  # GRE and ERSPAN, by type
 ETHERNET_BYTES = 14
 PORT_SUBHEADER = 3  # the platform whose subheader holds the port and the clock's upper half
@@ -19,8 +22,15 @@ WRITE_AHEAD, CLAIM_AHEAD_BYTES = 16, 2048  # copies whose packets are fetched; a
 
 
 @inner
-def copy_size(erspan, packet_bytes):
-    return IP_BYTES + WRAPPING_BYTES[erspan] + ETHERNET_BYTES + packet_bytes
+def _outer_bytes(switch):
+    """A switch sends its copies over IPv4 if it has such an address."""
+    return IPV6.header_bytes if is_made_up(switch.address) else IPV4.header_bytes
+
+
+@inner
+def copy_size(switch, packet_bytes):
+    """`switch` is its NODE, or a COPY of its own."""
+    return _outer_bytes(switch) + WRAPPING_BYTES[switch.erspan] + ETHERNET_BYTES + packet_bytes
 
 
 @inner
@@ -51,19 +61,22 @@ def _mac_of(net, address):
 @inner
 def _write_copy(net, copy, at, size):
     out, own, other = net.to_analyzers.data, np.int64(copy.address), np.int64(copy.peer_address)
-    write_ip(out, at, size, 0, GRE, own, ANYCAST_ADDRESS)
-    _write_wrapping(out, at + IP_BYTES, copy)
-    at += IP_BYTES + WRAPPING_BYTES[copy.erspan]
+    if is_made_up(own):
+        write_ipv6(out, at, size, 0, 0, GRE, (net.ipv6[copy.switch, 0], net.ipv6[copy.switch, 1]), ANYCAST_IPV6)
+    else:
+        write_ip(out, at, size, 0, GRE, own, ANYCAST_ADDRESS)
+    _write_wrapping(out, at + _outer_bytes(copy), copy)
+    at += _outer_bytes(copy) + WRAPPING_BYTES[copy.erspan]
     receiver, sender = (other, own) if copy.at_egress else (own, other)
     receiver, sender = _mac_of(net, receiver), _mac_of(net, sender)
     put64(out, at, receiver << 16 | sender >> 32)
     put32(out, at + 8, sender & 0xFFFFFFFF)
-    put16(out, at + 12, 0x0800)
+    put16(out, at + 12, IPV6.ether_type if is_ipv6(net.heap, copy.bytes_at) else IPV4.ether_type)
     head = signed(copy.length) - signed(copy.tail)
     copy_bytes(out, at + ETHERNET_BYTES, net.heap, copy.bytes_at, head)
     if copy.tail:
         copy_bytes(out, at + ETHERNET_BYTES + head, net.patterns, signed(copy.pattern) * MAX_PACKET_BYTES, copy.tail)
-    put32(out, at + ETHERNET_BYTES + 8, copy.hop_word)
+    put32(out, at + ETHERNET_BYTES + hop_word_at(net.heap, copy.bytes_at) - copy.bytes_at, copy.hop_word)
 
 
 @inner
@@ -79,7 +92,7 @@ def _choose_leaving(net, now):
         for entry in range(np.uint32(first), np.uint32(stop)):
             expect(net.copies, following + signed(entry) - first)
             copy = net.copies[entry]
-            size = copy_size(copy.erspan, copy.length)
+            size = copy_size(copy, copy.length)
             kind = np.uint32(signed(net.analyzer_of[copy.switch]) * MAX_COPY_BYTES + size)
             leaving.chosen[np.uint32(chosen)], leaving.kinds[np.uint32(chosen)] = entry, kind
             if not leaving.counts[kind]:

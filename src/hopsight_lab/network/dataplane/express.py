@@ -1,4 +1,4 @@
-"""The quick way for a train of unmarked probes: all of them through one stage, and then all through the next.
+"""The quick way for a train of unmarked IPv4 probes: all through one stage, and then all through the next.
 
 It serves only those that meet nothing but switches that spare them, open links, queues with room and a host that
 answers at once, and it leaves the rest untouched. `forwarding` is its reference: that takes any packet, and gives the

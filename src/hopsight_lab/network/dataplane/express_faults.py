@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopsight.base.jit import inner, signed
-from hopsight_lab.network.dataplane.conditions import event_in
+from hopsight_lab.network.dataplane.conditions import event_in, takes_family
 from hopsight_lab.network.dataplane.faults import hits, is_on_way
 from hopsight_lab.network.dataplane.forwarding import DISPATCH_EVERY
 from hopsight_lab.network.dataplane.tables import CORRUPTION, LOSS, NONE
@@ -39,6 +39,7 @@ def list_risks(net, count, now):
             size = crossing.size_out if fault.at_egress else crossing.size_in
             if (
                 size >= fault.min_bytes
+                and takes_family(fault, False)
                 and fault.queues & (crossing.queue_out if fault.at_egress else crossing.queue_in)
                 and is_on_way(net, fault, here, signed(crossing.behind), signed(crossing.ahead), now)
             ):

@@ -1,10 +1,11 @@
 """What a faulty switch does to a packet. A fault knows ports, chips and headers, never what kind of probe it has."""
 
 from hopsight.base.jit import inner
+from hopsight.wire.layout import is_ipv6
 from hopsight.wire.octets import fold, get16, mix, put16
-from hopsight_lab.network.dataplane.conditions import event_in, frame_bytes, queue_of
+from hopsight_lab.network.dataplane.conditions import event_in, frame_bytes, queue_of, takes_family
 from hopsight_lab.network.dataplane.dice import fraction, happens, is_in_burst, roll
-from hopsight_lab.network.dataplane.headers import IP_BYTES, TCP, dscp, flow_hash, payload_start, protocol
+from hopsight_lab.network.dataplane.headers import TCP, dscp, flow_hash, header_bytes, payload_start, protocol
 from hopsight_lab.network.dataplane.routing import link_to
 from hopsight_lab.network.dataplane.tables import ACROSS, ANY, BLACKHOLE, CORRUPTION, CUTS_THROUGH, DOWN, LOSS, NONE
 
@@ -52,6 +53,7 @@ def _matches(net, fault, here, behind, ahead, start, now):
         and (fault.members == 0 or member_taken(net, here, flow_hash(net.frame, start), fault.members) == fault.member)
         and net.current[0].end - start >= fault.min_bytes
         and fault.queues & queue_of(dscp(net.frame, start)) != 0
+        and takes_family(fault, is_ipv6(net.frame, start))
         and (fault.kind != CORRUPTION or _has_payload(net))
     )
 
@@ -121,7 +123,7 @@ def damage(net):
     if _has_payload(net):
         corrupt(net, False)
     else:
-        window = net.current[0].innermost + IP_BYTES + 14
+        window = net.current[0].innermost + header_bytes(net.frame, net.current[0].innermost) + 14
         put16(net.frame, window, get16(net.frame, window) ^ 1 << roll(net) % 16)
     net.current[0].is_damaged = True
 

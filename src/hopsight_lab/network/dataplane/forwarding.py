@@ -10,13 +10,14 @@ from hopsight_lab.network.dataplane.conditions import is_mark, lost_at_prober, p
 from hopsight_lab.network.dataplane.dice import happens, tries_until
 from hopsight_lab.network.dataplane.faults import corrupt, damage, eats_copy, is_dead, only_damages, strike
 from hopsight_lab.network.dataplane.headers import (
-    IP_BYTES,
-    IP_IN_IP,
     PROBE_ID_BYTES,
     TCP,
     TCP_BYTES,
     dscp,
     flow_hash,
+    header_bytes,
+    hop_word_at,
+    is_layer,
     is_sound,
     lower_ttl,
     payload_start,
@@ -25,7 +26,7 @@ from hopsight_lab.network.dataplane.headers import (
     tcp_checksum_holds,
     ttl,
 )
-from hopsight_lab.network.dataplane.hosts import RESET_BYTES, answer, answer_as_switch
+from hopsight_lab.network.dataplane.hosts import LONGEST_RESET_BYTES, answer, answer_as_switch
 from hopsight_lab.network.dataplane.lot import pasted
 from hopsight_lab.network.dataplane.mirror import dispatch_copies, mirror
 from hopsight_lab.network.dataplane.rerouting import default_border, off_by, sending_nic, shut_by, steer
@@ -112,11 +113,11 @@ def _copy_early(net, here, ahead, leaving_at, now):
     current = net.current[0]
     entered_at, current.start = current.start, leaving_at
     own_dscp = _hand_dscp_inward(net, here, entered_at, leaving_at)
-    hop_word = get32(net.frame, leaving_at + 8)
+    hop_word = get32(net.frame, hop_word_at(net.frame, leaving_at))
     if _is_mirrored(net, here) and _copies_leaving(net, here, ahead) and ttl(net.frame, leaving_at) > 1:
         lower_ttl(net.frame, leaving_at, 1)
         mirror(net, here, ahead, True, now)
-        put32(net.frame, leaving_at + 8, hop_word)
+        put32(net.frame, hop_word_at(net.frame, leaving_at), hop_word)
     _change_dscp(net, leaving_at, own_dscp)
     current.start = entered_at
 
@@ -204,7 +205,7 @@ def _hold(net, until):
     entry = schedule(net.reply_wheel, until)
     if entry:
         net.held_probes[entry], net.held_wire_times[entry] = net.probe[0], net.current[0].wire_at
-        copy_bytes(net.held_resets, entry * RESET_BYTES, net.frame, 0, RESET_BYTES)
+        copy_bytes(net.held_resets, entry * LONGEST_RESET_BYTES, net.frame, 0, LONGEST_RESET_BYTES)
         return True
     net.tally[0].out_of_memory += 1
     blame(net, HOST_DROPPED, NONE, NONE)
@@ -271,7 +272,7 @@ def travel(net, sender, wire_at, now):
                     break
             elif goal == here and leaving_at != current.innermost:
                 current.refused_by = policed_by(net, here, DECAP_LIMIT) if node.traits & LIMITS_DECAP else NONE
-                leaving_at += IP_BYTES
+                leaving_at += header_bytes(net.frame, leaving_at)
                 goal, flow = _route_of(net, leaving_at)
             elif goal == here:  # the reset then crosses the switch, and so meets the faults of both its ports
                 if _is_mirrored(net, here) and not node.traits & OFF and not is_dead(net, here, now):
@@ -296,17 +297,18 @@ def travel(net, sender, wire_at, now):
 def admit(net, size, sent_at):
     """Notes, for the ground truth alone, which probe is in the frame. False if it is none."""
     frame, current, probe, at = net.frame, net.current[0], net.probe[0], 0
-    while at + IP_BYTES <= size and protocol(frame, at) == IP_IN_IP:
-        at += IP_BYTES
-    if at + IP_BYTES + TCP_BYTES > size or protocol(frame, at) != TCP:
+    each = header_bytes(frame, 0)
+    while at + each <= size and is_layer(frame, at):
+        at += each
+    if at + each + TCP_BYTES > size or protocol(frame, at) != TCP:
         return False
     payload = payload_start(frame, at)
-    if payload < at + IP_BYTES + TCP_BYTES or payload + PROBE_ID_BYTES > size:
+    if payload < at + each + TCP_BYTES or payload + PROBE_ID_BYTES > size:
         return False
     current.start, current.innermost, current.end, current.leg = 0, at, size, PROBE_LEG
     target = addressee(net, net.frame, at)
     is_marked = False  # in any layer
-    for header in range(0, at + 1, IP_BYTES):
+    for header in range(0, at + 1, each):
         is_marked |= is_mark(net.settings[0].marks, dscp(frame, header))
     start_probe(net, sent_at, is_marked)
     probe.probe_id = get64(frame, payload)

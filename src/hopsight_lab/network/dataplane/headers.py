@@ -1,27 +1,61 @@
-"""IPv4 and TCP as switches and hosts see them. Written apart from the system's own, so that each checks the other."""
+"""IP and TCP as switches and hosts see them. It shares only the places of the fields with the system, so that each
+checks the other."""
 
 from hopsight.base.jit import inner
-from hopsight.wire.octets import fold, get8, get16, get32, get64, mix, put32, put64, raw32, word_sum, wrapping_product
+from hopsight.wire.layout import IPV4, IPV6, destination_of, is_ipv6, source_of
+from hopsight.wire.octets import (
+    fold,
+    get8,
+    get16,
+    get32,
+    get64,
+    mix,
+    put8,
+    put32,
+    put64,
+    raw32,
+    word_sum,
+    wrapping_product,
+)
 
-IP_BYTES, TCP_BYTES, PROBE_ID_BYTES = 20, 20, 8
+IP_BYTES, TCP_BYTES, PROBE_ID_BYTES = IPV4.header_bytes, 20, 8
 SMALLEST_PROBE_BYTES = IP_BYTES + TCP_BYTES + PROBE_ID_BYTES
-ICMP, IP_IN_IP, TCP, GRE = 1, 4, 6, 47
+ICMP, IP_IN_IP, TCP, GRE, ICMPV6 = 1, IPV4.tunnel, 6, 47, 58
 DONT_FRAGMENT, FIRST_TTL = 0x4000, 64
 
 
 @inner
+def header_bytes(data, at):
+    return IPV6.header_bytes if is_ipv6(data, at) else IPV4.header_bytes
+
+
+@inner
 def protocol(data, at):
-    return get8(data, at + 9)
+    return get8(data, at + (IPV6.protocol_at if is_ipv6(data, at) else IPV4.protocol_at))
+
+
+@inner
+def is_layer(data, at):
+    return protocol(data, at) == (IPV6.tunnel if is_ipv6(data, at) else IPV4.tunnel)
+
+
+@inner
+def hop_word_at(data, at):
+    """Where the 32 bits are that every switch changes."""
+    return at + (IPV6.length_at if is_ipv6(data, at) else IPV4.hop_limit_at)
 
 
 @inner
 def dscp(data, at):
-    return get8(data, at + 1) >> 2
+    return get16(data, at) >> (6 if is_ipv6(data, at) else 2) & 0x3F
 
 
 @inner
 def set_dscp(data, at, value):
-    """Keeps the ECN bits, and mends the checksum."""
+    """Keeps the ECN bits, and mends any checksum."""
+    if is_ipv6(data, at):
+        put32(data, at, get32(data, at) & 0xF03FFFFF | value << 22)
+        return
     old, word = get32(data, at), get32(data, at + 8)
     new = old & 0xFF03FFFF | value << 18
     put32(data, at, new)
@@ -30,7 +64,9 @@ def set_dscp(data, at, value):
 
 @inner
 def is_sound(data, at, end):
-    """Whether an IPv4 packet without options and with a good header checksum runs from `at` to `end`."""
+    """Whether a packet runs from `at` to `end`; in IPv4, without options and with a good header checksum."""
+    if is_ipv6(data, at):
+        return end - at == IPV6.header_bytes + get16(data, at + IPV6.length_at)
     if end - at < IP_BYTES or get8(data, at) != 0x45 or get16(data, at + 2) != end - at:
         return False
     total = raw32(data, at) + raw32(data, at + 4) + raw32(data, at + 8) + raw32(data, at + 12) + raw32(data, at + 16)
@@ -44,19 +80,25 @@ def five_tuple_hash(addresses, ports, carried):
 
 @inner
 def flow_hash(data, at):
-    """Of the addresses and the protocol, and of the ports if this header is TCP's."""
-    ports = get32(data, at + IP_BYTES) if protocol(data, at) == TCP else 0
-    return five_tuple_hash(get64(data, at + 12), ports, protocol(data, at))
+    """Of the addresses, the protocol and any flow label, and of the ports if this header is TCP's."""
+    ports = get32(data, at + header_bytes(data, at)) if protocol(data, at) == TCP else 0
+    if is_ipv6(data, at):
+        addresses, label = mix(source_of(IPV6, data, at)) ^ destination_of(IPV6, data, at), get32(data, at) & 0xFFFFF
+        return five_tuple_hash(addresses, label << 32 | ports, protocol(data, at))
+    return five_tuple_hash(get64(data, at + IPV4.source_at), ports, protocol(data, at))
 
 
 @inner
 def ttl(data, at):
-    return get8(data, at + 8)
+    return get8(data, at + (IPV6.hop_limit_at if is_ipv6(data, at) else IPV4.hop_limit_at))
 
 
 @inner
 def lower_ttl(data, at, hops):
-    """Takes that many off the TTL, and mends the checksum."""
+    """Takes that many off the TTL, and mends any checksum."""
+    if is_ipv6(data, at):
+        put8(data, at + IPV6.hop_limit_at, ttl(data, at) - hops)
+        return
     word = get32(data, at + 8)
     checksum = (word & 0xFFFF) + (hops << 8)
     checksum = (checksum + (checksum >= 0xFFFF)) & 0xFFFF
@@ -74,8 +116,31 @@ def write_ip(data, at, length, tos, carried, source, destination):
 
 
 @inner
+def ipv6_at(data, place):
+    return get64(data, place), get64(data, place + 8)
+
+
+@inner
+def write_ipv6(data, at, length, tos, label, carried, source, destination):
+    first = 6 << 28 | tos << 20 | label
+    put64(data, at, first << 32 | length - IPV6.header_bytes << 16 | carried << 8 | FIRST_TTL)
+    for half in range(2):
+        put64(data, at + IPV6.source_at + 8 * half, source[half])
+        put64(data, at + IPV6.destination_at + 8 * half, destination[half])
+
+
+@inner
+def ipv6_sum(data, at, end):
+    """Of what the packet carries, with its pseudo-header."""
+    length = end - at - IPV6.header_bytes
+    return fold(word_sum(data, at + IPV6.source_at, end - at - IPV6.source_at) + protocol(data, at) + length)
+
+
+@inner
 def tcp_checksum_holds(data, at, end):
     """The addresses lie just before the segment, so one sum covers them and it. It is taken in the machine's order."""
+    if is_ipv6(data, at):
+        return ipv6_sum(data, at, end) == 0xFFFF
     total, rest = TCP + end - at - IP_BYTES, at + SMALLEST_PROBE_BYTES
     if rest < end:
         total += word_sum(data, rest, end - rest)
@@ -87,4 +152,5 @@ def tcp_checksum_holds(data, at, end):
 
 @inner
 def payload_start(data, at):
-    return at + IP_BYTES + 4 * (get8(data, at + IP_BYTES + 12) >> 4)
+    tcp = at + header_bytes(data, at)
+    return tcp + 4 * (get8(data, tcp + 12) >> 4)

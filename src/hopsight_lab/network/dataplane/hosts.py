@@ -4,17 +4,25 @@ switch's, behind a policer."""
 import math
 
 from hopsight.base.jit import inner
+from hopsight.wire.layout import IPV6, is_ipv6
 from hopsight.wire.octets import fold, get8, get16, get32, mix, put8, put16, put32, word_sum
-from hopsight_lab.network.dataplane.conditions import event_in, is_over_limit, is_processor_swamped, policed_by
+from hopsight_lab.network.dataplane.conditions import event_for_packet, is_over_limit, is_processor_swamped, policed_by
 from hopsight_lab.network.dataplane.dice import between, fraction, happens, later
 from hopsight_lab.network.dataplane.headers import (
     ICMP,
+    ICMPV6,
     IP_BYTES,
     TCP,
     TCP_BYTES,
+    dscp,
+    flow_hash,
+    header_bytes,
+    ipv6_at,
+    ipv6_sum,
     payload_start,
     tcp_checksum_holds,
     write_ip,
+    write_ipv6,
 )
 from hopsight_lab.network.dataplane.routing import link_to
 from hopsight_lab.network.dataplane.tables import (
@@ -33,44 +41,69 @@ from hopsight_lab.network.dataplane.tables import (
 from hopsight_lab.network.dataplane.truth import blame
 
 FIN, SYN, RST, ACK = 0x01, 0x02, 0x04, 0x10
-RESET_BYTES = IP_BYTES + TCP_BYTES
+RESET_BYTES, LONGEST_RESET_BYTES = IP_BYTES + TCP_BYTES, IPV6.header_bytes + TCP_BYTES
 SHORTEST_STALL_S, LONGEST_STALL_S = 0.1, 5.0
 CALM_TICKS_PER_S = 16
 ICMP_BYTES, LONGEST_ICMP_BYTES, HOST_PROHIBITED, NETWORK_CONTROL = 8, 576, 0x030A, 0xC0
+LONGEST_ICMPV6_BYTES, PROHIBITED = 1280, 0x0101
 
 
 @inner
 def _write_reset(frame, at, end):
     """Puts the answer to the segment at `at` at the start of the frame, as RFC 9293 and Linux have it."""
-    tcp = at + IP_BYTES
-    source, target, flags = get32(frame, at + 12), get32(frame, at + 16), get8(frame, tcp + 13)
+    tcp = at + header_bytes(frame, at)
+    flags = get8(frame, tcp + 13)
     ports = get16(frame, tcp + 2) << 16 | get16(frame, tcp)
     if flags & ACK:
         sequence, acknowledged, control = get32(frame, tcp + 8), 0, 0x5000 | RST
     else:
         taken = end - payload_start(frame, at) + (flags & SYN != 0) + (flags & FIN != 0)
         sequence, acknowledged, control = 0, (get32(frame, tcp + 4) + taken) & 0xFFFFFFFF, 0x5000 | RST | ACK
+    if is_ipv6(frame, at):
+        label = mix(flow_hash(frame, at)) & 0xFFFFF  # Linux has one for each flow
+        _turn_round(frame, at, LONGEST_RESET_BYTES, dscp(frame, at) << 2, label, TCP)
+        _write_tcp(frame, IPV6.header_bytes, ports, sequence, acknowledged, control, 0)
+        put16(frame, IPV6.header_bytes + 16, ipv6_sum(frame, 0, LONGEST_RESET_BYTES) ^ 0xFFFF)
+        return
+    source, target = get32(frame, at + 12), get32(frame, at + 16)
     checksum = fold(source + target + TCP + TCP_BYTES + ports + sequence + acknowledged + control) ^ 0xFFFF
     write_ip(frame, 0, RESET_BYTES, get8(frame, at + 1) & 0xFC, TCP, target, source)
-    put32(frame, 20, ports)
-    put32(frame, 24, sequence)
-    put32(frame, 28, acknowledged)
-    put32(frame, 32, control << 16)
-    put32(frame, 36, checksum << 16)
+    _write_tcp(frame, IP_BYTES, ports, sequence, acknowledged, control, checksum)
+
+
+@inner
+def _write_tcp(frame, at, ports, sequence, acknowledged, control, checksum):
+    put32(frame, at, ports)
+    put32(frame, at + 4, sequence)
+    put32(frame, at + 8, acknowledged)
+    put32(frame, at + 12, control << 16)
+    put32(frame, at + 16, checksum << 16)
+
+
+@inner
+def _turn_round(frame, at, length, tos, label, carried):
+    """Starts the frame with an IPv6 header for an answer to the one at `at`."""
+    source, target = ipv6_at(frame, at + IPV6.source_at), ipv6_at(frame, at + IPV6.destination_at)
+    write_ipv6(frame, 0, length, tos, label, carried, target, source)
 
 
 @inner
 def _write_rejection(frame, at, end):
     """The same for an ICMP error, which quotes as much as Linux's does and has its DSCP. Returns its length."""
-    source, target, front = get32(frame, at + 12), get32(frame, at + 16), IP_BYTES + ICMP_BYTES
-    quoted = min(end - at, LONGEST_ICMP_BYTES - front)
+    icmp, is_six = header_bytes(frame, at), is_ipv6(frame, at)
+    front = icmp + ICMP_BYTES
+    quoted = min(end - at, (LONGEST_ICMPV6_BYTES if is_six else LONGEST_ICMP_BYTES) - front)
     for turn in range(quoted):  # the two places overlap
         offset = turn if at > front else quoted - 1 - turn
         put8(frame, front + offset, get8(frame, at + offset))
-    write_ip(frame, 0, front + quoted, NETWORK_CONTROL, ICMP, target, source)
-    put32(frame, IP_BYTES, HOST_PROHIBITED << 16)
-    put32(frame, IP_BYTES + 4, 0)
-    put16(frame, IP_BYTES + 2, fold(word_sum(frame, IP_BYTES, ICMP_BYTES + quoted)) ^ 0xFFFF)
+    put32(frame, icmp, (PROHIBITED if is_six else HOST_PROHIBITED) << 16)
+    put32(frame, icmp + 4, 0)
+    if is_six:
+        _turn_round(frame, front, front + quoted, 0, 0, ICMPV6)
+        put16(frame, icmp + 2, ipv6_sum(frame, 0, front + quoted) ^ 0xFFFF)
+    else:
+        write_ip(frame, 0, front + quoted, NETWORK_CONTROL, ICMP, get32(frame, front + 16), get32(frame, front + 12))
+        put16(frame, icmp + 2, fold(word_sum(frame, icmp, ICMP_BYTES + quoted)) ^ 0xFFFF)
     return front + quoted
 
 
@@ -95,7 +128,11 @@ def calm_ticks(time):
 def _is_due_a_reset(frame, current):
     at = current.start
     is_bare = at == current.innermost
-    return is_bare and not get8(frame, at + IP_BYTES + 13) & RST and tcp_checksum_holds(frame, at, current.end)
+    return (
+        is_bare
+        and not get8(frame, at + header_bytes(frame, at) + 13) & RST
+        and tcp_checksum_holds(frame, at, current.end)
+    )
 
 
 @inner
@@ -106,7 +143,7 @@ def answer_as_switch(net, here):
         blame(net, HOST_DROPPED, NONE, limit)
         return False
     _write_reset(net.frame, current.start, current.end)
-    become_reply(current)
+    become_reply(net)
     return True
 
 
@@ -124,7 +161,7 @@ def answer(net, nic, now):
     leaves_at, calm = _free_at(host, now), net.calm_hosts[place]
     calm.tor, calm.link, calm.until = node.switch, link_to(net, node.switch, nic), calm_ticks(host.busy_from)
     for slot in range(EVENTS_PER_NODE if node.events else 0):
-        index = event_in(net, nic, slot)
+        index = event_for_packet(net, nic, slot)
         if index == NONE:
             continue
         trouble = net.events[index]
@@ -136,7 +173,7 @@ def answer(net, nic, now):
             if leaves_at > now or is_over_limit(net, nic, slot, trouble):
                 return math.inf
             length = _write_rejection(frame, at, current.end)
-            become_reply(current)
+            become_reply(net)
             current.end = length
             return now
         if is_over_limit(net, nic, slot, trouble) if trouble.kind == HOST_POLICER else happens(net, trouble.rate):
@@ -147,10 +184,12 @@ def answer(net, nic, now):
             probe.event = index
         leaves_at = max(leaves_at, delayed_to)
     _write_reset(frame, at, current.end)
-    become_reply(current)
+    become_reply(net)
     return leaves_at
 
 
 @inner
-def become_reply(current):
-    current.start, current.innermost, current.end, current.leg = 0, 0, RESET_BYTES, REPLY_LEG
+def become_reply(net):
+    current = net.current[0]
+    current.start, current.innermost, current.leg = 0, 0, REPLY_LEG
+    current.end = header_bytes(net.frame, 0) + TCP_BYTES

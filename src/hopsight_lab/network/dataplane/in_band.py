@@ -4,13 +4,13 @@ The analyzers are beside the probers. GRE has no ports, so all of one switch's c
 """
 
 from hopsight.base.jit import inner, signed
-from hopsight_lab.network.dataplane.conditions import event_in, is_full
+from hopsight_lab.network.dataplane.conditions import event_in, is_full, takes_family
 from hopsight_lab.network.dataplane.delivery import ANYCAST_ADDRESS, copy_size
 from hopsight_lab.network.dataplane.dice import happens
 from hopsight_lab.network.dataplane.faults import hits, is_on_way, member_taken
 from hopsight_lab.network.dataplane.headers import GRE, five_tuple_hash
 from hopsight_lab.network.dataplane.rerouting import steer
-from hopsight_lab.network.dataplane.routing import link_to
+from hopsight_lab.network.dataplane.routing import is_made_up, link_to
 from hopsight_lab.network.dataplane.tables import (
     BLACKHOLE,
     COPIES_IN_BAND,
@@ -31,7 +31,7 @@ def _nearest_prober(net, switch):
 
 
 @inner
-def _is_dropped(net, here, behind, ahead, size, flow, wire_at, now):
+def _is_dropped(net, here, behind, ahead, is_over_ipv6, size, flow, wire_at, now):
     """`behind` is NONE at the switch that made the copy, where it passes no ingress port."""
     congested, slot = net.links[link_to(net, here, ahead)].congested, 0
     while net.nodes[here].events >> slot:
@@ -46,6 +46,7 @@ def _is_dropped(net, here, behind, ahead, size, flow, wire_at, now):
             and is_on_way(net, event, here, behind, ahead, now)
             and (event.members == 0 or member_taken(net, here, flow, event.members) == event.member)
             and size >= event.min_bytes
+            and takes_family(event, is_over_ipv6)
             and hits(net, event, size, flow, wire_at)
         ):
             return True
@@ -57,12 +58,15 @@ def is_lost_in_band(net, copy, wire_at, now):
     here, behind = signed(copy.switch), signed(NONE)
     if not net.nodes[here].traits & COPIES_IN_BAND:
         return False
-    goal, size = _nearest_prober(net, here), copy_size(copy.erspan, copy.length)
+    goal, size = _nearest_prober(net, here), copy_size(copy, copy.length)
     flow, net.current[0].open_to = five_tuple_hash(signed(copy.address) << 32 | ANYCAST_ADDRESS, 0, GRE), NONE
+    is_over_ipv6 = is_made_up(copy.address)
     while here != goal:
         ahead = signed(steer(net, here, goal, flow))
         is_troubled = net.nodes[here].traits & (FAULTY | PORT_EVENTS)
-        if ahead == NONE or (is_troubled and _is_dropped(net, here, behind, ahead, size, flow, wire_at, now)):
+        if ahead == NONE or (
+            is_troubled and _is_dropped(net, here, behind, ahead, is_over_ipv6, size, flow, wire_at, now)
+        ):
             return True
         here, behind = ahead, here
     return False

@@ -2,6 +2,7 @@
 
 from hopsight.base.jit import hot, signed
 from hopsight.base.memory import expect
+from hopsight.wire.layout import is_ipv6
 from hopsight.wire.octets import copy_bytes
 from hopsight.wire.trains import stride_of
 from hopsight_lab.network.dataplane.arrival import LATE_AFTER_S, release_queued
@@ -12,7 +13,7 @@ from hopsight_lab.network.dataplane.express import bring_home, look_over
 from hopsight_lab.network.dataplane.express_ports import count_congestions
 from hopsight_lab.network.dataplane.forwarding import admit, travel
 from hopsight_lab.network.dataplane.headers import IP_BYTES, SMALLEST_PROBE_BYTES, dscp
-from hopsight_lab.network.dataplane.hosts import RESET_BYTES, become_reply
+from hopsight_lab.network.dataplane.hosts import LONGEST_RESET_BYTES, become_reply
 from hopsight_lab.network.dataplane.lot import Lot, copy_packet, forget_tails, pasted, start_of
 from hopsight_lab.network.dataplane.mirror import dispatch_copies
 from hopsight_lab.network.dataplane.tables import ANSWERED, LANE_PACKETS, LATE, MAX_PACKET_BYTES, NONE
@@ -27,7 +28,9 @@ def _carry_some(net, prober, lot, sent_at, now):
     """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
     sender, packet, admitted = net.settings[0].first_prober + prober, 0, lot.packets
     express = lot.packets > 1 and lot.size - lot.tail >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
-    express = express and not is_mark(net.settings[0].marks, dscp(lot.data, lot.start))
+    express = (
+        express and not is_ipv6(lot.data, lot.start) and not is_mark(net.settings[0].marks, dscp(lot.data, lot.start))
+    )
     layers = look_over(net, prober, lot, now) if express and not net.nodes[sender].events else NONE
     while packet < lot.packets:
         if layers != NONE:
@@ -86,8 +89,8 @@ def release_replies(net, now):
             net.probe[0] = net.held_probes[entry]
             if net.probe[0].fate == ANSWERED and now - net.probe[0].sent_at >= LATE_AFTER_S:
                 net.probe[0].fate = LATE  # even if it was due sooner, and only the lab is behind
-            copy_bytes(net.frame, 0, net.held_resets, entry * RESET_BYTES, RESET_BYTES)
-            become_reply(net.current[0])
+            copy_bytes(net.frame, 0, net.held_resets, entry * LONGEST_RESET_BYTES, LONGEST_RESET_BYTES)
+            become_reply(net)
             nic, leaves_at = net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S
             travel(net, nic, net.held_wire_times[entry], leaves_at)
     dispatch_copies(net)

@@ -11,10 +11,10 @@ import numpy as np
 from hopsight.base.jit import inner
 from hopsight.base.memory import claim, expect, take_numbers
 from hopsight.wire.octets import get32
-from hopsight_lab.network.dataplane.conditions import event_in, is_over_limit
+from hopsight_lab.network.dataplane.conditions import event_for_packet, is_over_limit
 from hopsight_lab.network.dataplane.delivery import copy_size
 from hopsight_lab.network.dataplane.dice import between, happens, roll, roll_many
-from hopsight_lab.network.dataplane.headers import SMALLEST_PROBE_BYTES
+from hopsight_lab.network.dataplane.headers import PROBE_ID_BYTES, TCP_BYTES, header_bytes, hop_word_at
 from hopsight_lab.network.dataplane.in_band import is_lost_in_band
 from hopsight_lab.network.dataplane.routing import link_to
 from hopsight_lab.network.dataplane.tables import (
@@ -47,7 +47,7 @@ def _held_for(net, here):
     for slot in range(EVENTS_PER_NODE):
         if not net.nodes[here].events >> slot:
             break
-        index = event_in(net, here, slot)
+        index = event_for_packet(net, here, slot)
         if index == NONE:
             continue
         trouble = net.events[index]
@@ -55,7 +55,7 @@ def _held_for(net, here):
             return STOPPED
         if trouble.kind == MIRROR_LOSS and happens(net, trouble.rate):
             held_s = LOST
-        if trouble.kind == MIRROR_MTU and copy_size(net.nodes[here].erspan, length) > trouble.max_bytes:
+        if trouble.kind == MIRROR_MTU and copy_size(net.nodes[here], length) > trouble.max_bytes:
             held_s = LOST
         if trouble.kind == MIRROR_DELAY:
             held_s += between(net, trouble.least_delay, trouble.most_delay)
@@ -64,7 +64,8 @@ def _held_for(net, here):
 
 @inner
 def _store_packet(net):
-    current, pattern_at = net.current[0], net.current[0].innermost + SMALLEST_PROBE_BYTES
+    current = net.current[0]
+    pattern_at = current.innermost + header_bytes(net.frame, current.innermost) + TCP_BYTES + PROBE_ID_BYTES
     current.tail = 0
     if current.end - pattern_at >= BLOCK_BYTES:
         is_as_sent = net.probe[0].event == NONE
@@ -94,7 +95,8 @@ def mirror(net, here, neighbour, at_egress, now):
         current.stored,
         current.end - current.start,
     )
-    copy.hop_word, copy.tail, copy.pattern = get32(net.frame, current.start + 8), current.tail, current.pattern
+    copy.hop_word = get32(net.frame, hop_word_at(net.frame, current.start))
+    copy.tail, copy.pattern = current.tail, current.pattern
     copy.switch, copy.erspan, copy.at_egress = here, switch.erspan, at_egress
     copy.address, copy.peer_address = switch.address, net.nodes[np.uint32(neighbour)].address
 

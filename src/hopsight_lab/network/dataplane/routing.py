@@ -3,17 +3,27 @@
 import numpy as np
 
 from hopsight.base.jit import inner
+from hopsight.topology.addresses import FREE_BITS, MULTICAST
 from hopsight.topology.fabric import look_up
+from hopsight.wire.layout import IPV6, destination_of, is_ipv6, position_of
 from hopsight.wire.octets import get32, wrapping_product
 from hopsight_lab.network.dataplane.listed import listed_link, listed_way
 from hopsight_lab.network.dataplane.tables import BORDER, FIRST_ADDRESS, LEAF, NONE, PROBER, SPINE, TOR
 
 
 @inner
+def is_made_up(address):
+    """Whether it only stands for a node that has no IPv4 address."""
+    return address >> FREE_BITS == MULTICAST
+
+
+@inner
 def addressee(net, data, at):
     """The node that the header at `at` is addressed to, or NONE."""
+    if is_ipv6(data, at):
+        return position_of(net.node_at_ipv6, destination_of(IPV6, data, at))
     if net.settings[0].is_listed:
-        return look_up(net.listed.node_at, get32(data, at + 16))
+        return NONE if is_made_up(get32(data, at + 16)) else look_up(net.listed.node_at, get32(data, at + 16))
     offset = get32(data, at + 16) - FIRST_ADDRESS
     return net.node_at[offset] if 0 <= offset < len(net.node_at) else NONE
 

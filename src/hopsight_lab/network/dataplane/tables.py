@@ -100,6 +100,7 @@ EVENT = _record(
     per_bytes="i4",
     max_bytes="i4",
     queues="i1",
+    family="i1",  # 4 or 6 for a fault that spares the other, and otherwise 0
     kind="i1",
     direction="i1",
     at_egress="?",
@@ -148,7 +149,7 @@ TRUTH = _record(probe_id="u8", sent_at="f8", nic="i4", switch="i4", event="i4", 
 COPY = _record(
     clock="i8",
     sequence="u4",
-    hop_word="u4",  # TTL, protocol and header checksum: the bytes that differ from the stored packet's
+    hop_word="u4",  # the TTL and any header checksum: the bytes that differ from the stored packet's
     stored="i4",
     bytes_at="i4",  # where in the heap its outermost header is, since a switch may have taken some off
     switch="u4",
@@ -249,6 +250,8 @@ class Tables(ByAddress):
     settings: np.ndarray  # one SETTINGS
     nodes: np.ndarray  # NODE
     node_at: np.ndarray  # int32; by address - FIRST_ADDRESS
+    node_at_ipv6: np.ndarray  # a `number_table` of the nodes
+    ipv6: np.ndarray  # int64, by switch: its address in two words
     links: np.ndarray  # LINK
     eventful: np.ndarray  # uint8; a bit for each of those that is shut, congested or has a troubled host
     listed: Listed

@@ -22,8 +22,8 @@ import numpy as np
 from hopsight.base.records import Coverage, Notice
 from hopsight.localizer.tuning import ACTIVE_S, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.plan.site import Site
+from hopsight.topology.addresses import address_text
 from hopsight.topology.graph import NONE
-from hopsight.topology.names import dotted
 
 RELEARN_S = WINDOW_S + SILENT_S  # derived: a localizer that has just started finds any lasting loss again by then
 STEADY_S = 14.0  # chosen: the gap for trouble whose end would show at once, by a reply or a loopback that passes
@@ -192,7 +192,10 @@ class Check:
             switch=site.name_of(finding.node) if finding.node != NONE else "",
             text=finding.text,
             peer=site.name_of(finding.peer) if finding.peer != NONE else None,
-            ports={dotted(site.fabric.nic_address[nic]): site.fabric.nic_host[nic] for nic in finding.nics},
+            ports={
+                address_text(site.fabric, site.fabric.nic_address[nic]): site.fabric.nic_host[nic]
+                for nic in finding.nics
+            },
         )
         if finding.kind == "last_hop_loss" and (partner := site.fabric.partner[finding.node]) != finding.node:
             notice.text += f". Its servers are also bonded to {site.name_of(partner)}, where the loss may be instead"

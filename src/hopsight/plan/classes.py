@@ -1,0 +1,62 @@
+"""The classes of traffic as they are probed on one fabric: each once for each address family."""
+
+import numpy as np
+
+from hopsight.base.config import Probing
+from hopsight.topology.addresses import families_of, has_family
+from hopsight.topology.dual_stack import FAMILIES
+from hopsight.topology.fabric import TO_SWITCH, Fabric
+from hopsight.topology.graph import ACROSS, DOWN, UP, WAYS
+
+
+def class_names(probing: Probing, fabric: Fabric) -> list[str]:
+    return [*probing.in_families(families_of(fabric)).classes]
+
+
+def parts_of(name: str) -> tuple[str, str]:
+    """Of a class, or of an alert's `traffic_class`: the configuration's name, and the family. One may be empty."""
+    traffic, _, family = name.rpartition("/")
+    return (traffic, family) if family in ("IPv4", "IPv6") else (name, "")
+
+
+def unprobed_families(fabric: Fabric) -> list[int]:
+    """Those in which some switch or host has an address, and no probe is sent."""
+    unprobed = (family for family in FAMILIES if family not in families_of(fabric))
+    return [
+        it
+        for it in unprobed
+        if any(has_family(fabric, keys, it).any() for keys in (fabric.address, fabric.target_address))
+    ]
+
+
+def racks_without(fabric: Fabric, probing: Probing) -> np.ndarray:
+    """By class and rack: whether none of its NICs has an address in that class's family."""
+    racks, found = len(fabric) - fabric.first_tor, dict[int, np.ndarray]()
+    for family in families_of(fabric):
+        having = fabric.nic_switch[has_family(fabric, fabric.nic_address, family)]
+        found[family] = np.bincount(having - fabric.first_tor, minlength=racks) == 0
+    return np.array([found[traffic.family] for traffic in probing.classes.values()])
+
+
+def idle_ways(fabric: Fabric, probing: Probing) -> tuple[np.ndarray, ...]:
+    """The switches, ways and classes in which nothing has to be probed, as an index."""
+    by_family = {family: _without_traffic(fabric, family) for family in families_of(fabric)}
+    return np.nonzero(np.stack([by_family[traffic.family] for traffic in probing.classes.values()], axis=-1))
+
+
+def _without_traffic(fabric: Fabric, family: int) -> np.ndarray:
+    """By switch and way: whether no packet of that family has reason to go so. A switch carries a family if it, or a
+    switch or host below it, has an address in it."""
+    if has_family(fabric, np.append(fabric.address, fabric.target_address), family).all():
+        return np.zeros((len(fabric), WAYS), bool)
+    has_own, has_below = has_family(fabric, fabric.address, family), np.zeros(len(fabric), bool)
+    has_below[fabric.target_switch[has_family(fabric, fabric.target_address, family)]] = True
+    owner, peer = np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start)), fabric.port_peer
+    is_down, has_branch = (fabric.port_kind == TO_SWITCH) & (owner < peer), np.zeros(len(fabric), bool)
+    for _ in range(fabric.levels):
+        has_branch[owner[is_down][(has_own | has_below | has_branch)[peer[is_down]]]] = True
+    is_idle = np.repeat(~(has_own | has_below | has_branch), WAYS).reshape(-1, WAYS)
+    is_rack = (np.arange(len(fabric)) >= fabric.first_tor) & ~fabric.is_empty_rack
+    is_idle[np.ix_(is_rack & ~has_below, (DOWN, UP))] = True
+    is_idle[: fabric.first_tor, ACROSS] |= ~has_branch[: fabric.first_tor]
+    return is_idle

@@ -1,0 +1,65 @@
+"""Writes probes one by one, in either family: those of IPv6, and all where some switch or host lacks IPv4.
+
+A probe whose host, or a switch on whose route, has no address in its family is not written. Its row stays UNSENT, so it
+is neither lost nor counted.
+"""
+
+import numpy as np
+
+from hopsight.base.jit import hot, signed
+from hopsight.cluster.messages import OUT, UNSENT
+from hopsight.plan.rounds import dscp_of, is_over_ipv6, payload_of, port_of
+from hopsight.prober.rows import WITHHELD
+from hopsight.topology.addresses import families_of, has_family, words_of
+from hopsight.topology.dual_stack import FAMILIES
+from hopsight.topology.fabric import Fabric
+from hopsight.wire.layout import IPV4, IPV6
+from hopsight.wire.probe import TCP_BYTES, write_head, write_layer, write_pattern
+
+
+def address_words(fabric: Fabric, prober: int) -> np.ndarray:
+    """By whether IPv6; for each switch, then each target, and last the prober: its `words_of`. It is empty if all of
+    them are probed in IPv4 alone."""
+    keys = np.concatenate([fabric.address, fabric.probed_address, fabric.prober_address[[prober]]])
+    if families_of(fabric) == (4,) and has_family(fabric, keys, 4).all():
+        return np.zeros((len(FAMILIES), 0, 2), np.int64)
+    return np.array([words_of(fabric, keys, family) for family in FAMILIES])
+
+
+@hot
+def can_send(own, nic, route, layers, first_nic):
+    """`own` is one family's `address_words`."""
+    for node in route[:layers]:
+        if not own[node, 0] | own[node, 1]:
+            return False
+    return layers > 0 or own[first_nic + nic, 0] | own[first_nic + nic, 1] != 0
+
+
+@hot
+def write_singly(
+    row, key, probe_id, tokens, nics, routes, layers, words, first_nic, closed_port, flights, step, data, at, stride,
+    is_whole,
+):  # fmt: skip
+    """As `headers.write_probes`, and with their patterns if each `is_whole`. Returns how many it wrote."""
+    layout, own = (IPV6, words[1]) if is_over_ipv6(row) else (IPV4, words[0])
+    run, payload, dscp, written = signed(row["run"]), payload_of(row, layers), dscp_of(row), 0
+    source, length = (own[-1, 0], own[-1, 1]), layout.header_bytes * (layers + 1) + TCP_BYTES + payload
+    for number, flight in enumerate(flights):
+        nic, route = signed(nics[number // run]), routes[number // run]
+        port = port_of(row, key + number // run * signed(row["stride"]), number % run)
+        is_sent = can_send(own, nic, route, layers, first_nic)
+        flight["nic"], flight["step"], flight["port"] = nic, step, port if is_sent else WITHHELD
+        flight["state"] = OUT if is_sent else UNSENT
+        if not is_sent:
+            continue
+        start, written = at + written * stride, written + 1
+        for layer in range(layers):
+            outer, waypoint = layer * layout.header_bytes, (own[route[layer], 0], own[route[layer], 1])
+            write_layer(layout, data, start + outer, length - outer, dscp, source, waypoint)
+        start += layers * layout.header_bytes
+        target = source if layers else (own[first_nic + nic, 0], own[first_nic + nic, 1])
+        token = signed(tokens[number])
+        write_head(layout, data, start, probe_id + number, token, payload, dscp, source, target, port, closed_port)
+        if is_whole:
+            write_pattern(layout, data, start, probe_id + number, payload)
+    return written
