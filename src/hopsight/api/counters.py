@@ -71,6 +71,7 @@ TIMES = {"started_at", "clock_at"}  # among a node's counters, in milliseconds b
 GAUGES = {
     "load_percent": "The share of the time that a prober uses its core, or waits for one; near 100 it sheds headroom",
     "pace_percent": "The share of its planned unmarked probes that a prober sends; less while its wire is congested.",
+    "switches_with_one_tunnel": "Dual-stack switches from which a prober gets back the loopbacks of only one family.",
     "capture_behind_seconds": "The least that copies waited at the capture in the last half second; 0 if it caught up.",
     "cells_held": "The cells whose evidence a localizer hears, as their owner or as a standby.",
     "cells_owned": "The cells for which a localizer gives the orders and writes.",

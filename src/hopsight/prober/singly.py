@@ -1,20 +1,22 @@
 """Writes probes one by one, in either family: those of IPv6, and all where some switch or host lacks IPv4.
 
 A probe whose host, or a switch on whose route, has no address in its family is not written. Its row stays UNSENT, so it
-is neither lost nor counted.
+is neither lost nor counted. Nor is a loopback written by way of a switch from which `tunnel_ends.py` withholds it.
 """
 
 import numpy as np
 
-from hopsight.base.jit import hot, signed
+from hopsight.base.jit import hot, inner, signed
 from hopsight.cluster.messages import OUT, UNSENT
-from hopsight.plan.rounds import dscp_of, is_over_ipv6, payload_of, port_of
+from hopsight.plan.rounds import LOWEST_PORT, dscp_of, is_over_ipv6, payload_of, port_of
 from hopsight.prober.rows import WITHHELD
 from hopsight.topology.addresses import families_of, has_family, words_of
 from hopsight.topology.dual_stack import FAMILIES
 from hopsight.topology.fabric import Fabric
 from hopsight.wire.layout import IPV4, IPV6
 from hopsight.wire.probe import TCP_BYTES, write_head, write_layer, write_pattern
+
+TEST_PORT = LOWEST_PORT - 1  # the source port of the loopbacks that are never withheld
 
 
 def address_words(fabric: Fabric, prober: int) -> np.ndarray:
@@ -26,28 +28,30 @@ def address_words(fabric: Fabric, prober: int) -> np.ndarray:
     return np.array([words_of(fabric, keys, family) for family in FAMILIES])
 
 
-@hot
-def can_send(own, nic, route, layers, first_nic):
-    """`own` is one family's `address_words`."""
+@inner
+def _can_send(own, is_withheld, is_test, nic, route, layers):
+    """`own` and `is_withheld` are those of one family."""
     for node in route[:layers]:
-        if not own[node, 0] | own[node, 1]:
+        if not own[node, 0] | own[node, 1] or (is_withheld[node] and not is_test):
             return False
-    return layers > 0 or own[first_nic + nic, 0] | own[first_nic + nic, 1] != 0
+    return layers > 0 or own[len(is_withheld) + nic, 0] | own[len(is_withheld) + nic, 1] != 0
 
 
 @hot
 def write_singly(
-    row, key, probe_id, tokens, nics, routes, layers, words, first_nic, closed_port, flights, step, data, at, stride,
+    row, key, probe_id, tokens, nics, routes, layers, words, is_withheld, closed_port, flights, step, data, at, stride,
     is_whole,
 ):  # fmt: skip
     """As `headers.write_probes`, and with their patterns if each `is_whole`. Returns how many it wrote."""
-    layout, own = (IPV6, words[1]) if is_over_ipv6(row) else (IPV4, words[0])
+    layout, family = (IPV6, 1) if is_over_ipv6(row) else (IPV4, 0)
+    own, first_nic, is_sent = words[family], is_withheld.shape[1], False
     run, payload, dscp, written = signed(row["run"]), payload_of(row, layers), dscp_of(row), 0
     source, length = (own[-1, 0], own[-1, 1]), layout.header_bytes * (layers + 1) + TCP_BYTES + payload
     for number, flight in enumerate(flights):
         nic, route = signed(nics[number // run]), routes[number // run]
         port = port_of(row, key + number // run * signed(row["stride"]), number % run)
-        is_sent = can_send(own, nic, route, layers, first_nic)
+        if number % run == 0:
+            is_sent = _can_send(own, is_withheld[family], port == TEST_PORT, nic, route, layers)
         flight["nic"], flight["step"], flight["port"] = nic, step, port if is_sent else WITHHELD
         flight["state"] = OUT if is_sent else UNSENT
         if not is_sent:
