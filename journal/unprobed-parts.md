@@ -4,7 +4,7 @@ The built topology keeps every port that no probe crosses, and `drain-check`, `b
 Such a link may be in use, so taking the last one is unsafe. It may be dead, so nothing is safe or clear by it.
 A peer link inside a pair of ToRs bears only on that pair's own traffic.
 
-**The problem.** See [SITE1](bugs/SITE1.md) and [SITE2](bugs/SITE2.md). Probing the links between buildings is the real cure, and is not built.
+**The problem.** See [SITE1](bugs/SITE1.md) and [SITE2](bugs/SITE2.md). The links between buildings are now [probed](fabrics.md). What follows still holds for ToRs' peer links, and for stored topologies.
 
 | what a drain could do about them | why not, or why |
 | --- | --- |

@@ -174,8 +174,10 @@ def test_check_says_what_is_not_probed() -> None:
 
 def test_a_lab_that_is_no_clos_is_refused(tmp_path: Path) -> None:
     flat = {"nodes": {"a": {"kind": "ceos"}, "b": {"kind": "linux"}}, "links": [{"endpoints": ["a:eth1", "b:eth1"]}]}
+    flat["nodes"] |= {"spine": {"kind": "ceos"}, "station": {"kind": "linux"}}
+    flat["links"] += [{"endpoints": ["a:eth2", "spine:eth1"]}, {"endpoints": ["a:eth3", "station:eth1"]}]
     with pytest.raises(BadInput, match="is not a Clos: switches: 1 levels"):
-        imported(tmp_path, flat)
+        imported(tmp_path, flat, "--prober", "station")
 
 
 def test_a_bare_frame_in_bridged_gre_is_a_copy(tmp_path: Path) -> None:

@@ -446,7 +446,7 @@ def test_nor_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy(
 ) -> None:
     """Where packets are sprayed, nothing shows that a lost one went on to the dead switch."""
     with_ambiguous_loss(bench, TOR)
-    bench.evidence.mirrors.shares[..., ANY_COPY], bench.evidence.dying[1] = 0.03, dying
+    bench.evidence.mirrors.shares[..., ANY_COPY], bench.evidence.dying[0, 1] = 0.03, dying
     assert (("ambiguous_loss", TOR) in noticed(bench)) == is_noticed
 
 

@@ -145,11 +145,14 @@ def test_each_plane_gets_the_prober() -> None:
     assert [*map(len, described.hosts.values())] == [2, 2]
 
 
-def test_a_prober_that_has_no_path_to_a_plane_is_told_so(tmp_path: Path) -> None:
+def test_each_plane_may_have_its_own_prober_but_those_that_share_one_must_share_both(tmp_path: Path) -> None:
     lab = yaml.safe_load((LABS / "two-planes.clab.yml").read_text())
     for plane in "01":
         lab["topology"]["nodes"][f"station{plane}"] = {"kind": "linux"}
         lab["topology"]["links"].append({"endpoints": [f"station{plane}:eth1", f"p{plane}-spine:eth9"]})
     (file := tmp_path / "lab.clab.yml").write_text(yaml.safe_dump(lab))
+    assert [*import_containerlab(file, ["station0", "station1"])[0].probers] == ["station0", "station1"]
+    lab["topology"]["links"].append({"endpoints": ["station1:eth2", "p0-spine:eth10"]})
+    file.write_text(yaml.safe_dump(lab))
     with pytest.raises(BadInput, match="no path leads from it to p1-leaf1"):
         import_containerlab(file, ["station0", "station1"])

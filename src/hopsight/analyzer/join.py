@@ -163,6 +163,8 @@ def join_copies(records, slots, rows, traces, level, partner, first_tor, beat, t
                 continue
         else:
             depth = signed(level[switch])
+            if (outward == 1 or (depth == 0 and switch >= first_tor)) and switch != path[outward]:
+                continue  # the prober's link to a bare rail is down, and it sent the probe another way
             if depth >= outward or (switch >= first_tor and depth != outward - 1):
                 tor_of[trace["nic"]] = switch if switch >= first_tor else tor_of[trace["nic"]]  # at another depth now
                 continue

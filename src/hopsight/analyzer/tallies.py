@@ -26,7 +26,7 @@ from hopsight.plan.rounds import BASELINE, RUN
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
-from hopsight.topology.routes import is_pinned_at, ports_of_hop, way_of_hop
+from hopsight.topology.routes import is_pinned_at, ports_of_hop, side_towards, way_of_hop
 
 UNLOOPED_S = 1.5  # chosen: three rounds of the census. What loopbacks found of a mirror before that is stale
 LEAST_CUT = 8  # derived: where a tenth of the copies come late, chance takes so many in a row once in 10^8
@@ -107,7 +107,7 @@ def count_links(tallies, trace, prober, reach):
         if not is_pinned_at(trace["nic"], hop - 1, signed(trace["hops"])):
             break
         node = signed(trace["path"][hop]) if hop < trace["hops"] else prober
-        count_passed(tallies, port_towards(graph, behind, int(graph.level[node] > graph.level[behind]), node))
+        count_passed(tallies, port_towards(graph, behind, side_towards(graph, behind, node), node))
         behind = node
 
 

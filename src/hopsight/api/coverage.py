@@ -17,6 +17,7 @@ from hopsight.api.restricted import Restricted
 from hopsight.api.schema import CoverageReport, State, Status, SwitchCoverage
 from hopsight.base.records import CUT_OFF, OVERLAID, OWN_TROUBLE, Coverage, Notice, Publication, Reason, Suspect
 from hopsight.topology.cells import Cells
+from hopsight.topology.domains import domains_of
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.steps import divided
 
@@ -25,6 +26,8 @@ READS_KEPT = 16
 NO_FRESH_VIEW = "hopsight cannot reach its ledger or has no fresh analysis"
 NO_FRESH_CELL = "no localizer has a fresh analysis of them"
 DEAF_CELL = "their localizer hears of no probes, replies or copies"
+NO_PROBER, NO_REPLY = "none of those is reporting", "none of those is sending and getting replies"
+NO_COPY = "no mirror copy of it reaches any analyzer"
 CELLS_NAMED, NOTICES_OF_A_KIND = 5, 200
 # A view's floor is what the probes could have shown. Under any other reason, they may have shown more loss than that.
 WITHOUT_LOSS = Reason.watched, Reason.hosts_not_probed, Reason.too_few_probes
@@ -120,6 +123,21 @@ def _unwatched(reading: Reading, cells: Cells, probers: Collection[str]) -> dict
     return unwatched
 
 
+def _blind_fabrics(fabric: Fabric, view: Coverage, restricted: Restricted | None) -> list[str]:
+    """Of several domains, each that is not watched though no operator asked for that, and why."""
+    found, domains = [], domains_of(fabric)
+    for domain in domains if len(domains) > 1 else ():
+        is_due = domain.has_switch & ~(restricted.is_unprobed if restricted else np.False_)
+        reasons = (view.own_reasons if len(view.own_reasons) else view.reasons)[is_due]
+        if np.isin(_STATE_OF_REASON[reasons], [STATES.index("healthy"), STATES.index("partial")]).any():
+            continue
+        why = NO_PROBER if view.nodes.keys().isdisjoint(domain.probers) else NO_REPLY
+        if Reason.not_probed in reasons or Reason.mirror_silent in reasons:
+            where = f"in the fabric of {', '.join(domain.probers)}: {why if Reason.not_probed in reasons else NO_COPY}"
+            found.append(f"{is_due.sum()} of {len(fabric)} switches are not watched, {where}")
+    return found
+
+
 def _in_words(unwatched: dict[int, str], cells: Cells) -> list[str]:
     sentences, sizes = [], np.bincount(cells.of_switch)
     for why in dict.fromkeys(unwatched.values()):
@@ -168,12 +186,13 @@ class Picture:
         self.blindness += [advice] if advice and self.blindness else []
         self.blindness *= self.stale or not is_idle
         self.blind = bool(self.blindness or self.pause or (cells and len(unwatched) == len(cells)))  # to every switch
-        if cells and not self.blindness:
-            self.blindness = _in_words(unwatched, cells)
-            gaps = [Notice(kind="blind", switch="", text="; ".join(self.blindness))] if unwatched else []
+        if not self.blindness:
+            self.blindness = _in_words(unwatched, cells) if cells else []
+            self.blindness += [] if self.blind else _blind_fabrics(fabric, view, restricted)
+            gaps = [Notice(kind="blind", switch="", text="; ".join(self.blindness))] if self.blindness else []
             view = replace(view, notices=gaps + view.notices)
         self.cell_count = len(reading.cells) if reading.cells else 1
-        self.unwatched_cells = self.cell_count if self.blind else len(unwatched)
+        self.unwatched_cells = self.cell_count if self.blind else len(unwatched) or len(self.blindness[:1])
         self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested + fabric.untested
         self.untested += restricted.untested if restricted else []
         self.made_after = -math.inf if self.stale else reading.made_after

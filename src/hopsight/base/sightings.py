@@ -54,3 +54,20 @@ class Rows:
             )
         )
         return np.frombuffer(b"".join(parts), np.uint8)
+
+
+class LinkRows(Rows):
+    """For links in any order, each given by its later switch and the other's address. A switch's row keeps that order:
+    its uplinks, and then its links to earlier switches of its own level."""
+
+    def __init__(self, switches: np.ndarray, addresses: np.ndarray, size: int) -> None:
+        self._order = np.argsort(switches, kind="stable")
+        super().__init__(addresses[self._order], switches[self._order].searchsorted(np.arange(size + 1)))
+
+    def packed(self, codes: np.ndarray) -> np.ndarray:
+        return super().packed(codes[self._order])
+
+    def unpacked(self, rows: Sequence[bytes] | np.ndarray) -> np.ndarray:
+        codes = np.empty(len(self._order), np.uint8)
+        codes[self._order] = super().unpacked(rows)
+        return codes

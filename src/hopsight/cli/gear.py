@@ -52,6 +52,9 @@ def check(
     print(f"{path} is valid; its fingerprint is {outline.fingerprint}.")
     print(f"  switches, from the probers down: {' + '.join(map(str, outline.switches_by_level))}")
     print(f"  hosts: {outline.hosts}; NICs: {outline.nics}; probers: {len(outline.probers)}")
+    for each in outline.fabrics if len(outline.fabrics) > 1 else ():
+        levels = " + ".join(map(str, each.switches_by_level))
+        print(f"  the fabric of {', '.join(each.probers)}: switches: {levels}; NICs: {each.nics}")
     if outline.unmirrored:
         print(f"  without a mirror session, and so unobserved: {', '.join(outline.unmirrored)}")
     if tors := outline.tors_without_egress_mirror:

@@ -46,6 +46,7 @@ def import_netbox(
         list[Family] | None,
         typer.Option(help="Of the addresses that are taken: 4 by default; give both for dual stack."),
     ] = None,
+    hosts: Annotated[bool, typer.Option(help="Without them only loopbacks are sent, as an EVPN site needs.")] = True,
     every: Annotated[float | None, typer.Option(min=1, max=10**7, help="Keep in step, so many seconds apart.")] = None,
     # Gains an import that removes over a tenth of the fleet; there is no figure to measure. Off because a mistake in
     # NetBox would silently leave switches unwatched: unchecked, 32 hosts fell to 18 in seven rounds. Turn it on for one
@@ -69,7 +70,7 @@ def import_netbox(
         raise BadInput("--allow-removals: is for one import that a person has looked at, not with --every")
     mirror = Mirror.model_validate({"erspan": erspan, "egress": egress.value})
     families = tuple(sorted({int(each.value) for each in family or [Family.ipv4]}))
-    selection, told = Selection(site, switch_role, loopback, mirror, families), set[str]()
+    selection, told = Selection(site, switch_role, loopback, mirror, families, hosts), set[str]()
     is_due, last = apply, None
     while True:
         try:

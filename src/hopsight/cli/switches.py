@@ -58,6 +58,12 @@ class _Printer:
                 names[form].append(switch.name)
         return names
 
+    @cached_property
+    def _probers_through(self) -> dict[str, dict[str, str]]:
+        from hopsight.topology.rules import probers_through
+
+        return probers_through(self.described)
+
     def _switches_called(self, hostname: str) -> list[str]:
         return next(filter(None, map(self._by_hostname.get, _forms_of(hostname))), [])
 
@@ -77,7 +83,8 @@ class _Printer:
         if running and running.is_for_management(self.analyzers) and not self.only_undo:
             raise BadInput(f"--to: {self.analyzers} is on the management network, where the chip sends no copy")
         ports = bound_ports(switch, eos.DIALECT if is_eos else sonic.DIALECT, running, warnings)
-        setup = setup_of(switch, ports, self.described, self.analyzers, self.probing.marks, self.classes)
+        own = self.described.model_copy(update={"probers": self._probers_through[switch.name]})
+        setup = setup_of(switch, ports, own, self.analyzers, self.probing.marks, self.classes)
         chips = {System.sonic_spectrum: sonic.SPECTRUM_CHIP, System.sonic_tofino: sonic.TOFINO_CHIP}
         chip = chips.get(self.system, sonic.ANY_CHIP)
         found = eos.printout(setup, file) if is_eos else sonic.Sonic(setup, chip, self.qos_map, database).printout()

@@ -208,6 +208,16 @@ class UpperCounts(NamedTuple):
     gaps: int  # the NICs that missed others, as in an outage or as a host stops
 
 
+class SideCounts(NamedTuple):
+    """Of one round's loopbacks from a switch over its link to another of its level, in one class."""
+
+    switch: str
+    peer: str
+    traffic: int
+    returned: int
+    lost: int
+
+
 class Baseline(NamedTuple):
     """Prober to localizers: the unmarked probes of the last `seconds` whose loss would have been followed up."""
 
@@ -227,6 +237,7 @@ class Baseline(NamedTuple):
     were_mute: np.ndarray = np.zeros(0, bool)  # for each rack: see prober/mute_spells.py
     repeated: np.ndarray = np.zeros(0, COUNT)  # lost probes, keyed by node, way and class: see prober/repeats.py
     pinged: tuple[str, ...] = ()  # the ToRs that have answered a probe for their own address
+    side_links: tuple[SideCounts, ...] = ()
 
 
 class Boosted(NamedTuple):

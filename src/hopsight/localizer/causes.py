@@ -137,9 +137,10 @@ def with_its_probers(site: Site, top: int, probers: list[int], vanished: tuple[i
 
 
 def looks_dead_if_off(site: Site, node: int) -> bool:
-    """Probes that have no way left are dropped at the first switch. Only its egress copies show that they stayed."""
-    above = site.graph.peer[ports_of(site.graph, node, UPPER)]
-    return bool(site.graph.level[node] == 1 and (site.fabric.egress[above] != EGRESS_ALL).any())
+    """Probes that have no way left are dropped at the first switch. Only its egress copies show that they stayed.
+    Those for a bare rail are dropped by their prober."""
+    above, level = site.graph.peer[ports_of(site.graph, node, UPPER)], site.graph.level[node]
+    return bool(level == 0 or (level == 1 and (site.fabric.egress[above] != EGRESS_ALL).any()))
 
 
 def _cause(site: Site, kind: CauseKind, nodes: Iterable[int], text: str) -> Cause:

@@ -52,6 +52,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
+from hopsight.topology.side_links import all_ports_of
 
 SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")
 # A signature has those, then its aim's way, cell and port, the DSCP of the class that was lost, and the topology.
@@ -227,7 +228,7 @@ class Events:
             offset = slot * (WAY + way) if slot < BY_SIDE else SIDE + 2 * stage + side
             return int(places.first[node]) + offset, next(iter(named), NONE)
         if kind == BY_PORT or event.chip is None:
-            ports = [at for at in named if at in ports_of(site.graph, node, side)]
+            ports = [at for at in named if at in all_ports_of(site.graph, node, side)]
         else:
             ports = [at for at in ports_of(site.graph, node, side) if site.graph.chip[at] == event.chip]
         place = int(places.of_port[ports[0], (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]) if ports else NONE

@@ -11,7 +11,8 @@ from hopsight.plan.rounds import OVER_IPV6
 from hopsight.plan.site import Site
 from hopsight.topology.addresses import families_of
 from hopsight.topology.cabling import Cabling
-from hopsight.topology.graph import NONE, ports_of, side_of
+from hopsight.topology.graph import NONE, ports_of, side_of, side_ports
+from hopsight.topology.side_links import all_ports_of
 from hopsight.topology.tiers import tiers_over_servers
 
 _cablings = WeakValueDictionary[int, Cabling]()  # by the fleet's `id`: all of a localizer's cells have one fleet
@@ -35,7 +36,7 @@ class Naming:
         peer, members = int(graph.peer[port]), self._interfaces(port)
         return {
             "peer": site.name_of(peer),
-            "servers_affected": self.servers_below(self._lower_end(node, port)),
+            "servers_affected": self.servers_below(*self._lower_ends(node, port)),
             "interface": None if len(members) > 1 else members[0],
             "bundle": members if len(members) > 1 else [],
             "peer_interfaces": self._interfaces(int(graph.far_port[port])) if peer < len(site.fabric) else [],
@@ -51,7 +52,7 @@ class Naming:
     def ports_named(self, node: int, event: Part) -> list[int]:
         """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface. A part
         that names no link may still be followed at one."""
-        site, ports = self._site, ports_of(self._site.graph, node)
+        site, ports = self._site, all_ports_of(self._site.graph, node).tolist()
         to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == (event.peer or event.signature_peer)]
         to_peer.sort(key=lambda at: event.interface not in self._interfaces(at))  # a host may have two NICs there
         named = {event.interface, *event.bundle}
@@ -75,13 +76,16 @@ class Naming:
         site, node = self._site, self._site.fabric.number[switch]
         if (port := self.port_of(node, part)) == NONE and part.peer not in self._fleet.number:
             named = {part.interface, *part.bundle}
-            port = next((at for at in ports_of(site.graph, node) if named.intersection(self._interfaces(at))), NONE)
+            ports = all_ports_of(site.graph, node).tolist()
+            port = next((at for at in ports if named.intersection(self._interfaces(at))), NONE)
         return part if port == NONE else part.model_copy(update=self.of_link(node, port))
 
     def servers_of(self, node: int, parts: list[Part]) -> int | None:
         """Those whose traffic can cross any of them, each counted once."""
-        lower_ends = {self._lower_end(node, port) for part in parts for port in self._ports_in(node, part)}
-        return self.servers_below(node) if node in lower_ends else self.servers_below(*sorted(lower_ends))
+        lower_ends = {end for part in parts for at in self._ports_in(node, part) for end in self._lower_ends(node, at)}
+        if node in lower_ends:  # what else is below it adds nothing
+            lower_ends &= {node, *self._site.graph.peer[side_ports(self._site.graph)].tolist()}
+        return self.servers_below(*sorted(lower_ends))
 
     def _ports_in(self, node: int, part: Part) -> list[int]:
         """NONE for the whole switch. Also for a chip of one that has servers above the racks: theirs is not known."""
@@ -89,6 +93,11 @@ class Naming:
         if part.peer or part.chip is None or self._site.name_of(node) in self._fleet.upper_switches:
             return [self.port_of(node, part)]
         return [port for port in ports_of(graph, node) if graph.chip[port] == part.chip] or [NONE]
+
+    def _lower_ends(self, node: int, port: int) -> tuple[int, ...]:
+        """The servers at both ends of a side link are behind it."""
+        graph = self._site.graph
+        return (node, int(graph.peer[port])) if port >= graph.sides[-1] else (self._lower_end(node, port),)
 
     def _lower_end(self, node: int, port: int) -> int:
         """Of that port's link, the end that is nearer to the servers; NONE if the topology leaves that open."""

@@ -21,6 +21,7 @@ from hopsight.localizer.watch import Watch
 from hopsight.plan.rounds import SEGMENT, SWITCHES, segment
 from hopsight.topology.folding import Folding
 from hopsight.topology.graph import NONE, UPPER, WAYS, ports_of, side_of
+from hopsight.topology.side_links import all_ports_of
 
 REPEAT_S, LIFE_S = 0.5, 2.0  # chosen: word is repeated so often, and outlasts a standby's taking over
 LINK_TEST_RUNS = 4  # chosen: a second, over a link that another cell has found blocked
@@ -81,7 +82,7 @@ class Sharing:
 
     def _in_fleet(self, fault: np.void) -> SharedFault:
         places, node, fields = self._evidence.places, int(fault["node"]), np.array([fault])
-        own = np.array(ports_of(self._graph, node))
+        own = all_ports_of(self._graph, node)
         ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1) & is_narrow(fault)]
         fields["place"] -= places.first[node]
         peers = self._folding.nodes[self._graph.peer[ports[self._graph.far_port[ports] != NONE]]].tolist()
@@ -92,7 +93,7 @@ class Sharing:
         for node, trial in self._watch.trials.items():
             is_losing = node < self._first_tor and (trial.fault is not None or trial.is_doubted)
             if is_losing and not self._evidence.mirrors.is_heard(now, node) and not self._evidence.is_dead(now, node):
-                yield from self._graph.peer[ports_of(self._graph, node)].tolist()
+                yield from self._graph.peer[all_ports_of(self._graph, node)].tolist()
 
     def hear(self, shared: Shared, now: float) -> None:
         before, trials = self._heard.get(shared.cell, (self._nothing,))[0], self._watch.trials
@@ -137,7 +138,7 @@ class Sharing:
         return list(nodes[~self._folding.is_stand_in[nodes]].tolist())
 
     def _ports_to(self, node: int, peers: list[int]) -> np.ndarray:
-        ports = np.array(ports_of(self._graph, node))
+        ports = all_ports_of(self._graph, node)
         return np.asarray(ports[np.isin(self._graph.peer[ports], self._here({*peers}))])
 
     def _in_cell(self, node: int, shared: SharedFault) -> np.void | None:

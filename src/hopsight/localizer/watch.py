@@ -52,6 +52,7 @@ class Watch:
                 evidence.baselines.hear(sender, message, now)
                 self.bounds.unheard.add_counted(message.repeated)
                 evidence.upper_hosts.hear(message.upper_hosts, now)
+                evidence.side_links.hear(message.side_links, now)
 
     def advance(self, now: float) -> None:
         if self._period != int(now / RECENT_S):

@@ -60,3 +60,9 @@ def _without_traffic(fabric: Fabric, family: int) -> np.ndarray:
     is_idle[np.ix_(is_rack & ~has_below, (DOWN, UP))] = True
     is_idle[: fabric.first_tor, ACROSS] |= ~has_branch[: fabric.first_tor]
     return is_idle
+
+
+def on_side_links(fabric: Fabric, probing: Probing, ends: np.ndarray) -> np.ndarray:
+    """By link and class: whether both of its `ends` have an address in that class's family."""
+    addresses, families = fabric.address[ends], [traffic.family for traffic in probing.classes.values()]
+    return np.array([has_family(fabric, addresses[0], it) & has_family(fabric, addresses[1], it) for it in families]).T

@@ -1,9 +1,10 @@
-"""Which racks each prober probes. Each has one stretch of them, and the stretches are as even as their reach allows."""
+"""Which racks each prober probes. Each has one stretch of its domain's, as even as the probers' reach allows."""
 
 import numpy as np
 
 from hopsight.base.caches import cached_method
 from hopsight.plan.site import Site
+from hopsight.topology.domains import domains_of
 from hopsight.topology.reach import reach_of
 
 
@@ -18,16 +19,18 @@ class RackShares:
     def __init__(self, site: Site) -> None:
         fabric = site.fabric
         self._names, self.reached = fabric.prober_names, reach_of(site.graph)[:, fabric.first_tor : len(fabric)]
+        self._racks_of = {name: domain.racks for domain in domains_of(fabric) for name in domain.probers}
         self._ends = cached_method(self._find_ends, 4)
 
     def of(self, probers: list[str], position: int) -> range:
-        """`probers` are those at work, in order of name."""
+        """`probers` are those of one domain that are at work, in order of name."""
         return range(*self._ends(tuple(probers))[position : position + 2])
 
     def _find_ends(self, probers: tuple[str, ...]) -> list[int]:
-        racks, taker = self.reached.shape[1], 0
-        ends = racks * np.arange(len(probers) + 1) // len(probers)
-        for rack in np.flatnonzero(~self.reached.all(axis=0)).tolist():
+        racks, taker = self._racks_of.get(probers[0], range(self.reached.shape[1])), 0
+        ends = racks.start + len(racks) * np.arange(len(probers) + 1) // len(probers)
+        reached = self.reached[[self._racks_of[name] == racks for name in self._names], racks.start : racks.stop]
+        for rack in (racks.start + np.flatnonzero(~reached.all(axis=0))).tolist():
             able = {self._names[prober] for prober in np.flatnonzero(self.reached[:, rack])}
             if takers := [at for at in range(taker, len(probers)) if probers[at] in able]:
                 taker = takers[0]

@@ -8,6 +8,7 @@ import numpy as np
 from hopsight.base.config import Probing, Promise
 from hopsight.plan.members import bundled_upwards
 from hopsight.topology.addresses import families_of
+from hopsight.topology.domains import Domain
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import full_visits, most_visits, short_visits
 from hopsight.wire.probe import IP_BYTES, MTU
@@ -59,14 +60,16 @@ class Rates:
     marked: float  # how much of that the localizer may order
     census_run: int
     is_busy: bool  # each prober has so much to send that it saves on system calls
-    routed_home: float  # large loopbacks of that kind, from each switch that has a bundle for an uplink
+    routed_home: float  # large loopbacks of that kind, from each switch that has a bundle for an uplink, or is bare
     bundled: list[int]  # how many such switches each level has
-    switches: list[int]  # and how many in all
+    switches: list[int]  # and how many in all, but for the bare rails
+    bare_rails: int = 0
 
     @property
     def large_loopbacks(self) -> float:
         """All of the baseline's, in the whole fleet."""
-        return sum(large for _, large in self.zigzags) + sum(self.short_zigzags) + self.routed_home * sum(self.bundled)
+        routed_home = self.routed_home * (sum(self.bundled) + self.bare_rails)
+        return sum(large for _, large in self.zigzags) + sum(self.short_zigzags) + routed_home
 
 
 def needed_rate(promise: Promise) -> float:
@@ -84,24 +87,24 @@ def steady_share(probing: Probing) -> float:
     return 1 / (1 + SAVED_UNDER_BUDGET_S) if probing.budget else 1.0
 
 
-def _zigzags(fabric: Fabric, own: float, above: float) -> np.ndarray:
+def _zigzags(sizes: list[int], own: float, above: float) -> np.ndarray:
     """For each level, enough to go into and out of the top of each of its switches at the first rate, and to cross each
     switch above it east-west at the second. The zigzags of lower levels pass through on their way, and count."""
-    sizes, rates = np.bincount(fabric.level).tolist(), np.zeros(fabric.levels)
-    for level in range(fabric.levels - 1, 0, -1):
+    rates = np.zeros(len(sizes))
+    for level in range(len(sizes) - 1, 0, -1):
         visits = most_visits(level)
         rates[level] = max((own * sizes[level] - rates.sum()) / visits, above * sizes[level - 1] / (visits - 1))
     rates[0] = max(0.0, own * sizes[0] - rates.sum())
     return rates
 
 
-def _short_zigzags(fabric: Fabric, rate: float, long: np.ndarray) -> np.ndarray:
+def _short_zigzags(sizes: list[int], rate: float, long: np.ndarray) -> np.ndarray:
     """For each level, what its `long` zigzags leave undone of this: full packets leave each switch above the ToRs
     upwards, and cross it east-west, at that rate. For the ToRs' own uplinks it would take two thirds more of all
     large probes (journal/bugs/B-V2.md)."""
-    sizes, rates = np.bincount(fabric.level).tolist(), np.zeros(fabric.levels)
-    for level in range(fabric.levels):
-        wanted = sizes[level] * (level < fabric.levels - 1), sizes[level - 1] * (level > 0)
+    rates = np.zeros(len(sizes))
+    for level in range(len(sizes)):
+        wanted = sizes[level] * (level < len(sizes) - 1), sizes[level - 1] * (level > 0)
         by_long = full_visits(level, most_visits(level) if level else 1)
         for switches, each_long, each_short in zip(
             wanted, by_long, full_visits(level, short_visits(level)), strict=True
@@ -117,38 +120,42 @@ def _shrinkage(level: int) -> float:
     return MTU / (MTU - IP_BYTES * (level + most_visits(level)))
 
 
-def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
+def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, domain: Domain | None = None) -> Rates:
     """Under a cap the census comes first, then follow-up, without which little is alerted; headroom comes last.
-    Under `max_gbit`, small probes stand in for the large ones that do not fit."""
-    needed, nics, racks = needed_rate(promise), len(fabric.nic_address), len(fabric) - fabric.first_tor
-    classes, probers = len(probing.in_families(families_of(fabric)).classes), len(fabric.prober_names)
+    Under `max_gbit`, small probes stand in for the large ones that do not fit. Without a `domain`, it is for all."""
+    domain = domain or Domain(fabric.prober_names, np.ones(len(fabric), bool), range(len(fabric) - fabric.first_tor))
+    needed, is_own, racks = needed_rate(promise), domain.has_switch, len(domain.racks)
+    classes, probers = len(probing.in_families(families_of(fabric)).classes), len(domain.probers)
+    nics, switches = int(is_own[fabric.nic_switch].sum()) or racks, int(is_own.sum())  # with no host, ToRs stand in
+    sizes = np.bincount(fabric.level[is_own]).tolist()
+    sizes[0] -= (bare := int((is_own & (fabric.level == 0))[fabric.first_tor :].sum()))
     cap = min(probing.max_rate * probers, 0.999 * (probing.budget or math.inf) * nics)
     census = min(CENSUS_SLACK * probing.census, 0.99 * cap / nics)
     mirror_tests = min(
-        MIRROR_TESTS_PER_SWITCH, min(MOST_MIRROR_TESTS * probers, 0.2 * (cap - census * nics)) / len(fabric)
+        MIRROR_TESTS_PER_SWITCH, min(MOST_MIRROR_TESTS * probers, 0.2 * (cap - census * nics)) / switches
     )
-    spare = cap - census * nics - mirror_tests * len(fabric)
+    spare = cap - census * nics - mirror_tests * switches
 
-    room, each = large_per_second(probing) * probers / classes, _zigzags(fabric, 1, 1)
+    room, each = large_per_second(probing) * probers / classes, _zigzags(sizes, 1, 1)
     is_busy = classes * needed * (racks + each.sum()) > BUSY_RATE * probers
-    each[-1] *= _shrinkage(fabric.levels - 1)
-    short_zigzags = _short_zigzags(fabric, 1, each)
-    bundled = np.bincount(fabric.level[bundled_upwards(fabric)], minlength=fabric.levels)
+    each[-1] *= _shrinkage(len(sizes) - 1)
+    short_zigzags = _short_zigzags(sizes, 1, each)
+    bundled = np.bincount(fabric.level[bundled_upwards(fabric) & is_own], minlength=len(sizes))
     each_home = 1.0 if is_busy else min(probing.headroom, LOOPBACK_HEADROOM)
-    all_home = each_home * int(bundled.sum())
+    all_home = each_home * (int(bundled.sum()) + bare)
     large = min(needed, room / (racks + all_home + each.sum() + short_zigzags.sum()))
     large_zigzags = each * large * min(probing.headroom, LOOPBACK_HEADROOM)
-    large_zigzags[-1] = max(each[-1] * large, large_zigzags[-1] / _shrinkage(fabric.levels - 1) * (not is_busy))
-    large_zigzags *= min(1.0, (room - large * (racks + all_home + short_zigzags.sum())) / large_zigzags.sum())
-    short_zigzags = _short_zigzags(fabric, large, large_zigzags)
+    large_zigzags[-1] = max(each[-1] * large, large_zigzags[-1] / _shrinkage(len(sizes) - 1) * (not is_busy))
+    large_zigzags *= min(1.0, (room - large * (racks + all_home + short_zigzags.sum())) / (large_zigzags.sum() or 1))
+    short_zigzags = _short_zigzags(sizes, large, large_zigzags)
     small_zigzags, most_zigzags = (
-        np.maximum(0, _zigzags(fabric, needed, headroom * needed) - large_zigzags)
+        np.maximum(0, _zigzags(sizes, needed, headroom * needed) - large_zigzags)
         for headroom in (1, probing.headroom if is_busy else min(probing.headroom, LOOPBACK_HEADROOM))
     )
     promised = classes * (needed * racks + large_zigzags.sum() + small_zigzags.sum() + short_zigzags.sum())
     promised += classes * large * all_home
     faster = classes * ((probing.headroom - 1) * needed * racks + (most_zigzags - small_zigzags).sum())
-    marked = max(LEAST_MARKED, MARKED_PER_SWITCH * len(fabric))
+    marked = max(LEAST_MARKED, MARKED_PER_SWITCH * switches)
 
     # A budget holds in every second, so it also needs room for what follow-up has saved.
     is_budgeted, steady = cap < probing.max_rate * probers, steady_share(probing)
@@ -178,7 +185,8 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
         is_busy=bool(is_busy),
         routed_home=share * large * each_home,
         bundled=bundled.tolist(),
-        switches=np.bincount(fabric.level).tolist(),
+        switches=sizes,
+        bare_rails=bare,
     )
 
 
@@ -188,7 +196,7 @@ def shares_routed_home(rates: Rates) -> np.ndarray:
     sizes, shares, from_below = rates.switches, np.zeros(len(rates.switches)), 0.0
     for level in reversed(range(len(sizes))):
         long, short = rates.zigzags[level][1], rates.short_zigzags[level]
-        pinned = (from_below + long * most_visits(level) + short * short_visits(level)) / sizes[level]
+        pinned = (from_below + long * most_visits(level) + short * short_visits(level)) / max(sizes[level], 1)
         shares[level] = (rates.routed_home + 1e-9) / (rates.routed_home + pinned + 1e-9)
         from_below += long + short
     return shares

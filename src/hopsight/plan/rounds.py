@@ -14,7 +14,7 @@ from hopsight.base.jit import hot, signed, step
 from hopsight.base.versions import VERSION, fields_of, read_rows
 from hopsight.topology.addresses import families_of, has_family
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.graph import NONE, Graph, build_graph
+from hopsight.topology.graph import NONE, Graph, build_graph, is_sideways
 from hopsight.topology.reach import open_below_tops, reach_of
 from hopsight.topology.routes import BARRED, MAX_HOPS, most_visits, open_ports, walk
 from hopsight.wire.layout import IPV4, IPV6
@@ -280,6 +280,8 @@ def _fits(graph, switches, others, segments):
         if row["every"] not in (1, 2, EVERY_MS, THRIFTY, SELDOM):
             return False
         if not NONE <= row["via"] < len(graph.peer):
+            return False
+        if is_sideways(graph, row["via"]) and (row["visits"] or row["span"] > 1 or graph.owner[row["via"]] != first):
             return False
         if row["routed_home"] and not (kind == SWITCHES and row["visits"] == 1):
             return False

@@ -1,7 +1,7 @@
 """What every prober, analyzer and localizer works out alike from the configuration and the topology."""
 
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -12,8 +12,9 @@ from hopsight.plan.rates import Rates, plan_rates
 from hopsight.plan.rounds import NICS, RACKS, Routing, code_of, lacking_in
 from hopsight.topology.addresses import families_of
 from hopsight.topology.cells import Cells, divide
+from hopsight.topology.domains import domain_of
 from hopsight.topology.fabric import TO_SWITCH, Fabric
-from hopsight.topology.graph import NONE, UPPER, Graph, build_graph
+from hopsight.topology.graph import NONE, UPPER, Graph, build_graph, sides_of_ports
 from hopsight.topology.scope import Scope
 from hopsight.wire.tokens import Tokens
 
@@ -40,6 +41,13 @@ class Site:
         alerting, scope = alerting or Alerting(), Scope.whole(fabric)
         routing = Routing(graph, lacking_in(fabric))
         return cls(fabric, graph, listed, routing, promise, alerting, probing, rates, Tokens(secret), scope)
+
+    def seen_by(self, prober: int) -> "Site":
+        """With the rates of that prober's own domain. Localizers rely on the length of the census's runs."""
+        if (domain := domain_of(self.fabric, prober)).has_switch.all():
+            return self
+        rates = plan_rates(self.promise, self.probing, self.fabric, domain)
+        return replace(self, rates=replace(rates, census_run=self.rates.census_run))
 
     @property
     def nodes(self) -> int:
@@ -109,14 +117,16 @@ class Site:
         """For each port of a link: it carries at least one in so many of the flows between its lower switch and the
         level above, whether parallel links are hashed over as one or each for itself."""
         graph = self.graph
-        cables, sides = self.cables, np.searchsorted(graph.sides, np.arange(len(graph.peer)), "right") - 1
+        cables, sides = self.cables, sides_of_ports(graph)
         ways = np.maximum(np.diff(graph.sides)[sides], np.bincount(sides, cables)[sides] / cables)
         return np.where(sides % 2 == UPPER, ways, ways[graph.far_port])
 
     def racks_of(self, segments: np.ndarray) -> np.ndarray:
         """The rack of each one's first item. Loopbacks get the number after the last rack's."""
         kind, first, beyond = segments["kind"], segments["first"], len(self.fabric.rack_start) - 1
-        return np.where(kind == NICS, self.rack_of[first * (kind == NICS)], np.where(kind == RACKS, first, beyond))
+        racks, to_nics = np.where(kind == RACKS, first, beyond), kind == NICS
+        racks[to_nics] = self.rack_of[first[to_nics]]
+        return racks
 
     def name_of(self, node: int) -> str:
         """Of a switch, a prober or, as in `Graph.peer`, a NIC's host."""

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from hopsight.preflight.probes import Probe, Test
-from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
+from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_PROBER, TO_SWITCH, Fabric
 from hopsight.wire.probe import ACK, RST
 
 Entry = tuple[str, str]  # a switch, and its neighbour on that port
@@ -20,7 +20,12 @@ def unshown_entries(fabric: Fabric, prober: str, probes: Iterable[Probe], switch
     """Those switches' ports at which no copy is known to have been made. No probe can be aimed at one of several
     parallel links, at a link that is not probed, or without IP-in-IP at any link. Each prober tests its own."""
     copied, found = _entries(fabric, prober, probes)[1], list[Entry]()
-    names = {TO_SWITCH: fabric.names, TO_NIC: fabric.nic_host, TO_PROBER: fabric.prober_names}
+    names = {
+        TO_SWITCH: fabric.names,
+        TO_OWN_LEVEL: fabric.names,
+        TO_NIC: fabric.nic_host,
+        TO_PROBER: fabric.prober_names,
+    }
     others = defaultdict[str, list[str]](list)
     for switch, peer in zip(fabric.unprobed_switches, fabric.unprobed_peers, strict=True):
         others[switch].append(peer)

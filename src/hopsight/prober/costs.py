@@ -3,15 +3,19 @@
 import math
 from dataclasses import dataclass
 from random import Random
+from typing import NamedTuple
 
 import numpy as np
 
 from hopsight.cluster.holders import localizers_each
 from hopsight.plan.rates import FOLLOW_UP_SHARE, large_per_second, plan_rates
-from hopsight.plan.rounds import NICS, OVER_IPV6, RACKS, SWITCHES, Avoided, Plan
+from hopsight.plan.rounds import NICS, OVER_IPV6, RACKS, SEGMENT, SWITCHES, Avoided, Plan, join, segment
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
+from hopsight.prober.side_links import side_rate
+from hopsight.topology.domains import Domain, domains_of
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_NONE, Fabric
+from hopsight.topology.graph import side_ports
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.layout import IPV4, IPV6
 from hopsight.wire.probe import TCP_BYTES
@@ -44,13 +48,13 @@ class Costs:
     most_copies: int  # with the whole allowance of follow-up spent on the probes that are copied most
     probe_gbit: float
     copy_gbit: float
-    probers: int  # with one to spare
+    probers: int  # with one to spare in each fabric
     analyzers: int
     tor_floor: float  # the least loss that the least probed ToR would be alerted for in time
     classes: int
     probers_listed: int  # in the topology
     large_share: float  # of the large probes that the promise needs, those that fit under the caps
-    prober_gbit: float  # out of each of those probers
+    prober_gbit: float  # out of the busiest of those probers
     host_probes: int  # for the busiest host
     host_mbit: float
     nic_cap: int
@@ -63,13 +67,41 @@ class Costs:
     most_archive_gb_a_day: float  # with the whole allowance of follow-up spent
 
 
-def _probers_for_promise(site: Site) -> int:
+class _Steady(NamedTuple):
+    """One domain's steady probes, as if a single prober sent them."""
+
+    domain: Domain
+    site: Site
+    plan: Plan
+    to_racks: np.ndarray  # unmarked probes a second in each class, for each of its racks that has hosts
+
+
+def _steady(site: Site, domain: Domain) -> _Steady:
+    site, racks = site.seen_by(prober := site.fabric.prober_names.index(domain.probers[0])), list(domain.racks)
+    planner, sizes = BaselinePlanner(site, Random(0), prober), np.diff(site.fabric.rack_start)[racks]
+    rows, ports = planner.segments(0, 1, Avoided(), 1.0, racks=domain.racks), side_ports(site.graph)
+    sideways = [
+        segment(
+            SWITCHES,
+            site.graph.owner[port],
+            BASELINE_S * site.classes * side_rate(site),
+            marked=False,
+            large=True,
+            via=port,
+        )
+        for port in ports[domain.has_switch[site.graph.owner[ports]]]
+    ]
+    to_racks = ((planner.nic_rate[racks] - site.rates.census) * sizes)[sizes > 0] / site.classes
+    return _Steady(domain, site, Plan(0, join([rows, np.array(sideways, SEGMENT)])), to_racks)
+
+
+def _probers_for_promise(site: Site, domain: Domain) -> int:
     """The planned rates are cut to fit the probers that there are, so they do not show how many it would take."""
-    probing, racks = site.probing, len(site.fabric) - site.fabric.first_tor
+    probing, racks = site.probing, len(domain.racks)
     uncapped = probing.model_copy(update={"max_rate": 10**15, "max_gbit": 10**15, "headroom": 1})
-    rates = plan_rates(site.promise, uncapped, site.fabric)
+    rates = plan_rates(site.promise, uncapped, site.fabric, domain)
     large = site.classes * (rates.large * racks + rates.large_loopbacks)
-    probes = large + rates.census * len(site.fabric.nic_address)
+    probes = large + rates.census * domain.has_switch[site.fabric.nic_switch].sum()
     return math.ceil(max(large / large_per_second(probing), probes / ((1 - FOLLOW_UP_SHARE) * probing.max_rate)))
 
 
@@ -81,13 +113,14 @@ def _to_busiest_host(fabric: Fabric, rows: np.ndarray, amounts: np.ndarray) -> f
         if kind in by_kind:
             by_kind[kind][first : first + span] += amount / span
     to_nics = by_kind[NICS] + np.repeat(by_kind[RACKS] / sizes.clip(1), sizes)
-    return float(np.bincount(np.unique(fabric.nic_host, return_inverse=True)[1], to_nics).max())
+    return float(np.bincount(np.unique(fabric.nic_host, return_inverse=True)[1], to_nics).max(initial=0))
 
 
 def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
     """The cores are for the topology's probers, and for the analyzers that are listed, or else needed."""
-    fabric, rates, planner = site.fabric, site.rates, BaselinePlanner(site, Random(0))
-    plan = Plan(0, planner.segments(0, 1, Avoided(), 1.0))
+    fabric, rates, parts = site.fabric, site.rates, [_steady(site, domain) for domain in domains_of(site.fabric)]
+    plan = Plan(0, join([part.plan.segments for part in parts]))
+    part_of = np.repeat(np.arange(len(parts)), [len(part.plan.segments) for part in parts])
     rows, rate = plan.segments, plan.counts / BASELINE_S
     rows["dscp"] = np.array(site.dscps)[rows["traffic"], rows["marked"]]
     header = np.where(rows["dscp"] >= OVER_IPV6, IPV6.header_bytes, IPV4.header_bytes)
@@ -107,8 +140,12 @@ def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
     )
     copies, overhead = probe_copies.sum() + reply_copies.sum(), ERSPAN_BYTES + FRAME_BYTES
     copy_bytes = probe_copies @ (size + overhead) + reply_copies @ (header + TCP_BYTES + overhead)
-    sizes = np.diff(fabric.rack_start)
-    to_a_rack = ((planner.nic_rate - rates.census) * sizes)[sizes > 0].min() / site.classes
+    to_a_rack = min(part.to_racks.min() if len(part.to_racks) else part.site.rates.large for part in parts)
+    follow_up, large = sum(it.site.rates.follow_up for it in parts), min(it.site.rates.large for it in parts)
+    needed = (
+        max(math.ceil(sent / PROBES_PER_PROBER), _probers_for_promise(part.site, part.domain)) + 1
+        for part, sent in zip(parts, np.bincount(part_of, rate), strict=True)
+    )
     probes, probers = float(rate.sum()), len(fabric.prober_names)
     bits = 8 * rate * np.maximum(size + FRAME_BYTES, SHORTEST_FRAME_BYTES)
     analyzers_needed = math.ceil(copies / COPIES_PER_ANALYZER) + 1
@@ -122,18 +159,20 @@ def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
         mirrored_to_hosts=round(rate[rows["kind"] == NICS].sum()),
         unmirrored_to_hosts=round(rate[rows["kind"] == RACKS].sum()),
         loopbacks=round(rate[is_loopback].sum()),
-        follow_up_allowance=round(rates.follow_up),
+        follow_up_allowance=round(follow_up),
         copies=round(copies),
-        most_copies=round(copies + rates.follow_up * MAX_HOPS * (1 + (fabric.egress != EGRESS_NONE).any())),
+        most_copies=round(copies + follow_up * MAX_HOPS * (1 + (fabric.egress != EGRESS_NONE).any())),
         probe_gbit=round(float(bits.sum()) / 1e9, 2),
         copy_gbit=round(float(copy_bytes) * 8e-9, 2),
-        probers=max(math.ceil(probes / PROBES_PER_PROBER), _probers_for_promise(site)) + 1,
+        probers=sum(needed),
         analyzers=analyzers_needed,
         tor_floor=min(1.0, site.promise.loss * rates.needed / max(float(to_a_rack), 1e-9)),
         classes=site.classes,
         probers_listed=probers,
-        large_share=round(min(1.0, rates.large / rates.needed), 2),
-        prober_gbit=round(float(bits.sum()) / 1e9 / probers, 2),
+        large_share=round(min(1.0, large / rates.needed), 2),
+        prober_gbit=round(
+            float((np.bincount(part_of, bits) / [len(it.domain.probers) for it in parts]).max()) / 1e9, 2
+        ),
         host_probes=round(_to_busiest_host(fabric, rows, rate)),
         host_mbit=round(_to_busiest_host(fabric, rows, bits) / 1e6, 2),
         nic_cap=site.probing.nic_cap,
@@ -143,5 +182,5 @@ def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
         localizers=localizers,
         other_cores=round(LOCALIZER_CORES * localizers + LEDGER_CORES, 1),
         archive_gb_a_day=round(archived * DAY_S / 1e9, 1),
-        most_archive_gb_a_day=round((archived + ARCHIVED_BYTES_FOLLOW_UP * rates.follow_up) * DAY_S / 1e9, 1),
+        most_archive_gb_a_day=round((archived + ARCHIVED_BYTES_FOLLOW_UP * follow_up) * DAY_S / 1e9, 1),
     )

@@ -7,7 +7,7 @@ from hopsight.cluster.messages import Orders
 from hopsight.plan.restriction import Restriction
 from hopsight.plan.rounds import SWITCHES, Avoided, pick
 from hopsight.plan.site import Site
-from hopsight.topology.graph import LOWER, NONE
+from hopsight.topology.graph import LOWER, NONE, side_ports
 
 
 class Exclusions:
@@ -15,6 +15,11 @@ class Exclusions:
         self._site, self._restriction = site, restriction
         self._is_excluded = np.zeros(site.nodes + 1, bool)  # the last stands for any NIC
         self._is_excluded[: len(site.fabric)] = restriction.is_excluded
+        # A side link may lead to a switch that is excluded only because other probers test it.
+        has_side_links = len(side_ports(site.graph)) > 0
+        self._is_ruled_out = (
+            Restriction.of(site.fabric, restriction.controls) if has_side_links else restriction
+        ).is_excluded
         self._counts = cached_method(self._count_targets, 2)
 
     def orders(self, orders: Orders) -> Orders:
@@ -35,6 +40,8 @@ class Exclusions:
         start, stop, via = first[looped], first[looped] + segments["span"][looped], via[looped]
         excluded, dead_ends = (counts[stop] - counts[start] for counts in self._counts(avoided))
         leads_out = (via != NONE) & self._is_excluded[self._site.graph.peer[via].clip(max=self._site.nodes)]
+        is_sideways = via >= self._site.graph.sides[-1]
+        leads_out[is_sideways] = self._is_ruled_out[self._site.graph.peer[via[is_sideways]]]
         is_barred[looped] = (excluded > 0) | leads_out | ((segments["visits"][looped] == 0) & (dead_ends > 0))
         return pick(segments, ~is_barred)
 

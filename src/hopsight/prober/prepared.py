@@ -20,7 +20,7 @@ class Prepared(NamedTuple):
 
     @classmethod
     def of(cls, version: Version, prober: int, seed: int) -> "Prepared":
-        site = version.site
+        site = version.site.seen_by(prober)
         by_cell, bonds = ReportsByCell(site, version.foldings()), BondCredit(site) if site.fabric.has_bonds else None
         return cls(BaselinePlanner(site, Random(seed), prober), by_cell, RackShares(site), bonds)
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.plan.rounds import SWITCHES, Avoided, pick
 from hopsight.plan.site import Site
-from hopsight.topology.graph import NONE
+from hopsight.topology.graph import NONE, are_uplinks
 from hopsight.topology.reach import open_below_tops, reach_of
 
 
@@ -16,7 +16,7 @@ class Reach:
         # For each node: no one prober's loopbacks can be relied on to cross all of its uplinks.
         self._needs_all = np.zeros(len(graph.level), bool)
         if not self._is_whole:
-            up = np.flatnonzero(graph.peer < graph.owner)
+            up = np.flatnonzero(are_uplinks(graph))
             self._needs_all[graph.owner[up[~self._reached[:, graph.peer[up]].all(axis=0)]]] = True
         self._foreign_tops = np.flatnonzero(~self._reached[prober] & (graph.level == 0)).tolist()
 
@@ -53,8 +53,8 @@ class Reach:
         return pick(rows, is_sendable)
 
     def _named_in(self, rows: np.ndarray) -> np.ndarray:
-        """For each loopback: its first switch, and both ends of the link that it must take."""
+        """For each loopback: its first switch, and both ends of the link that it must take, if not sideways."""
         graph, is_drawn = self._graph, (rows["kind"] == SWITCHES)
-        first, via = rows["first"] * is_drawn, np.where(is_drawn, rows["via"], NONE)
+        first, via = rows["first"] * is_drawn, np.where(is_drawn & (rows["via"] < graph.sides[-1]), rows["via"], NONE)
         ends = np.where(via == NONE, first, [graph.owner[via], graph.peer[via]])
         return np.array([first, *np.where(ends < len(graph.level), ends, first)])

@@ -26,8 +26,9 @@ from hopsight.prober.tuning import (
     VERIFY_SLICES,
 )
 from hopsight.topology.addresses import address_text
-from hopsight.topology.graph import NONE, UPPER, ports_of
+from hopsight.topology.graph import NONE
 from hopsight.topology.reach import reach_of
+from hopsight.topology.side_links import all_ports_of
 
 ROUND_S = VERIFY_SLICES * SLICE_S
 BOTH_WAYS = 8  # a key that is a multiple of this takes its `via` both down and up: see routes.walk
@@ -180,12 +181,13 @@ class Verifier:
             )
         if leg.kind == "across":
             return segment(SWITCHES, switch, 0, visits=0) if switch < fabric.first_tor else None
-        via = self._port(leg.switch, leg.peer)
+        if (via := self._port(leg.switch, leg.peer)) >= self._site.graph.sides[-1]:
+            return segment(SWITCHES, switch, 0, visits=0, via=via)
         return None if leg.kind == "link" and via == NONE else segment(SWITCHES, switch, 0, visits=1, via=via)
 
     def _port(self, lower: str, upper: str) -> int:
         graph, number = self._site.graph, self._site.fabric.number
-        ports = ports_of(graph, number[lower], UPPER) if lower in number else ()
+        ports = all_ports_of(graph, number[lower]).tolist() if lower in number else ()
         return next((port for port in ports if graph.peer[port] == number.get(upper)), NONE)
 
 

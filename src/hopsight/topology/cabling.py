@@ -5,7 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
-from hopsight.topology.fabric import TO_SWITCH, Fabric
+from hopsight.topology.fabric import TO_OWN_LEVEL, TO_SWITCH, Fabric
 
 
 class Cabling:
@@ -21,6 +21,15 @@ class Cabling:
         self.uplinks = np.searchsorted(self.lower, np.arange(size + 1))  # switch s has links uplinks[s]:uplinks[s + 1]
         levels = fabric.level[self.lower]
         self.layers = [np.flatnonzero(levels == level) for level in np.unique(levels)]  # of links, from the top down
+
+    @cached_property
+    def sideways(self) -> tuple[np.ndarray, np.ndarray]:
+        """The probed links within one level, which are in none of the other tables: a row for the earlier end of each
+        and one for the later; and their cables."""
+        fabric, rows = self.fabric, np.flatnonzero(self.fabric.port_kind == TO_OWN_LEVEL)
+        owner, peer = fabric.port_start.searchsorted(rows, "right") - 1, fabric.port_peer[rows]
+        keys, cables = np.unique((owner * len(fabric) + peer)[owner < peer], return_counts=True)
+        return np.array(np.divmod(keys, len(fabric))), cables
 
     @cached_property
     def has_hosts(self) -> np.ndarray:

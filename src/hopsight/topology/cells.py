@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.graph import Graph
+from hopsight.topology.graph import Graph, are_downlinks
 
 RACKS_HEARD_ABOVE = 5000  # chosen: so many give each of 384 spines thirteen times the probes that a ToR gets
 
@@ -43,9 +43,9 @@ def divide(fabric: Fabric, graph: Graph, size: int | None) -> Cells:
     switches, leaf_level = len(fabric), fabric.levels - 2
     is_sampled = np.zeros(switches, bool)
     is_sampled[fabric.first_tor :: math.ceil((switches - fabric.first_tor) / RACKS_HEARD_ABOVE)] = True
-    if size is None or switches <= size or leaf_level == 0:
+    if size is None or switches <= size or leaf_level <= 0:
         return Cells(fabric.names[:1], np.zeros(switches, np.int32), 0, is_sampled)
-    is_link = (graph.owner < graph.peer) & (graph.peer < switches)
+    is_link = are_downlinks(graph, switches)
     upper, lower = graph.owner[is_link], graph.peer[is_link]
     in_pod, to_leaf = fabric.rank[upper] == leaf_level, fabric.rank[lower] == leaf_level
     joined = np.append(upper[in_pod], np.arange(switches)), np.append(lower[in_pod], fabric.partner)

@@ -91,7 +91,7 @@ def _salvage(data: Any) -> TopologyFile | None:
     None if a name or a list of ports is unreadable, since all that the rules then said would be about that."""
     try:
         switches = [_salvage_switch(fields) for fields in data["switches"]]
-        hosts = {str(host): nic_addresses(_as_text(nics)) for host, nics in data["hosts"].items()}
+        hosts = {str(host): nic_addresses(_as_text(nics)) for host, nics in data.get("hosts", {}).items()}
         probers = {str(name): one_address(_as_text(address)) for name, address in data["probers"].items()}
     except (AttributeError, KeyError, TypeError, ValueError):
         return None

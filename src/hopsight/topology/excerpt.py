@@ -38,7 +38,7 @@ class Parsed(NamedTuple):
         switches = {entry["name"]: entry for entry in data["switches"]}
         if len(switches) < len(data["switches"]):
             raise NotLocal("two switches have one name")
-        if str in set(map(type, (hosts := data["hosts"]).values())):
+        if str in set(map(type, (hosts := data.get("hosts", {})).values())):
             hosts = {host: [own] if isinstance(own, str) else own for host, own in hosts.items()}
         return cls(switches, hosts, {key: own for key, own in data.items() if key not in cls._fields[:2]})
 

@@ -11,7 +11,7 @@ import numpy as np
 from hopsight.base.jit import kernel, step
 
 EGRESS_NONE, EGRESS_EDGE, EGRESS_ALL = range(3)
-TO_SWITCH, TO_NIC, TO_PROBER = range(3)
+TO_SWITCH, TO_NIC, TO_PROBER, TO_OWN_LEVEL = range(4)  # the last is for a side link: see `graph.py`
 
 
 @dataclass
@@ -75,10 +75,15 @@ class Fabric:
     @cached_property
     def first_tor(self) -> int:
         """Only empty racks' ToRs come between it and the first NIC's."""
-        first = int(self.nic_switch[0])
-        while (self.port_peer[ports := self.ports(first - 1)][self.port_kind[ports] == TO_SWITCH] < first).all():
+        first = int(self.nic_switch[0]) if len(self.nic_switch) else len(self)
+        while first and (self.port_peer[at := self.ports(first - 1)][self.port_kind[at] == TO_SWITCH] < first).all():
             first -= 1
         return first
+
+    @cached_property
+    def leading_tops(self) -> int:
+        """How many switches in a row, from the first, link to probers. Only bare rails do so and come later."""
+        return int(np.append(self.level, 1).astype(bool).argmax())
 
     @cached_property
     def rank(self) -> np.ndarray:

@@ -11,8 +11,8 @@ from functools import cached_property
 import numpy as np
 
 from hopsight.topology.cells import Cells
-from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
-from hopsight.topology.graph import NONE, Graph, build_graph, same_ports
+from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_SWITCH, Fabric
+from hopsight.topology.graph import NONE, Graph, are_uplinks, build_graph, same_ports
 from hopsight.topology.rules import MOST_CHIPS
 from hopsight.topology.stretches import stretches
 
@@ -109,11 +109,12 @@ class Folding:
         rows = np.flatnonzero(np.repeat(is_first[: len(fleet)], ports := np.diff(fleet.port_start)))
         owner = np.repeat(self.switches, ports[self.switches])
         kind, peer, chip = fleet.port_kind[rows], fleet.port_peer[rows], fleet.port_chip[rows]
-        far_end = np.where(kind == TO_SWITCH, peer, owner)
+        far_end = np.where(is_link := (kind == TO_SWITCH) | (kind == TO_OWN_LEVEL), peer, owner)
         nic_of = np.full(len(fleet.nic_switch), NONE, np.int32)
         nic_of[self.nics] = np.arange(len(self.nics))
-        peer = np.select([kind == TO_SWITCH, kind == TO_NIC], [node_of[far_end], nic_of.take(peer, mode="clip")], peer)
+        peer = np.select([is_link, kind == TO_NIC], [node_of[far_end], nic_of.take(peer, mode="clip")], peer)
         is_kept = (peer != NONE) & (is_first[far_end] | (far_end < owner))
+        is_kept &= (kind != TO_OWN_LEVEL) | is_first[far_end]
         # A stand-in's members are on any line chip, so its port must not count for one of them.
         chip[self.is_stand_in[node_of[far_end]] & (np.bincount(owner, chip)[owner] > 0)] = MOST_CHIPS
         # Where an uplink now leads to a stand-in of the switch that it led to, that one needs a port for it.
@@ -168,7 +169,7 @@ def _ranks(fleet: Fabric) -> np.ndarray:
 def _kept_apart(fleet: Fabric, graph: Graph, is_own: np.ndarray) -> np.ndarray:
     """For each of the fleet's nodes: whether it stays itself."""
     is_kept = is_own | ((rank := _ranks(fleet)) < fleet.levels - 2)
-    links = np.flatnonzero(np.repeat(is_kept, np.diff(graph.sides[::2])) & (graph.far_port != NONE))
+    links = np.flatnonzero(is_kept[graph.owner] & (graph.far_port != NONE))
     near, far = graph.owner[links], graph.peer[links]
     is_kept[far[is_own[near]]] = True
     # A spine's line chip is told from a link to the cell only by another link of that chip, so each needs a second.
@@ -185,7 +186,7 @@ def _first_alike(fleet: Fabric, graph: Graph, is_kept: np.ndarray) -> np.ndarray
     first, marks = np.arange(len(is_kept)), np.random.default_rng(0).integers(1 << 63, size=len(is_kept))
     for rank in (fleet.levels - 2, fleet.levels - 1):
         is_folded = (_ranks(fleet) == rank) & ~is_kept
-        uplinks = np.flatnonzero(np.repeat(is_folded, np.diff(graph.sides[::2])) & (graph.peer < graph.owner))
+        uplinks = np.flatnonzero(is_folded[graph.owner] & are_uplinks(graph))
         sums, folded = 4 * fleet.erspan.astype(np.int64) + fleet.egress, np.flatnonzero(is_folded)
         sums += 16 * fleet.is_empty_rack
         np.add.at(sums, graph.owner[uplinks], marks[first].take(graph.peer[uplinks]))

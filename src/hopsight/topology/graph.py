@@ -1,11 +1,15 @@
-"""The network as nodes and ports, for compiled loops. The nodes are the switches and then the probers."""
+"""The network as nodes and ports, for compiled loops. The nodes are the switches and then the probers.
+
+A *side link* joins two switches of one level, as between two buildings. Both of its ports count as facing the hosts. No
+routed probe takes it, nor any loopback by chance, so its ports come after all others and `ports_of` leaves them out.
+"""
 
 from typing import NamedTuple
 
 import numpy as np
 
 from hopsight.base.jit import hot, kernel, step
-from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
+from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_PROBER, TO_SWITCH, Fabric
 
 NONE = -1
 # A port's side: it faces the probers, or the hosts.
@@ -33,16 +37,24 @@ def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
     """Also gives each port's row in the fabric's own tables, or NONE for a prober's port.
     Parallel links are one port, since no copy shows which of them a probe took."""
     level = np.append(fabric.level, np.full(len(fabric.prober_names), -1)).astype(np.int32)
-    offsets = np.zeros(3, np.int32)
+    offsets = np.zeros(4, np.int32)
     offsets[[TO_SWITCH, TO_PROBER, TO_NIC]] = 0, len(fabric), len(level)
     # The fabric's tables, with each prober's links added behind the switches'.
     peers, rows = fabric.port_peer + offsets.take(fabric.port_kind), np.flatnonzero(fabric.port_kind == TO_PROBER)
     rows = rows[np.argsort(peers[rows], kind="stable")]
+    peers[sideways := np.flatnonzero(fabric.port_kind == TO_OWN_LEVEL)] = len(level) + len(fabric.nic_switch)  # no node
     starts = np.append(fabric.port_start, len(peers) + peers[rows].searchsorted(np.flatnonzero(level < 0), "right"))
     peers = np.append(peers, fabric.port_start.searchsorted(rows, "right").astype(np.int32) - 1)
 
     sides, owner, peer, far_port, nic_port, listed = _number_ports(level, starts, peers, fabric.nic_switch)
     listed[sides[2 * len(fabric)] :] = NONE
+    if len(sideways):
+        ends = fabric.port_start.searchsorted(sideways, "right") - 1, fabric.port_peer[sideways]
+        keys, first = np.unique(ends[0] * len(fabric) + ends[1], return_index=True)
+        near, far = np.divmod(keys, len(fabric))
+        added = near, far, len(peer) + keys.searchsorted(far * len(fabric) + near)
+        owner, peer, far_port = np.hstack([[owner, peer, far_port], added]).astype(np.int32)
+        listed = np.append(listed, sideways[first])
     chip = np.append(fabric.port_chip, np.int8(0)).take(listed).astype(np.int32)
     return Graph(level, sides, owner, peer, far_port, chip, nic_port, fabric.rack_start, fabric.bond_mate), listed
 
@@ -76,7 +88,7 @@ def _number_ports(level, starts, peers, nic_switch):
         peer[free[side]], nic_port[nic] = nodes + nic, free[side]
         free[side] += 1
 
-    listed, first_row = np.zeros(len(peer), np.int64), np.zeros(nodes + len(nic_switch), np.int32)
+    listed, first_row = np.zeros(len(peer), np.int64), np.zeros(nodes + len(nic_switch) + 1, np.int32)
     for node in range(nodes):
         for row in range(starts[node + 1] - 1, starts[node] - 1, -1):
             first_row[peers[row]] = row
@@ -91,6 +103,27 @@ def ports_of(graph: Graph, node: int, side: int | None = None) -> range:
     return range(graph.sides[2 * node + first], graph.sides[2 * node + last + 1])
 
 
+def side_ports(graph: Graph) -> np.ndarray:
+    """Those of the side links, in order of owner and then of peer."""
+    return np.arange(graph.sides[-1], len(graph.peer))
+
+
+def sides_of_ports(graph: Graph) -> np.ndarray:
+    """For each port: twice its node, plus its side."""
+    return np.asarray(2 * graph.owner + (np.arange(len(graph.peer)) >= graph.sides[2 * graph.owner + 1]), np.int64)
+
+
+def are_uplinks(graph: Graph) -> np.ndarray:
+    """For each port: whether it leads to a switch of the level above, or is a prober's."""
+    return np.asarray((graph.peer < graph.owner) & (np.arange(len(graph.peer)) < graph.sides[-1]))
+
+
+def are_downlinks(graph: Graph, switches: int) -> np.ndarray:
+    """For each port: whether it leads from a switch to one of the level below."""
+    is_so = (graph.owner < graph.peer) & (graph.peer < switches)
+    return np.asarray(is_so & (np.arange(len(graph.peer)) < graph.sides[-1]))
+
+
 def first_tor_of(graph: Graph) -> int:
     return int(np.count_nonzero(graph.level >= 0)) + 1 - len(graph.rack_start)
 
@@ -98,6 +131,11 @@ def first_tor_of(graph: Graph) -> int:
 @step
 def side_of(graph, port):
     return int(port >= graph.sides[2 * graph.owner[port] + 1])
+
+
+@step
+def is_sideways(graph, port):
+    return port >= graph.sides[-1]
 
 
 @step
@@ -118,7 +156,21 @@ def port_towards(graph, node, side, peer):
             low = middle + 1
         else:
             high = middle
-    return low if low < end and graph.peer[low] == peer else NONE
+    if low < end and graph.peer[low] == peer:
+        return low
+    return _side_port(graph, node, peer) if side == LOWER else NONE
+
+
+@step
+def _side_port(graph, node, peer):
+    low, high = np.int64(graph.sides[-1]), np.int64(len(graph.peer))
+    while low < high:
+        middle = (low + high) >> 1
+        if graph.owner[middle] < node or (graph.owner[middle] == node and graph.peer[middle] < peer):
+            low = middle + 1
+        else:
+            high = middle
+    return low if low < len(graph.peer) and graph.owner[low] == node and graph.peer[low] == peer else NONE
 
 
 def same_ports(source: Graph, target: Graph, peers: np.ndarray) -> np.ndarray:

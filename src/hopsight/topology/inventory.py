@@ -25,6 +25,7 @@ class Selection:
     loopback: str | None  # the interface that has a switch's or prober's own address; or else any of the usual ones
     mirror: Mirror
     families: tuple[int, ...] = (4,)
+    has_hosts: bool = True
 
     @property
     def an_address(self) -> str:
@@ -157,6 +158,7 @@ class Inventory:
         switches = self._reached(switches, probers)
         switch_ids, prober_ids = ids_of(switches), ids_of(probers)
         others = [d for d in devices if d["id"] not in self._switch_ids and d["id"] not in prober_ids]
+        others *= self._selection.has_hosts
         nics = {interface: address for host in others for interface, address in self._nics(host, switch_ids).items()}
         self._tell_of_strays(others, switch_ids)
         hosts, listed, gear = defaultdict[str, list[str]](list), [], switch_ids | prober_ids
@@ -166,7 +168,7 @@ class Inventory:
                 if far["id"] in nics:
                     hosts[self._name(far)].append(nics[far["id"]])
             listed.append(self._switch(device, cables))
-        if not hosts:
+        if not hosts and self._selection.has_hosts:
             self.problems.append(
                 f"no host has an {self._selection.an_address} on an interface that is cabled to a switch"
             )

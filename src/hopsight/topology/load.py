@@ -10,7 +10,7 @@ import numpy as np
 
 from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.addresses import Keys
-from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric, addresses_of
+from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_PROBER, TO_SWITCH, Fabric, addresses_of
 from hopsight.topology.order import in_order
 from hopsight.topology.rules import levels_of, mistakes_in
 from hopsight.topology.schema import Switch, TopologyFile
@@ -80,7 +80,9 @@ def tables_of(switches: list[Switch], level: dict[str, int], probers: dict[str, 
     nics: list[tuple[str, int]] = []
     for number, switch in enumerate(switches):
         for peer in switch.ports:
-            if peer in peers:
+            if level.get(peer) == level[switch.name]:
+                ports.append((TO_OWN_LEVEL, peers[peer][1]))
+            elif peer in peers:
                 ports.append(peers[peer])
             else:
                 ports.append((TO_NIC, len(nics)))

@@ -9,9 +9,16 @@ from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.topology.addresses import checks_of
 from hopsight.topology.cabling import Cabling
+from hopsight.topology.domains import domains_of
 from hopsight.topology.fabric import EGRESS_NONE, TO_PROBER, TO_SWITCH, Fabric
 from hopsight.topology.tiers import tiers_over_servers
 from hopsight.wire.uplinks import Uplink
+
+
+class FabricOutline(BaseModel):
+    probers: list[str]
+    switches_by_level: list[int]
+    nics: int
 
 
 class Outline(BaseModel):
@@ -25,6 +32,7 @@ class Outline(BaseModel):
     untested: list[str] = []
     tops_without_every_rack: list[str] = []  # no probe for such a rack is sent to them
     is_top_known: bool = True  # whether it shows which servers are behind each switch
+    fabrics: list[FabricOutline] = []  # each has its own probers
 
     @classmethod
     def of(cls, fabric: Fabric) -> "Outline":
@@ -39,13 +47,24 @@ class Outline(BaseModel):
             untested=fabric.untested,
             tops_without_every_rack=_tops_without_every_rack(fabric),
             is_top_known=len(tiers_over_servers(Cabling(fabric))) == 1,
+            fabrics=[
+                FabricOutline(
+                    probers=domain.probers,
+                    switches_by_level=np.bincount(fabric.level[domain.has_switch]).tolist(),
+                    nics=int(domain.has_switch[fabric.target_switch].sum()),
+                )
+                for domain in domains_of(fabric)
+            ],
         )
 
 
 def _tops_without_every_rack(fabric: Fabric) -> list[str]:
-    """The top-level switches from which some rack cannot be reached by going only down."""
-    pairs = (zip(tops_of(fabric, name), hosts_not_below(fabric, name), strict=True) for name in fabric.prober_names)
-    tops = {top for own in pairs for top, hosts in own if np.isin(hosts, fabric.nic_address).any()}
+    """The top-level switches from which some rack of their own domain cannot be reached by going only down."""
+    tops = set[int]()
+    for domain in domains_of(fabric):
+        own = fabric.nic_address[domain.has_switch[fabric.nic_switch]]
+        pairs = (zip(tops_of(fabric, name), hosts_not_below(fabric, name), strict=True) for name in domain.probers)
+        tops |= {top for each in pairs for top, hosts in each if np.isin(hosts, own).any()}
     return [fabric.names[top] for top in sorted(tops)]
 
 

@@ -5,7 +5,7 @@ A loopback that named another prober's switch would be routed there through swit
 
 import numpy as np
 
-from hopsight.topology.graph import LOWER, Graph, ports_of
+from hopsight.topology.graph import LOWER, Graph, are_downlinks, ports_of
 from hopsight.topology.routes import open_ports
 
 
@@ -17,7 +17,7 @@ def reach_of(graph: Graph) -> np.ndarray:
         row[graph.peer[ports_of(graph, prober, LOWER)]] = True
     if reached[:, graph.level == 0].all():
         return np.ones_like(reached)
-    down = np.flatnonzero((graph.owner < graph.peer) & (graph.peer < probers[0]))
+    down = np.flatnonzero(are_downlinks(graph, probers[0]))
     for level in range(graph.level.max()):
         links = down[graph.level[graph.owner[down]] == level]
         for row in reached:

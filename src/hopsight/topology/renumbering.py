@@ -13,7 +13,7 @@ from hopsight.topology.addresses import octets_of
 from hopsight.topology.cells import Cells
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.folding import Folding
-from hopsight.topology.graph import NONE, UPPER, Graph, first_tor_of, same_ports
+from hopsight.topology.graph import NONE, UPPER, Graph, are_uplinks, first_tor_of, same_ports
 from hopsight.topology.stretches import stretches
 
 MOST_UNKNOWN = 0.25  # chosen: of the ports on one side of a switch. Its loss is misjudged by at most that share
@@ -74,7 +74,7 @@ class Renumbering:
         above the racks lead to switches that the target lacks, they count as its first. Or it would seem to have lost
         a far larger share of its probes than it has."""
         graph, ports = self.source, self.ports.copy()
-        lacking = np.flatnonzero((ports == NONE) & (graph.peer < graph.owner) & (graph.owner < first_tor_of(graph)))
+        lacking = np.flatnonzero((ports == NONE) & are_uplinks(graph) & (graph.owner < first_tor_of(graph)))
         lacking = lacking[(self.nodes[graph.owner[lacking]] != NONE) & (self.nodes[graph.peer[lacking]] == NONE)]
         owners = graph.owner[lacking]
         is_many = np.bincount(owners)[owners] > MOST_UNKNOWN * np.diff(graph.sides)[2 * owners + UPPER]

@@ -3,7 +3,7 @@
 import re
 import socket
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Set
+from collections.abc import Collection, Iterator, Set
 from itertools import chain, cycle
 
 from hopsight.base.mistakes import Mistake, Place, did_you_mean
@@ -43,6 +43,53 @@ def levels_of(described: TopologyFile) -> dict[str, int]:
     return level
 
 
+def split_by_domain(described: TopologyFile, level: dict[str, int]) -> list[TopologyFile]:
+    """A topology for each domain (see `domains.py`), in the order of their first probers' names. Each keeps all the
+    hosts. Switches without a level, and probers without a link, are in none."""
+    tops = [switch for switch in described.switches if level.get(switch.name) == 0]
+    linked = {name: [switch.name for switch in tops if name in switch.ports] for name in sorted(described.probers)}
+    if len(level) == len(described.switches) and len(set(map(tuple, linked.values()))) == 1:
+        return [described]
+    depth, seen, parts = dict.fromkeys(linked, -1) | level, set[str](), []
+    for switch in (switch for switch in described.switches if switch.name in level):
+        for peer in (peer for peer in depth.keys() & switch.ports if depth[peer] != level[switch.name]):
+            linked.setdefault(switch.name, []).append(peer)
+            linked.setdefault(peer, []).append(switch.name)
+    for prober in (name for name in sorted(described.probers) if linked[name]):
+        own, layer = set[str](), {prober} - seen
+        while layer:
+            own |= layer
+            layer = set().union(*map(linked.__getitem__, layer)) - own
+        seen |= own
+        probers = {name: address for name, address in described.probers.items() if name in own}
+        switches = [switch for switch in described.switches if switch.name in own]
+        parts += [described.model_copy(update={"switches": switches, "probers": probers})] * bool(own)
+    return parts
+
+
+def probers_through(described: TopologyFile) -> dict[str, dict[str, str]]:
+    """For each switch, the probers whose probes can cross it: its own domain's, and those that test its side links."""
+    parts = split_by_domain(described, levels_of(described))
+    own = {switch.name: part.probers for part in parts for switch in part.switches}
+    found = dict(own)
+    for switch in described.switches if len(parts) > 1 else ():
+        near = {name for peer in (switch.name, *switch.ports) for name in own.get(peer, ())}
+        found[switch.name] = {name: address for name, address in described.probers.items() if name in near}
+    return found
+
+
+def bare_rails(described: TopologyFile, level: dict[str, int], partners: Collection[str]) -> set[str]:
+    """The switches that have a prober and hosts, and no switch below them. Their hosts must not be bonded."""
+    return {
+        switch.name
+        for switch in described.switches
+        if level.get(switch.name) == 0
+        and switch.name not in partners
+        and not any(map(level.get, switch.ports))
+        and not described.hosts.keys().isdisjoint(switch.ports)
+    }
+
+
 def bonded_hosts(described: TopologyFile) -> dict[tuple[str, str], set[str]]:
     """Each host and address of it that is on several switches, with those switches."""
     wired = Counter(chain.from_iterable(switch.ports for switch in described.switches))
@@ -80,8 +127,8 @@ def racks_in(
 
 
 def rack_level(racks: set[str], level: dict[str, int]) -> int:
-    """The level that has the most racks."""
-    counts = Counter(level[name] for name in racks if name in level) or Counter(level.values())
+    """The level that has the most racks; with none, the deepest."""
+    counts = Counter(level[name] for name in racks if name in level) or Counter([max(level.values())])
     return max(counts, key=lambda depth: (counts[depth], depth))
 
 
@@ -191,7 +238,7 @@ def _hosts(described: TopologyFile) -> Iterator[Mistake]:
 
 
 def _shape(described: TopologyFile) -> Iterator[Mistake]:
-    """It must hold a Clos, with the probers above its top level and most racks at its lowest."""
+    """Each domain holds bare rails, or a Clos with its probers above the top level and most racks at the lowest."""
     level = levels_of(described)
     if not level:
         yield Mistake(
@@ -203,43 +250,51 @@ def _shape(described: TopologyFile) -> Iterator[Mistake]:
         problem = "the switches that it is bonded to are no pair of ToRs at one level, and there is no other rack"
         cure = "List only servers that are bonded to such a pair, or have an address on each port"
         yield Mistake(("hosts", next(iter(bonded_hosts(described)))[0]), problem, cure)
-    lowest = rack_level(racks, level)
-    if not 2 <= lowest + 1 <= MOST_LEVELS:
-        problem = f"{lowest + 1} levels from the probers to the hosts, where 2 to {MOST_LEVELS} are needed"
-        yield Mistake(("switches",), problem, "Link the probers to switches above the racks")
+    parts, bare = split_by_domain(described, level), bare_rails(described, level, partners)
+    if not all(any(level[switch.name] or switch.name in bare for switch in part.switches) for part in parts):
+        parts = [described.model_copy(update={"switches": [s for s in described.switches if s.name in level]})]
+    for part in parts:
+        own = {switch.name: level[switch.name] for switch in part.switches if switch.name not in bare}
+        has_only_rails = len(own) < len(part.switches) and not any(own.values())
+        if not has_only_rails and not 2 <= (levels := rack_level(racks, own) + 1) <= MOST_LEVELS:
+            whose = "the probers" if len(parts) == 1 else min(part.probers)
+            problem = f"{levels} levels from {whose} to the hosts, where 2 to {MOST_LEVELS} are needed"
+            yield Mistake(("switches",), problem, "Link the probers to switches above the racks")
     for number, switch in enumerate(described.switches):
         place: Place = ("switches", number, "ports")
         if switch.name not in level:
-            cure = "List its uplinks. If it is in a fabric of its own, link every prober to the top of that too"
+            cure = "List its uplinks. If it is in a fabric of its own, link a prober to the top of that"
             yield Mistake(place, "no path leads to it from a prober", cure)
             continue
         if switch.name in switch.ports:
             yield Mistake((*place, switch.ports.index(switch.name)), "it is linked to itself", "Leave that port out")
-    yield from _reach(described, level, {name for name in racks if level.get(name) == lowest}, lowest)
+    for name in (name for name in described.probers if not any(name in switch.ports for switch in described.switches)):
+        yield Mistake(("probers", name), "no switch links to it", "Add it to its switches' `ports`")
+    for part in parts:
+        yield from _reach(part, {switch.name: level[switch.name] for switch in part.switches}, racks, bare)
 
 
-def _reach(described: TopologyFile, level: dict[str, int], racks: set[str], lowest: int) -> Iterator[Mistake]:
-    """A copy's hop is told from its switch's level, so every prober must be equally far from every rack."""
+def _reach(described: TopologyFile, level: dict[str, int], racks: set[str], bare: set[str]) -> Iterator[Mistake]:
+    """A copy's hop is told from its switch's level, so a domain's probers must be equally far from its racks."""
     highest = [switch for switch in described.switches if level.get(switch.name) == 0]
     tops = {name: {s.name for s in highest if name in s.ports} for name in described.probers}
     if len(set(map(frozenset, tops.values()))) == 1:
         return
+    lowest = rack_level(racks - bare, level)
+    racks = {name for name in racks if level.get(name) == lowest} | (bare & level.keys())
     below: dict[str, set[str]] = {name: set() for name in level}
     for switch in (switch for switch in described.switches if switch.name in level):
         for peer in level.keys() & switch.ports:
             upper, lower = sorted((switch.name, peer), key=level.__getitem__)
             below[upper] |= {lower} if level[lower] > level[upper] else set()
     for name, layer in tops.items():
-        if not layer:
-            yield Mistake(("probers", name), "no switch links to it", "Add it to its switches' `ports`")
-            continue
         for _ in range(lowest):
             layer = set().union(*map(below.__getitem__, layer))
-        if not (missed := racks - layer):
+        if not tops[name] or not (missed := racks - layer - tops[name]):
             continue
         alone = described.model_copy(update={"probers": {name: ""}})
         if unreached := missed - levels_of(alone).keys():
-            cure = "Link every prober to the top of each fabric, or run a cluster for each"
+            cure = "Probers that share one fabric must share all: link it to that one too, or give each its own probers"
             yield Mistake(("probers", name), f"no path leads from it to {min(unreached)}", cure)
         else:
             problem = f"it is farther from {min(missed)} than another prober is"

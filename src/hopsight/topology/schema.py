@@ -49,5 +49,5 @@ class Switch(Named):
 
 class TopologyFile(Named):
     switches: list[Switch] = Field(min_length=1)
-    hosts: dict[str, NicAddresses] = Field(min_length=1, description="each host's NIC addresses")
+    hosts: dict[str, NicAddresses] = Field({}, description="each host's NIC addresses; without any, only loopbacks go")
     probers: dict[str, Address] = Field(min_length=1, description="each prober's address")

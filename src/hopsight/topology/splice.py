@@ -7,8 +7,9 @@ from typing import Any
 
 import numpy as np
 
+from hopsight.topology.domains import domains_of
 from hopsight.topology.excerpt import NotLocal, Parsed, excerpt_of, touched_by
-from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
+from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_SWITCH, Fabric
 from hopsight.topology.load import build_fabric
 from hopsight.topology.outline import tops_of
 
@@ -28,8 +29,12 @@ def changed_fabric(old: Parsed, fabric: Fabric, new: Parsed) -> Fabric:
         raise NotLocal("the switches are in another order")
     if not touched and old.hosts.keys() == new.hosts.keys():
         return fabric
+    if len(domains_of(fabric)) > 1 or not (fabric.level[fabric.first_tor :].all() and old.hosts and new.hosts):
+        raise NotLocal("it has several fabrics, or no hosts")
     part = build_fabric(excerpt_of(old, new, fabric, touched))
     _check_places(fabric, part)
+    if TO_OWN_LEVEL in fabric.port_kind or TO_OWN_LEVEL in part.port_kind:
+        raise NotLocal("it has side links")
     if _unprobed_ports(fabric, touched) != _unprobed_ports(part, touched):
         raise NotLocal("the links that are not probed have changed")
     has_same_links = sorted(_links(old, touched)) == sorted(_links(new, touched))

@@ -15,8 +15,8 @@ PORTS_LOST = "the stored topology does not say which servers have ports that are
 
 
 class Unprobed:
-    """Its switches are the fabric's and then those that are left out. Its links are the cabling's and then those that
-    are not probed. Parallel links are one."""
+    """Its switches are the fabric's and then those that are left out. Its links are the cabling's, then the side links,
+    and then those that are not probed. Parallel links are one."""
 
     def __init__(self, cabling: Cabling) -> None:
         fabric = cabling.fabric
@@ -34,25 +34,28 @@ class Unprobed:
                 self.switches_of[peer].append(self.number[switch])
         for switch, host in zip(fabric.upper_switches, fabric.upper_hosts, strict=True):
             self.ports[switch].append((host, host))  # those are probed only together, and their names are not kept
-        self.first = len(cabling.lower)  # the first link that is not probed
-        self._link = {pair: at for at, pair in enumerate(sorted(pairs), self.first)}
+        sideways = [*map(tuple, cabling.sideways[0].T.tolist())]
+        self.side_links = slice(len(cabling.lower), len(cabling.lower) + len(sideways))
+        self.first = self.side_links.stop  # the first link that is not probed
+        self._link = {pair: at for at, pair in enumerate([*sideways, *sorted(pairs)], self.side_links.start)}
         self.ends = np.hstack([[cabling.lower, cabling.upper], np.array([*self._link], int).reshape(-1, 2).T])
-        self.has_links = bool(pairs)
+        self.has_links, self.has_side_links = bool(pairs), bool(sideways)
         # Earlier releases stored only a sentence about such links.
         said = fabric.left_out or any(sentence.startswith(PEER_LINKS) for sentence in fabric.untested)
         self.are_links_lost = bool(said and not pairs)
         self.are_ports_lost = bool(has_unprobed_hosts(fabric.untested) and not fabric.unprobed_peers)
 
     def link(self, one: str, other: str) -> int | None:
-        """Only one that is not probed."""
+        """Only a side link, or one that is not probed."""
         return self._link.get(tuple(sorted(self.number.get(name, -1) for name in (one, other))))
 
     def ends_of(self, link: int) -> tuple[str, str]:
         return self.names[self.ends[0, link]], self.names[self.ends[1, link]]
 
     def neighbours_of(self, switch: int) -> set[str]:
-        """The switches to which it has a link that is not probed."""
-        return {peer for _, peer in self.ports.get(self.names[switch], ()) if peer in self.number}
+        """The switches to which it has a side link, or a link that is not probed."""
+        ends = self.ends[:, self.side_links.start :]
+        return {self.names[peer] for peer in ends[::-1][ends == switch].tolist()}
 
     @cached_property
     def has_hosts(self) -> np.ndarray:
@@ -68,6 +71,11 @@ class Unprobed:
     def listed_islands(self) -> np.ndarray:
         return self.islands()
 
+    @cached_property
+    def buildings(self) -> np.ndarray:
+        """As `islands`, by the links between levels alone."""
+        return self.islands(slice(self.side_links.start))
+
     def links_among(self, switches: np.ndarray) -> np.ndarray:
         """For each link, whether a shortest way between two of the switches takes it."""
         is_searched = ~self._joins_twins(np.ones(self.ends.shape[1], bool))
@@ -75,11 +83,13 @@ class Unprobed:
         has_link[is_searched] |= links_among(len(self.names), self.ends[:, is_searched], switches)
         return np.asarray(has_link)
 
-    def relying(self, switches: np.ndarray, has_link: np.ndarray, is_taken: np.ndarray) -> tuple[int, int] | None:
+    def relying(
+        self, switches: np.ndarray, has_link: np.ndarray, is_taken: np.ndarray, is_unsure: np.ndarray | bool = False
+    ) -> tuple[int, int] | None:
         """Two of the switches that lose a shortest way with the links that are taken, had one that is not probed, and
-        keep none that is."""
+        keep none that is. Those that are `is_unsure` count as not probed."""
         has_link = has_link & ~self._joins_twins(has_link)
-        is_unprobed = np.arange(len(has_link)) >= self.first
+        is_unprobed = (np.arange(len(has_link)) >= self.first) | is_unsure
         if not ((has_link & is_unprobed).any() and (has_link & is_taken).any()):
             return None
         return relying_among(

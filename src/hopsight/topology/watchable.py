@@ -11,12 +11,25 @@ from itertools import groupby
 from typing import NamedTuple
 
 from hopsight.topology.dual_stack import out_of_reach
-from hopsight.topology.rules import MOST_LEVELS, bonded_hosts, levels_of, partners_in, rack_level, racks_in
+from hopsight.topology.rules import (
+    MOST_LEVELS,
+    bare_rails,
+    bonded_hosts,
+    levels_of,
+    partners_in,
+    rack_level,
+    racks_in,
+    split_by_domain,
+)
 from hopsight.topology.schema import Switch, TopologyFile
 
 NAMES_SHOWN = 8
 OFF_LEVEL = "switches behind a rack or too deep, at another level than most racks', with those hosts"
 PAIRED = "switches that servers' bonds join otherwise than in pairs of ToRs, with their hosts"
+NO_HOSTS = (
+    "servers' ports, the routes to servers, any overlay, and whether a part that passes nothing is off or dead, since "
+    "only loopbacks test the fabric of"
+)
 PEER_LINKS = "links between switches of one level"
 BONDED = "the ports of servers that are bonded otherwise than to a pair of ToRs, on"
 OTHER_FAMILY = "switches and hosts that have no address in the probers' family"
@@ -45,7 +58,9 @@ class Watchable:
     )  # those of them that have hosts, but are too deep or behind a rack
     upper_nics: list[UpperNic] = field(default_factory=list)
     with_unprobed_hosts: list[str] = field(default_factory=list)  # for their bonds, or for their family
-    peer_links: list[str] = field(default_factory=list)
+    peer_links: list[str] = field(default_factory=list)  # those within one level that are not probed
+    side_bundles: list[str] = field(default_factory=list)
+    hostless: list[str] = field(default_factory=list)  # the first prober of each domain in which no host is probed
     paired: list[str] = field(default_factory=list)  # those of `left_out` whose hosts' bonds join no plain pair of ToRs
     unprobed_ports: list[UnprobedPort] = field(default_factory=list)
     other_family: list[str] = field(default_factory=list)  # those of `left_out`, and hosts, that no prober can address
@@ -60,12 +75,14 @@ class Watchable:
         uppers = [nic.switch for nic in self.upper_nics]
         gaps = {
             f"switches that lead to no rack {rack}, and their links": [n for n in self.left_out if n not in told],
+            NO_HOSTS: self.hostless,
             OFF_LEVEL: self.off_level,
             PAIRED: self.paired,
             BONDED: self.bonded,
             OTHER_FAMILY: self.other_family,
             "single ports of hosts above the racks, which are tested only together, on": uppers,
             PEER_LINKS: self.peer_links,
+            "single members of the bundles within one level, which are probed as one link": self.side_bundles,
         }
         return [f"{what}: {some(names)}" for what, names in gaps.items() if names]
 
@@ -80,7 +97,8 @@ def _probed(
 ) -> tuple[set[str], set[str]]:
     """The switches that probes cross, and those of them that are ToRs. A switch with hosts is a ToR unless it leads
     to other racks; but at the level of most racks, or below, it always is, and what lies behind it is left out."""
-    usual, switches = rack_level(racks, level), sorted(described.switches, key=lambda switch: level[switch.name])
+    bare, switches = bare_rails(described, level, partners), sorted(described.switches, key=lambda s: level[s.name])
+    usual = rack_level(racks - bare, {switch.name: level[switch.name] for switch in switches})
     behind, kept, tors = set[str](), set[str](), set[str]()
     for switch in (switch for switch in switches if level[switch.name] > usual):
         uppers = {peer for peer in switch.ports if level.get(peer) == level[switch.name] - 1}
@@ -91,13 +109,18 @@ def _probed(
         ends = {name for name in leads_on.keys() & racks - behind if depth and not leads_on[name]}
         tors |= {name for name in ends if ends.issuperset(partners.get(name, ()))}
         kept |= tors | {name for name in leads_on if leads_on[name]}
-    return kept | _dead_ends(switches, level, kept, tors), tors
+    deepest = max(map(level.__getitem__, tors), default=MOST_LEVELS - 1)
+    if not tors:  # loopbacks alone test it
+        kept = {s.name for s in switches if level[s.name] == 0 and 1 in map(level.get, s.ports)}
+    return kept | _dead_ends(switches, level, kept - tors, kept, deepest) | bare, tors | bare
 
 
-def _dead_ends(switches: list[Switch], level: dict[str, int], kept: set[str], tors: set[str]) -> set[str]:
+def _dead_ends(
+    switches: list[Switch], level: dict[str, int], passable: set[str], kept: set[str], deepest: int
+) -> set[str]:
     """The other switches that loopbacks can visit, such as empty racks' ToRs: those that are no deeper than the
     deepest rack, and behind no ToR with hosts. `switches` are in order of level."""
-    deepest, passable, found = max(map(level.__getitem__, tors), default=0), kept - tors, set[str]()
+    found = set[str]()
     for switch in (s for s in switches if s.name not in kept and 0 < level[s.name] <= deepest):
         if passable.issuperset(peer for peer in switch.ports if level.get(peer) == level[switch.name] - 1):
             found.add(switch.name)
@@ -120,11 +143,15 @@ def watchable(described: TopologyFile) -> Watchable:
     """For a topology that keeps the rules."""
     level, partners = levels_of(described), partners_in(described)
     foreign = out_of_reach(described.probers, described.hosts, {s.name: s.address for s in described.switches})
-    kept, tors = _probed(described, level, racks := racks_in(described, partners, level, foreign), partners)
+    racks, kept, tors, hostless = racks_in(described, partners, level, foreign), set[str](), set[str](), list[str]()
+    for part in split_by_domain(described, level):
+        crossed, ends = _probed(part, level, racks, partners)
+        kept, tors, hostless = kept | crossed, tors | ends, hostless + [min(part.probers)] * (not ends)
     kept = _without_foreign_ends(described, level, kept, tors, foreign)
-    found, switches, hosts, seen = Watchable(described), [], dict[str, list[str]](), dict[str, int]()
+    found, switches, hosts, seen = Watchable(described, hostless=hostless), [], dict[str, list[str]](), dict[str, int]()
     depth_of, addresses_of = {name: level[name] for name in kept}.get, described.hosts.get
-    bonds = cache(lambda: bonded_hosts(described))
+    bonds, by_name = cache(lambda: bonded_hosts(described)), {switch.name: switch for switch in described.switches}
+    is_above_racks = cache(lambda name: name in kept and _leads_on(by_name[name], level, kept))
     for switch in described.switches:
         own, is_kept, ports, addresses = level[switch.name], switch.name in kept, [], set[str]()
         probed = set[str]()  # its hosts above the racks
@@ -153,6 +180,10 @@ def watchable(described: TopologyFile) -> Watchable:
                         probed.add(peer)
             elif peer in described.probers:
                 ports.append(port)
+            elif depth_of(peer) == own and is_above_racks(switch.name) and is_above_racks(peer):
+                ports.append(port)
+                if switch.name < peer and switch.ports.count(peer) > 1:
+                    found.side_bundles.append(f"{switch.name} to {peer}")
             elif is_kept and peer in kept and switch.name < peer:
                 found.peer_links.append(f"{switch.name} to {peer}")
         if not is_kept or len(ports) < len(switch.ports):

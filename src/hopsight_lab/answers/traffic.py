@@ -22,6 +22,10 @@ def with_traffic(view: Coverage, wiring: Wiring, ages_s: Mapping[str, float] = {
     of_switches, of_links, of_ports = np.split(by_part, [switches, switches + links])
     of_links += of_switches[wiring.lower] + of_switches[wiring.upper]
     of_ports += of_switches[wiring.fabric.nic_switch]
+    named = {place: age_s for parts, age_s in ages_s.items() for place in wiring.named([parts])}
+    named |= {wiring.place(notice.switch, notice.peer): np.inf for notice in view.notices if notice.peer}
+    sideways = [named.get(place, 0) for place in wiring.side_places] + of_switches[wiring.sideways[0]].sum(axis=0)
+    of_links = np.append(of_links, sideways)
     return replace(
         view,
         link_sightings=wiring.link_rows.packed(age_codes(of_links) | (WENT_DOWN | WENT_UP) * (of_links < np.inf)),

@@ -33,9 +33,13 @@ def never_falsely_healthy(record: Record) -> Iterator[str]:
     downtime, wrong_at = Downtime(record), defaultdict[tuple[str, str], list[float]](list)
     alerted, everything = {alert.switch for alert in record.firing}, set(record.layout.switches)
     stopped = Outages([failure for failure in record.failures if failure.spec.is_total], record.scenario.cluster)
-    dark, dark_after_s = stopped.all_analyzers | stopped.all_probers, NOTICE_S
-    if record.is_strict:
-        dark, dark_after_s = downtime.no_alerts, FRESH_S
+    outages, dark_after_s = (downtime, FRESH_S) if record.is_strict else (stopped, NOTICE_S)
+    fabrics = [(everything, outages)] + [(own, outages.of_fabric(probers)) for probers, own in record.layout.fabrics]
+    dark = [
+        (own, start + dark_after_s, end)
+        for own, its in fabrics
+        for start, end in (its.no_alerts if record.is_strict else its.all_analyzers | its.all_probers).joined()
+    ]
     for reading in record.coverage:
         if (now := reading.seen_at) < 0:
             continue
@@ -47,12 +51,12 @@ def never_falsely_healthy(record: Record) -> Iterator[str]:
                 unseen |= silence.switches
             if record.is_strict and _is_within(reading, silence.start + NOTICE_S, silence.end):
                 unmirrored |= silence.switches
-        is_dark = any(_is_within(reading, start + dark_after_s, end) for start, end in dark.joined())
+        unwatched = set().union(*(own for own, start, end in dark if _is_within(reading, start, end)))
         for wrong, why in (
             (unseen - reading.unobserved - (reading.faulty & alerted), "has no mirror but is not called unobserved"),
             (healthy & unmirrored, "has no mirror but is called healthy"),
             (_alerts_not_shown(record, reading, alerted), "has an open alert but is not called faulty"),
-            (healthy if is_dark else set(), "is called healthy while nothing is watching"),
+            (healthy & unwatched, "is called healthy while nothing is watching"),
         ):
             if wrong:
                 wrong_at[min(wrong), why].append(now)

@@ -19,7 +19,7 @@ TOO_SOON_S = 10  # an all-clear takes 30 s of clean probes; of so few after a fa
 def alerts_in_time(record: Record) -> Iterator[str]:
     downtime = Downtime(record)
     for episode, seconds in times_to_alert(record):
-        if episode.start + seconds > downtime.deadline(episode.start, episode.spec.within):
+        if episode.start + seconds > downtime.at(episode.ends).deadline(episode.start, episode.spec.within):
             first = next((a for a in record.claims if a.seen_at >= episode.start and a.switch in episode.ends), None)
             instead = f"; first came {first}" if first and not tells(first, episode) else ""
             when = "never alerted" if math.isinf(seconds) else f"alerted after {seconds:.1f} s"
@@ -63,7 +63,7 @@ def no_false_all_clear(record: Record) -> Iterator[str]:
             ):
                 yield f"{after} comes {fault.end - after.seen_at:.1f} s before the end of {fault}"
     for fault in filter(record.must_alert, record.faults):
-        due = downtime.deadline(fault.start, fault.spec.within)
+        due = downtime.at(fault.ends).deadline(fault.start, fault.spec.within)
         for before, after in steps(record, fault):
             if after.state == "resolved" and after.seen_at >= fault.start + fault.spec.within:
                 moment, ends = after.seen_at, fault.ends - {after.switch}
@@ -95,7 +95,7 @@ def alerts_resolve(record: Record) -> Iterator[str]:
     hindrances = record.mirror_trouble + record.of_kind("host_down", "switch_off", "maintenance")
     trouble = causes if record.is_strict else causes + hindrances
     for cause in causes:
-        due = downtime.deadline(cause.end, RESOLVE_S)
+        due = downtime.at(cause.ends).deadline(cause.end, RESOLVE_S)
         for gap in () if record.is_strict else sorted(_unprobed(record, cause), key=lambda gap: gap.start):
             if gap.start < due and cause.end < gap.end:
                 left_s = min(due - max(gap.start, cause.end) + NOTICE_S, RESOLVE_S)  # its return must first be noticed

@@ -1,8 +1,10 @@
 """When the system's own processes were failed, and what that excuses."""
 
-from collections.abc import Iterable, Sequence
+import copy
+from collections.abc import Collection, Iterable, Sequence, Set
 from dataclasses import dataclass
 from itertools import pairwise
+from typing import Self
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -86,12 +88,19 @@ class Outages:
                 due = max(due, up + self._recovery_s + allowed_s)
         return due
 
-    def _at_least(self, count: int, role: str) -> Spans:
+    def of_fabric(self, probers: Collection[str]) -> Self:
+        """The same for the switches that only those probers test."""
+        own = copy.copy(self)
+        own.all_probers = self.all_probers | self._at_least(len(probers), "prober", probers)
+        own.no_alerts = self.no_outcomes | own.all_probers
+        return own
+
+    def _at_least(self, count: int, role: str, among: Collection[str] = ()) -> Spans:
         moments = sorted({moment for failure in self._failures for moment in (failure.start, failure.end)})
         found = []
         for start, end in pairwise(moments):
             failed = {node for f in self._failures if f.start <= start < f.end for node in f.nodes}
-            if sum(node.startswith(role) for node in failed) >= count:
+            if sum(node.startswith(role) and (not among or node in among) for node in failed) >= count:
                 found.append((start, end))
         return Spans(tuple(found))
 
@@ -103,7 +112,13 @@ class Downtime(Outages):
         super().__init__(
             record.failures, record.scenario.cluster, record.slack(RECOVERY_S), record.of_kind(*PROBING_RULES)
         )
+        self._fabrics = record.layout.fabrics
         self._outage_counts_s = NOTICE_S if record.is_strict else AFTERMATH_S
+
+    def at(self, switches: Set[str]) -> Self:
+        """For an event at those: it also has no prober while all of their own fabric's are down."""
+        probers = [prober for own, fabric in self._fabrics if not switches.isdisjoint(fabric) for prober in own]
+        return self.of_fabric(probers) if probers and len(self._fabrics) > 1 else self
 
     def news_until(self, end: float) -> float:
         """Until when an event that ended then may be reported. An outage soon after its end puts that off."""

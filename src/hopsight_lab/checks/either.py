@@ -52,6 +52,9 @@ def _needed_for(record: Record, cause: Cause) -> list[list[Episode[Any]]]:
     # Probes for a switch that is off are dropped at the top, which is just where they would die if it were dead.
     is_under_top = all(tops.intersection(record.layout.neighbours(name)) for name in cause.switches)
     is_under_top |= {*cause.switches} <= record.layout.only_switch_of.keys()  # whose prober has no other way to send
+    is_under_top |= all(
+        name in record.layout.number and not record.layout.neighbours(name) for name in cause.switches
+    )  # nor has that of a bare rail
     # Loopbacks need no host, so they show a ToR to be alive unless it or a switch above it stops them.
     lacks_loopbacks = {*cause.switches} <= limited.union(*map(record.layout.below, limited))
     lacks_loopbacks &= {*cause.switches} <= _places(_unanswering(record))  # and so does a reply from its processor

@@ -43,6 +43,8 @@ def wire_is_whole(record: Record) -> Iterator[str]:
 
 def probe_load(record: Record) -> Iterator[str]:
     nics, due = record.run.nics, marked_per_nic(record)
+    if not nics:
+        return
     rates = probe_rates(record, Downtime(record), _marked_to_nics(record)) / nics
     if len(rates):
         rows_due = due * nics * WINDOW_S * len(rates) / record.sample
@@ -57,15 +59,18 @@ def every_nic_probed(record: Record) -> Iterator[str]:
     none_missed_by_chance = nics * math.exp(-each_due) < 0.001
     each = np.bincount(record.wire.nic[_marked_to_nics(record)], minlength=nics)
     if isinstance(shape := record.scenario.fabric, FabricFile):
-        each = (each + each[shape.bond_mates]) // 2  # the wire shows only the address, which a bond's two NICs share
+        each = (
+            each + each[np.array(shape.bond_mates, int)]
+        ) // 2  # the wire shows only the address, which a bond's two NICs share
     if (neglected := each < max(fewest(each_due / 2), none_missed_by_chance)).any():
         yield f"{neglected.sum()} NICs got too few marked probes, such as NIC {neglected.argmax()}"
 
 
 def budget_kept(record: Record) -> Iterator[str]:
-    per_nic = record.run.probes_sent / record.scenario.duration / record.run.nics
+    nics = record.run.nics or len(record.layout.tiers["tor"])  # with no host, a budget is for each ToR
+    per_nic = record.run.probes_sent / record.scenario.duration / nics
     if _counts_each_second(record):
-        per_nic = max(per_nic, _busiest_second(record.wire.sent_at)[0] / record.run.nics)
+        per_nic = max(per_nic, _busiest_second(record.wire.sent_at)[0] / nics)
     if per_nic > (1 + record.slack(0.05)) * (record.scenario.probe_budget or math.inf):
         yield f"{per_nic:.2f} probes a second for each NIC are over the budget"
 

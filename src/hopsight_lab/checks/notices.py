@@ -130,6 +130,8 @@ def _cut_off_by(record: Record, episode: Episode[Any]) -> set[str]:
     if len(ends := sorted(episode.ends & layout.number.keys(), key=layout.number.__getitem__)) != 2 or not episode.peer:
         return set(filter(layout.is_hostless, episode.switches))
     upper, lower = ends
+    if layout.are_side_by_side(upper, lower):  # no routed probe takes such a link
+        return {upper}
     meanwhile = [
         e for e in record.of_kind("link_down", "switch_off") if e.start < episode.end and episode.start < e.end
     ]
@@ -202,7 +204,8 @@ def _owed_for(record: Record, episode: Episode[Any]) -> Iterator[set[Notice]]:
     elif spec.kind == "switch_off":
         yield {("unreachable", spec.switch), ("maintenance", spec.switch)}
     elif spec.kind == "link_down" and is_in_view(*episode.ends):
-        kind = "unreachable" if any(map(record.layout.is_hostless, episode.ends)) else "link_shut"
+        is_unrouted = any(map(record.layout.is_hostless, episode.ends))
+        kind = "unreachable" if is_unrouted or record.layout.are_side_by_side(spec.switch, spec.peer) else "link_shut"
         yield {(kind, end) for end in episode.ends}
     elif spec.kind == "decap_limit" and spec.per_second == 0:
         for switch in filter(is_in_view, sorted(episode.switches)):

@@ -25,6 +25,7 @@ def way_over_link(layout: Layout, fault: SwitchFault) -> str:
     """Of the packets that a fault with a `peer` meets."""
     peer = fault.peer or ""
     is_below = layout.tier_of(peer) == "host" or layout.number.get(peer, -1) > layout.number[fault.switch]
+    is_below |= layout.are_side_by_side(fault.switch, peer)
     return "up" if is_below == (fault.stage == "ingress") else "down"
 
 

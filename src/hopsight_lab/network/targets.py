@@ -22,7 +22,7 @@ class Targets:
         self._link_rows = partial(link_rows, tables.nodes, tables.listed)
         # These take a second for a million hosts, which would hold up the events after the first surge.
         self._host_number = {host: nic for nic, host in enumerate(fabric.nic_host)}
-        self._host_of = np.array([self._host_number[host] for host in fabric.nic_host])
+        self._host_of = np.array([self._host_number[host] for host in fabric.nic_host], int)
         self._owner, self._peer = port_ends(fabric)
 
     def of(self, event: LabEvent, chance: np.random.Generator) -> tuple[np.ndarray, np.ndarray]:
@@ -49,8 +49,8 @@ class Targets:
             return fault
         fabric, switch = self._fabric, self._fabric.number[fault.switch]
         if fault.peer in fabric.number:
-            is_below = fabric.number[fault.peer] in fabric.below[switch]
-            is_linked = is_below or fabric.number[fault.peer] in fabric.above[switch]
+            is_below = fabric.level[fabric.number[fault.peer]] >= fabric.level[switch]
+            is_linked = fabric.number[fault.peer] in self._peer[self._owner == switch]
         else:
             is_below = fault.peer not in fabric.prober_names
             is_linked = self.node_named(fault.peer, fault.switch) in self._peer[self._owner == switch]
@@ -100,7 +100,7 @@ class Targets:
     def _congested(self, event: Congestion, switches: np.ndarray, chance: np.random.Generator) -> np.ndarray:
         ports = np.flatnonzero(np.isin(self._owner, switches))
         here, there, tier = self._owner[ports], self._peer[ports], self._nodes["tier"]
-        that_way = ((tier[there] > tier[here]) == (event.direction == "down")) | (event.direction == "any")
+        that_way = ((tier[there] >= tier[here]) == (event.direction == "down")) | (event.direction == "any")
         return _share_of(self._link_rows(here[that_way], there[that_way]), event.share, chance)
 
     def _shut(self, event: LinkDown | SwitchOff, switch: int) -> np.ndarray:

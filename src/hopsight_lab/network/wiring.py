@@ -240,7 +240,7 @@ def _listed(fabric: Fabric, nodes: np.ndarray) -> t.Listed:
 
 def port_ends(fabric: Fabric) -> tuple[np.ndarray, np.ndarray]:
     """For each of the fabric's ports, its switch and the node at its far end."""
-    first_of_kind = np.zeros(3, np.int64)
+    first_of_kind = np.zeros(4, np.int64)
     first_of_kind[[TO_NIC, TO_PROBER]] = len(fabric), len(fabric) + len(fabric.nic_address)
     owner = np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start))
     return owner, first_of_kind[fabric.port_kind] + fabric.port_peer

@@ -1,7 +1,6 @@
 """A scenario's switches by name, and which are next to which."""
 
 from collections.abc import Iterable
-from itertools import groupby
 
 from hopsight_lab.scenario.fabric_file import FabricFile
 from hopsight_lab.scenario.schema import Event, Shape
@@ -21,7 +20,11 @@ class Layout:
         self._shape, self.tier_of, self.racks_of = shape, shape.tier_of, shape.racks_of
         self.switches = shape.switches()
         self.number = {name: number for number, name in enumerate(self.switches)}
-        self.tiers = {tier: list(names) for tier, names in groupby(self.switches, self.tier_of)}
+        self.tiers: dict[str, list[str]] = {}
+        for name in self.switches:
+            self.tiers.setdefault(self.tier_of(name), []).append(name)
+        self.fabrics = shape.fabrics if isinstance(shape, FabricFile) else []
+        self._levels = shape.levels if isinstance(shape, FabricFile) else {}
         self.unmirrored = frozenset(name for glob in shape.unmirrored for name in shape.matching(glob))
         self.never_healthy = frozenset(shape.never_healthy if isinstance(shape, FabricFile) else ())
         self.only_switch_of = shape.only_switch_of if isinstance(shape, FabricFile) else {}
@@ -32,7 +35,12 @@ class Layout:
         self._at_or_below: dict[frozenset[str], frozenset[str]] = {}  # the spines of a plane share one answer
 
     def neighbours(self, switch: str) -> list[str]:
-        return self._shape.linked(switch)
+        """In the levels above and below it."""
+        return [near for near in self._shape.linked(switch) if not self.are_side_by_side(switch, near)]
+
+    def are_side_by_side(self, switch: str, other: str | None) -> bool:
+        """Of two that have a link: whether it is within one level."""
+        return other in self._levels and self._levels[other] == self._levels[switch]
 
     def around(self, switches: Iterable[str]) -> frozenset[str]:
         """These switches and their neighbours."""

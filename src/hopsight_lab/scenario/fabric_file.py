@@ -12,7 +12,7 @@ from hopsight.base.inputs import Strict
 from hopsight.topology.check import check_files
 from hopsight.topology.load import fabric_of
 from hopsight.topology.order import in_order, tors_in
-from hopsight.topology.rules import levels_of, mistakes_in, partners_in
+from hopsight.topology.rules import levels_of, mistakes_in, partners_in, split_by_domain
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import Watchable, watchable
 
@@ -48,6 +48,19 @@ class FabricFile(Strict):
         """The lab has only what probes can reach."""
         return watchable(self.topology)
 
+    @cached_property
+    def _domains(self) -> list[TopologyFile]:
+        return split_by_domain(self._part.clos, levels_of(self._part.clos))
+
+    @cached_property
+    def fabrics(self) -> list[tuple[list[str], frozenset[str]]]:
+        """The probers of each, and its switches."""
+        return [([*part.probers], frozenset(switch.name for switch in part.switches)) for part in self._domains]
+
+    @cached_property
+    def levels(self) -> dict[str, int]:
+        return levels_of(self._part.clos)
+
     @property
     def never_healthy(self) -> list[str]:
         return self._part.with_unprobed_hosts
@@ -60,6 +73,10 @@ class FabricFile(Strict):
     @cached_property
     def empty_racks(self) -> set[str]:
         return {name for name, tier in self._tiers.items() if tier == "tor"}.difference(*self._racks.values())
+
+    def is_hostless(self, switch: str) -> bool:
+        """An empty rack's ToR, or any switch of a topology with no hosts."""
+        return switch in self.empty_racks or not self._racks
 
     @cached_property
     def bond_mates(self) -> list[int]:
@@ -85,10 +102,13 @@ class FabricFile(Strict):
     @cached_property
     def _tiers(self) -> dict[str, str]:
         level = levels_of(self._part.clos)
-        words = TIERS[max(level.values()) + 1]
+        words = dict[str, tuple[str, ...]]()
+        for part in self._domains:
+            depth = max(level[switch.name] for switch in part.switches)
+            words |= {switch.name: TIERS[max(depth + 1, 2)] for switch in part.switches}
         others = dict.fromkeys(self._racks, "host") | dict.fromkeys(self._part.clos.probers, "prober")
         tors = dict.fromkeys(tors_in(self._part.clos, level), "tor")
-        return {name: words[depth] for name, depth in level.items()} | tors | others
+        return {name: words[name][depth] for name, depth in level.items()} | tors | others
 
     @cached_property
     def _racks(self) -> dict[str, list[str]]:
@@ -113,11 +133,11 @@ class FabricFile(Strict):
     @property
     def nics_per_host(self) -> int:
         """The fewest that a host has on one of its ToRs."""
-        return min(count for tors in self._racks.values() for count in Counter(tors).values())
+        return min(count for tors in self._racks.values() for count in Counter(tors).values()) if self._racks else 0
 
     @property
     def smallest_rack_nics(self) -> int:
-        return min(Counter(tor for tors in self._racks.values() for tor in tors).values())
+        return min(Counter(tor for tors in self._racks.values() for tor in tors).values(), default=0)
 
     def egress_copies(self, tier: str) -> int:
         """Of a probe to a host and its reply, at the switch of that tier which makes the fewest."""

@@ -12,6 +12,7 @@ from hopsight.api.repair.wiring import Wiring
 from hopsight.base.records import AlertEvent, Coverage, Loss, Notice, Reason, Suspect
 from hopsight.base.repairs import Label
 from hopsight.cli.sandbox import on_topology
+from hopsight.ledger import topologies
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.topology.load import build_fabric
 from hopsight_lab.answers.traffic import with_traffic
@@ -28,6 +29,8 @@ class Scene:
         self.fabric = build_fabric(
             topology_of(on_topology(TOPOLOGIES / file) if file else Scenario.model_validate(fields))
         )
+        if file and (stored := Path(file).with_suffix(".stored")).exists():  # as an earlier release built it
+            self.fabric = topologies.decode(stored.read_bytes())
         self.wiring, self.alerts, self.age_s = Wiring(self.fabric), AlertState(), 0
         self.notices: list[Notice] = []
         self.reasons: dict[str, Reason] = {}

@@ -13,7 +13,9 @@ from hopsight.api.repair.wiring import NotFound, Place, Wiring
 from tests.api.repair.test_between import now
 from tests.api.repair.test_drains import TOPOLOGIES, check
 
-BUILDINGS = Path(__file__).parents[2] / "samples" / "two-buildings.yaml"
+BUILDINGS = (
+    Path(__file__).parents[2] / "samples" / "two-buildings.yaml"
+)  # as it was stored before such links were probed
 LEAVES = TOPOLOGIES / "two-nics-two-ips.yaml"
 
 

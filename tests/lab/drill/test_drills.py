@@ -39,6 +39,15 @@ def test_a_drill_runs_on_a_topology_file_and_keeps_a_copy_of_it(tmp_path):
     assert load_scenario(tmp_path / files.SCENARIO).fabric.file == tmp_path / files.TOPOLOGY
 
 
+@pytest.mark.cluster
+@pytest.mark.cores(8)
+@pytest.mark.parametrize("name, faults", [("two-buildings", 2), ("front-and-back", 3), ("underlay", 2)])
+def test_several_fabrics_and_one_with_no_hosts_are_watched(tmp_path, name, faults):
+    finished = drill(DRILLS / f"{name}.yaml", "--out", tmp_path)
+    assert finished.returncode == 0, finished.stdout + finished.stderr
+    assert f"{faults} of {faults} faults alerted, 0 false" in finished.stdout.splitlines()[-1]
+
+
 ON_VETHS = """
 duration: 12
 fabric: {pods: 1, tors_per_pod: 3, leaves_per_pod: 2, spines_per_plane: 2, borders: 2, hosts_per_tor: 20}

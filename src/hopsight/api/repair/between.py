@@ -42,7 +42,10 @@ UNTESTED = [
     *host_page.UNTESTED,
 ]
 _WHY = {1 << reason: (reason.name, reason.sentence) for reason in Reason if reason != Reason.watched}
-_WHY[int(LINK_UNSEEN)] = "link_unseen", "no traffic was seen on one of its uplinks, which may have been shut or dead"
+_WHY[int(LINK_UNSEEN)] = (
+    "link_unseen",
+    "no traffic was seen on one of its uplinks or side links, which may have been shut or dead",
+)
 _WHY[int(REWIRED)] = "rewired", "the topology then lacked it, or gave it other uplinks or hosts"
 
 
@@ -74,7 +77,7 @@ def answer(
         hosts=len(chosen.hosts),
         nics=len(paths.nics),
         switches=len(paths.switches),
-        links=np.count_nonzero(paths.has_link) + len(paths.unprobed),
+        links=np.count_nonzero(paths.has_link) + len(paths.side_links) + len(paths.unprobed),
         unknown_hosts=chosen.unknown[:MOST_EVENTS],
         labels=dict([*labels.among(chosen.hosts).items()][:MOST_NAMES]),
         events=[Event.of(happening) for happening in found[:MOST_EVENTS]],
@@ -104,6 +107,8 @@ def _doubts_about_ways(paths: Paths) -> list[str]:
     doubts = []
     if paths.unprobed:
         doubts.append(f"Their traffic can cross links that are not probed: {listed([*map(str, paths.unprobed)])}.")
+    if bundles := [str(paths.wiring.side_places[at]) for at in paths.side_links if paths.wiring.sideways[1][at] > 1]:
+        doubts.append(f"Their traffic can cross bundles whose single members are not probed: {listed(bundles)}.")
     if pair := paths.apart():
         doubts.append("The topology has no path between {} and {}, so theirs is not known.".format(*pair))
     if paths.wiring.unprobed.are_links_lost and (len(paths.tors) > 1 or len(paths.hosts) == 1):
@@ -123,6 +128,9 @@ def _doubts_about_links(paths: Paths, seen: Seen, found: list[Happening]) -> lis
         links = np.flatnonzero(paths.has_link & ~(parts.carrying() | parts.is_out)[parts.links])
         if unseen := [str(wiring.place_of_link(link)) for link in links.tolist()]:
             doubts.append(f"No traffic is seen on {listed(unseen)}, which may be shut or dead.")
+        sideways = (wiring.side_places[at] for at in paths.side_links[~parts.sound_side_links()[paths.side_links]])
+        if unseen := [str(place) for place in sideways if place not in parts.shut]:
+            doubts.append(f"The loss on {listed(unseen)} is not measured.")
     return doubts
 
 

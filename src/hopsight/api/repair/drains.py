@@ -15,15 +15,18 @@ from hopsight.api.repair.members import UNKNOWN, Members, cables_of
 from hopsight.api.repair.parts import LATELY_S, Parts
 from hopsight.api.repair.reliance import relied_on
 from hopsight.api.repair.remains import Remains
+from hopsight.api.repair.side_drains import SideDrain
 from hopsight.api.repair.unprobed_drains import UnprobedDrain
 from hopsight.api.repair.wiring import Place, by_its_host
 from hopsight.api.wording import counted, listed, percent
 from hopsight.base.repairs import Work
+from hopsight.topology.domains import domains_of
 from hopsight.topology.tiers import Tiers, tiers_of
 
 MOST_RACKS, MOST_NAMES = 20, 200
 VERDICTS = "unsafe", "unknown", "safe"  # the worst first
 UNSAFE, NOT_KNOWN = "Unsafe: {}.", "hopsight cannot say that it is safe: {}."
+SAFE = "Safe, by the count of paths: "
 MAY_BE_BACK = NOT_KNOWN.format("a part that was out of service may be back. Ask again")
 NOT_IN_USE = "it is on no path that is in use"
 MEMBERS_DOWN = "would keep too few paths without the bundles' members that your Prometheus has as down"
@@ -50,14 +53,20 @@ def check_drain(
     given = absent, asked, least, since, members, reserved
     reports = (_Drain(labels, parts, tiers, *given).report() for tiers in tiers_of(labels.wiring))
     report, wiring = min(reports, key=lambda each: (VERDICTS.index(each.verdict), not each.racks)), labels.wiring
-    if report.verdict == "unsafe" or not (wiring.unprobed.ports or wiring.unprobed.are_links_lost):
+    unprobed = wiring.unprobed
+    if report.verdict == "unsafe" or not (unprobed.ports or unprobed.are_links_lost or unprobed.has_side_links):
         return report
     out = [*map(wiring.place_at, np.flatnonzero(parts.still_out(since)).tolist())]
     beyond = UnprobedDrain(wiring, asked, [reserved, out, [*out, *absent]])
-    if danger := beyond.danger():
+    sideways = SideDrain(parts, asked, [*out, *absent, *reserved], least, since)
+    if danger := beyond.danger() or sideways.danger():
         return report.model_copy(update={"verdict": "unsafe", "answer": UNSAFE.format(danger)})
-    if report.verdict == "safe" and (doubt := beyond.doubt()):
+    if report.verdict == "safe" and (doubt := beyond.doubt() or sideways.doubt()):
         return report.model_copy(update={"verdict": "unknown", "answer": NOT_KNOWN.format(doubt)})
+    if report.verdict == "safe" and (kept := sideways.kept()):
+        answer = report.answer.replace(NOT_IN_USE, "")
+        answer = answer.replace(SAFE, f"{SAFE}{kept}; ").replace("; .", ".")
+        return report.model_copy(update={"answer": answer})
     return report
 
 
@@ -192,7 +201,7 @@ class _Drain:
         if len(hosts):
             share = percent((seen.ports[hosts] / whole.ports[hosts]).min())
             kept.append(f"{counted(len(hosts), 'server loses', 'servers lose')} a port, and each keeps {share} or more")
-        return "safe", f"Safe, by the count of paths: {'; '.join(kept) or NOT_IN_USE}. Load is not measured."
+        return "safe", f"{SAFE}{'; '.join(kept) or NOT_IN_USE}. Load is not measured."
 
     def _danger(self, cut_off: np.ndarray) -> str | None:
         racks, hosts = self._short_of(self._sound)
@@ -263,6 +272,8 @@ class _Drain:
                 return f"{host} is seen under {tor}, which is not where the topology has it"
         if len(bonded := self._nics[self._fabric.bond_mate[self._nics] != self._nics]):
             return f"no probe shows that the other leg of each bond is up, as of {self._fabric.nic_host[bonded[0]]}"
+        if lost := self._leaving_a_fabric():
+            return "{} would have no port left in the fabric of {}, for which its others may not stand in".format(*lost)
         if not self._parts.carrying(self._since).any():
             return "no link is seen to carry traffic, as just after a pause, or while analyzers await their upgrade"
         for switch in self._short_of_links(self._seen):
@@ -289,6 +300,16 @@ class _Drain:
                 both = " and ".join(self._parts_at(np.array(pair)))
                 return f"{both} may be joined only by a longer way, which their traffic may not be routed over"
         return self._detour_as_reserved()
+
+    def _leaving_a_fabric(self) -> tuple[str, str] | None:
+        """A host that the drain touches, and the first prober of a domain in which it keeps no port that is seen."""
+        fabric, hosts, domains = self._fabric, self._wiring.host_of_nic[self._nics], domains_of(self._fabric)
+        is_taken = (self._before.nics & ~(self._after.nics & (self._left.paths > 0)[fabric.nic_switch]))[self._nics]
+        for domain in domains if len(domains) > 1 else ():
+            is_own = domain.has_switch[fabric.nic_switch[self._nics]]
+            for host in np.setdiff1d(hosts[is_own & is_taken], hosts[is_own & self._seen.nics[self._nics]]).tolist():
+                return self._wiring.hosts[host], min(domain.probers)
+        return None
 
     def _but_for_racks_out_of_sight(self) -> str:
         """What a person has to check, if only the links of such racks keep any rack from its share."""

@@ -19,6 +19,7 @@ from hopsight.topology.addresses import keys_of
 SHUT = "link_shut", "unreachable", STORED_UNREACHABLE  # kinds of notice
 LATELY_S = 12.0  # derived: the census crosses a link of a large fleet twice a second, and under a budget a port in 4 s
 QUIET_S = 2.0  # derived: under the 3 s of silence before any notice of an absence. Traffic since then refutes it
+SIDE_LINK_S = 3.5  # derived: a side link's loopbacks are told of twice a second, and dated 1.5 s back
 RETURN_S = 4.0  # measured: a switch that is back with no mirror may read as off for so long
 
 
@@ -108,7 +109,7 @@ class Parts:
         return is_out
 
     def links_left_below(self, switch: int) -> int:
-        """How many of its links to the switches below it, or of those that are not probed, may be up."""
+        """How many of its links to the switches below it, to its own level, or that are not probed, may be up."""
         links = np.flatnonzero(self.wiring.upper == switch)
         is_stopped = (age_in(self._link_codes[links]) == STOPPED) & self.is_in_sight[self.wiring.lower[links]]
         is_stopped &= Place(self.wiring.fabric.names[switch]) in self.shut
@@ -129,6 +130,8 @@ class Parts:
         if is_probed and place.peer and (lower := ends[1]) is not None and not self.is_in_sight[lower]:
             # Without its copies, a switch that ends no IP-in-IP looks just as if its links were shut.
             is_probed = self.picture.own_reasons[lower] == Reason.unreachable
+        if place in self.wiring.side_places:
+            return is_probed and not self.sound_side_links()[self.wiring.side_places.index(place)]
         return is_probed and bool(self.is_quiet[self.wiring.positions(place)].all())
 
     @cached_property
@@ -146,4 +149,19 @@ class Parts:
 
     @cached_property
     def _link_codes(self) -> np.ndarray:
+        return self._codes[: len(self.wiring.lower)]
+
+    @cached_property
+    def _codes(self) -> np.ndarray:
         return self.wiring.link_rows.unpacked(self.picture.link_sightings)
+
+    def sound_side_links(self, since: float = -np.inf) -> np.ndarray:
+        """For each side link: whether its loss is bounded, by loopbacks of which some were sent since then."""
+        shown_at = self.picture.made_after - ages_of(self._codes[len(self.wiring.lower) :])
+        return np.asarray((shown_at > max(since, self.picture.made_after - SIDE_LINK_S)) & self.side_links_pass)
+
+    @cached_property
+    def side_links_pass(self) -> np.ndarray:
+        """For each side link: whether loopbacks have lately crossed it both ways, and both of its ends are in sight."""
+        is_so = self._codes[len(self.wiring.lower) :] & WENT_UP > 0
+        return np.asarray(is_so & self.is_in_sight[self.wiring.sideways[0]].all(axis=0))

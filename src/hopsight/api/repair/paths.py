@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from hopsight.api.repair.unprobed_drains import without
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.ledger.repairs.happening import EVERYWHERE, Happening
 from hopsight.topology.shortest import parted_among, ways_among
@@ -33,9 +34,12 @@ class Paths:
         self.tors = np.flatnonzero(self.is_crossed)
         self.has_link = ways_among(wiring, self.tors).has_link if len(self.hosts) > 1 else self._to_the_top()
         self.is_crossed[wiring.lower[self.has_link]] = self.is_crossed[wiring.upper[self.has_link]] = True
-        links = self._listed_links() if unprobed.has_links else np.zeros(0, int)
+        links = self._listed_links() if unprobed.has_links or unprobed.has_side_links else np.zeros(0, int)
         self.unprobed = [Place(*unprobed.ends_of(link)) for link in links[links >= unprobed.first].tolist()]
-        self.has_link[links[links < unprobed.first]] = True
+        first_side = unprobed.side_links.start
+        self.side_links = links[(first_side <= links) & (links < unprobed.first)] - first_side  # as `Wiring.sideways`
+        self.has_link[links[links < first_side]] = True
+        self.is_crossed[wiring.sideways[0][:, self.side_links]] = True
         if len(self.hosts) > 1:
             ends = unprobed.ends[:, links]
             self.is_crossed[ends[ends < len(fabric)]] = True
@@ -43,15 +47,16 @@ class Paths:
         self.switches.update(end for link in self.unprobed for end in link if end in fabric.left_out)
 
     def _listed_links(self) -> np.ndarray:
-        """The shortest ways once the links that are not probed count too; routing may take either kind. For one host,
-        such links at the switches above its ToRs."""
+        """The shortest ways once side links and those that are not probed count too; routing may take any kind. For
+        one host, such links at the switches above its ToRs."""
         unprobed = self.wiring.unprobed
         if len(self.hosts) > 1:
             return np.flatnonzero(
                 unprobed.links_among(np.union1d(self.tors, [at for _, at in self._further]).astype(int))
             )
         uppers = np.setdiff1d(np.flatnonzero(self.is_crossed), self.tors)
-        return unprobed.first + np.flatnonzero(np.isin(unprobed.ends[:, unprobed.first :], uppers).any(axis=0))
+        first = unprobed.side_links.start
+        return first + np.flatnonzero(np.isin(unprobed.ends[:, first:], uppers).any(axis=0))
 
     def apart(self) -> list[str]:
         """Two of the hosts that no listed link joins, if any, as in two fabrics that only a prober is cabled to."""
@@ -75,7 +80,9 @@ class Paths:
 
     def parted_by(self, places: Iterable[Place]) -> list[str]:
         """Two of their ToRs that have none of these paths to each other without those parts, if any."""
-        wiring, size = self.wiring, len(self.wiring.fabric)
+        wiring, size, places = self.wiring, len(self.wiring.fabric), [*places]
+        if len(self.side_links) and (pair := self._parted_sideways(places)):
+            return sorted(wiring.unprobed.names[switch] for switch in pair)
         is_there = np.ones(size + len(wiring.lower) + len(wiring.fabric.nic_host), bool)
         is_there[[at for place in places for at in wiring.positions(place)]] = False
         has_link = is_there[size:][: len(wiring.lower)] & is_there[wiring.lower] & is_there[wiring.upper]
@@ -83,6 +90,11 @@ class Paths:
             return []
         pair = parted_among(wiring, self.tors, self.tors, self.has_link, has_link)
         return sorted(wiring.fabric.names[switch] for switch in pair or ())
+
+    def _parted_sideways(self, places: list[Place]) -> tuple[int, int] | None:
+        unprobed = self.wiring.unprobed
+        is_shut = ~without(self.wiring, places)[1]
+        return unprobed.relying(self.tors, np.ones_like(is_shut), is_shut, is_shut)
 
     def crosses(self, place: Sequence[Any]) -> bool:
         """Of a place as a Happening has it."""

@@ -165,6 +165,9 @@ def _coverage_by_switch(parts: Parts, slots: np.uint64) -> np.ndarray:
     switches, is_unknown = happenings.coverage_of(picture, slots), ~(parts.carrying() | parts.is_out)
     is_whole = switches["gaps"] == 0
     lowers = wiring.lower[is_unknown[parts.links] & is_whole[wiring.upper] & is_whole[wiring.lower]]
+    is_shut = np.array([place in parts.shut for place in wiring.side_places], bool)
+    ends = wiring.sideways[0][:, ~parts.sound_side_links() & ~is_shut]
+    lowers = np.append(lowers, ends[1, is_whole[ends].all(axis=0)])
     switches["gaps"][lowers], switches["reasons"][lowers] = slots, LINK_UNSEEN
     is_named = np.isin(
         fabric.nic_address, keys_of(fabric, (port for notice in picture.notices for port in notice.ports))

@@ -42,8 +42,12 @@ class Remains:
     @cached_property
     def ports(self) -> np.ndarray:
         """How many each host has that lead to the top."""
-        wiring = self._wiring
-        return np.bincount(wiring.host_of_nic, self._has_nic & self._is_reached[wiring.fabric.nic_switch])
+        return np.bincount(self._wiring.host_of_nic, self.nics)
+
+    @cached_property
+    def nics(self) -> np.ndarray:
+        """For each NIC, whether it leads to the top."""
+        return np.asarray(self._has_nic & self._is_reached[self._wiring.fabric.nic_switch])
 
     @cached_property
     def tops(self) -> np.ndarray:

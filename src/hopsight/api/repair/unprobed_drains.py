@@ -12,26 +12,28 @@ from hopsight.api.wording import listed
 from hopsight.topology.unprobed import LINKS_LOST
 
 
+def without(wiring: Wiring, places: Iterable[Place]) -> tuple[np.ndarray, np.ndarray]:
+    """For each switch, and for each link, as `Unprobed` numbers them: whether it is still there."""
+    unprobed = wiring.unprobed
+    has_switch, has_link = np.ones(len(unprobed.names), bool), np.ones(unprobed.ends.shape[1], bool)
+    for switch, peer in places:
+        if not peer and switch in unprobed.number:
+            has_switch[unprobed.number[switch]] = False
+        elif peer:
+            links = wiring.link(switch, peer), unprobed.link(switch, peer)
+            has_link[[link for link in links if link is not None]] = False
+    return has_switch, has_link & has_switch[unprobed.ends].all(axis=0)
+
+
 class UnprobedDrain:
     def __init__(self, wiring: Wiring, asked: Collection[Place], lacking: Iterable[Iterable[Place]]) -> None:
         """It is judged beside each set of parts in `lacking`."""
         self._wiring, self._unprobed, self._asked = wiring, wiring.unprobed, asked
-        self._stays, has_link = self._without(asked)
+        self._stays, has_link = without(wiring, asked)
         self._is_taken = ~has_link
-        others = {frozenset(places).difference(asked) for places in lacking} if self._unprobed.has_links else set()
-        self._cases = [self._without(places) for places in sorted(others, key=len)]
-
-    def _without(self, places: Iterable[Place]) -> tuple[np.ndarray, np.ndarray]:
-        """For each switch, and for each link: whether it is still there."""
-        unprobed = self._unprobed
-        has_switch, has_link = np.ones(len(unprobed.names), bool), np.ones(unprobed.ends.shape[1], bool)
-        for switch, peer in places:
-            if not peer and switch in unprobed.number:
-                has_switch[unprobed.number[switch]] = False
-            elif peer:
-                links = self._wiring.link(switch, peer), unprobed.link(switch, peer)
-                has_link[[link for link in links if link is not None]] = False
-        return has_switch, has_link & has_switch[unprobed.ends].all(axis=0)
+        has_links = self._unprobed.has_links or self._unprobed.has_side_links
+        others = {frozenset(places).difference(asked) for places in lacking} if has_links else set()
+        self._cases = [without(wiring, places) for places in sorted(others, key=len)]
 
     def danger(self) -> str | None:
         unprobed = self._unprobed

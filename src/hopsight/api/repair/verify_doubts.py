@@ -1,5 +1,6 @@
 """What the localizers saw during a verification, which its own probes cannot show. No I/O."""
 
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -61,11 +62,13 @@ def doubts_about(
             void = f"{host} is seen under {tor}, which is not where the topology has it"
     is_dark = (seen.switches["reasons"] & _BLINDING != 0) | ~parts.is_in_sight
     links = {leg.name: link for leg in legs if (link := wiring.link(leg.switch, leg.peer)) is not None}
+    passing = {name for name, link in links.items() if parts.passes_both_ways[link]}
+    passing.update(str(place) for place in compress(wiring.side_places, parts.side_links_pass))
     if ends and seconds_within(seen.recorded, asked.at, until) < asked.seconds:
         unproved.append("hopsight was blind for a part of the time, so nothing shows that its links were up")
     elif dark := sorted(end for end in ends if end not in numbers or is_dark[numbers[end]]):
         unproved.append(f"{listed(dark)} was unobserved, so nothing shows that the probes did not go round the link")
-    elif unseen := [leg.name for leg in legs if leg.name not in links or not parts.passes_both_ways[links[leg.name]]]:
+    elif unseen := [leg.name for leg in legs if leg.name not in passing]:
         unproved.append(f"no marked probe was seen to cross {listed(unseen)} both ways")
     named = {switch: {*map(str, faulty_places(alerts.last[switch].claim, wiring))} for switch in alerts.open}
     if lossy := sorted(name for name in named if named[name] & names and picture.clean_s.get(name, 0) < CLEAN_S):

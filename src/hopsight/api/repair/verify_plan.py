@@ -41,6 +41,7 @@ def plan(
     fabric, (part, places) = wiring.fabric, _places(asked.part, wiring)
     links, nics = _links_and_nics(places, wiring)
     own = {*places, *map(wiring.place_of_link, links), *(wiring.place_of_nic(nic) for nic in nics)}
+    own |= _side_links(places, wiring).keys()
     own |= {Place(end) for place in places for end in place if end}
     faults = {place: alert.claim for alert in alerts.worst_first() for place in faulty_places(alert.claim, wiring)}
     claims, elsewhere = [faults[place] for place in own & faults.keys()], faults.keys() - own
@@ -57,6 +58,7 @@ def plan(
     most = [min(MOST_RATE / len(legs), NIC_SHARE * probing.nic_cap if leg.kind == "nic" else LEG_RATE) for leg in legs]
     seconds = asked.seconds or min(max(math.ceil(classes * needed / min(most)), LEAST_S), LONGEST_BY_DEFAULT_S)
     bundles = [str(wiring.place_of_link(link)) for link in links if wiring.cables[link] > 1]
+    bundles += [str(place) for place, cables in _side_links(places, wiring).items() if cables > 1]
     bonded = [fabric.nic_host[nic] for nic in nics if may_be_bonded(fabric, nic)]
     doubts = [
         f"no probe shows which cable of {listed([*dict.fromkeys(each)])} it took" for each in (bundles, bonded) if each
@@ -103,6 +105,12 @@ def _links_and_nics(places: list[Place], wiring: Wiring) -> tuple[list[int], lis
     return [], [nic for place in places for nic in wiring.nics_at(place)]
 
 
+def _side_links(places: list[Place], wiring: Wiring) -> dict[Place, int]:
+    """Those that the part is or has, each with its cables."""
+    links = zip(wiring.side_places, wiring.sideways[1].tolist(), strict=True)
+    return {link: cables for link, cables in links if places[0] in (link, *map(Place, map(str, link)))}
+
+
 def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int], excused: float) -> list[Leg]:
     """A link's control turns back at its upper end. A host's are other hosts of its rack."""
     fabric, legs, is_switch = wiring.fabric, dict[Leg, int](), not places[0].peer
@@ -112,6 +120,8 @@ def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int]
 
     for place in map(wiring.place_of_link, links):
         add("link", place.peer or "", peer=place.switch, name=str(place), controls=[add("bounce", place.switch)])
+    for place in _side_links(places, wiring):
+        add("link", place.switch, peer=place.peer, name=str(place), controls=[add("bounce", place.switch)])
     for nic in nics:
         place = wiring.place_of_nic(nic)
         others = [n for n in wiring.nics_under(fabric.number[place.switch]) if n not in nics][:SIBLINGS]

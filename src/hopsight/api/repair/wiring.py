@@ -11,10 +11,10 @@ import numpy as np
 from hopsight.api.repair.host_names import HostNames
 from hopsight.api.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher, split_term
 from hopsight.base.caches import cached_method
-from hopsight.base.sightings import Rows
+from hopsight.base.sightings import LinkRows, Rows
 from hopsight.topology.addresses import address_text
 from hopsight.topology.cabling import Cabling, spread
-from hopsight.topology.fabric import TO_NIC, TO_SWITCH, Fabric
+from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, interface_of_nic, number_hosts
 from hopsight.topology.tiers import Tiers, tiers_over_servers
 from hopsight.topology.unprobed import Unprobed
@@ -27,7 +27,7 @@ class NotFound(Exception):
 
 
 class Place(NamedTuple):
-    """A switch; or its link to `peer`, which is a switch below it or a host.
+    """A switch; or its link to `peer`, which is a switch below it, a later one of its level, or a host.
 
     Where a host has several NICs on one ToR, the `peer` for one of them is HOST/ADDRESS.
     """
@@ -81,8 +81,14 @@ class Wiring(Cabling):
         return any(peer == place.peer for _, peer in self.unprobed.ports.get(place.switch, ()))
 
     @cached_property
-    def link_rows(self) -> Rows:
-        return Rows(self.fabric.address[self.upper], self.uplinks)
+    def link_rows(self) -> LinkRows:
+        """For its links, and then the side links."""
+        earlier, later = np.hstack([[self.upper, self.lower], self.sideways[0]])
+        return LinkRows(later, self.fabric.address[earlier], len(self.fabric))
+
+    @cached_property
+    def side_places(self) -> list[Place]:
+        return [Place(self.fabric.names[one], self.fabric.names[other]) for one, other in self.sideways[0].T.tolist()]
 
     @cached_property
     def port_rows(self) -> Rows:
@@ -118,7 +124,11 @@ class Wiring(Cabling):
         """The same from either end of a link. The switch's `interface` tells one host's ports apart."""
         if peer and (link := self.link(switch, peer)) is not None:
             return self.place_of_link(link)
-        if peer and self.fabric.unprobed_peers and (link := self.unprobed.link(switch, peer)) is not None:
+        if (
+            peer
+            and (self.fabric.unprobed_peers or self.side_places)
+            and (link := self.unprobed.link(switch, peer)) is not None
+        ):
             return Place(*self.unprobed.ends_of(link))
         nics = self.nics_at(Place(switch, peer)) if peer and interface else []
         own = (self._port_of(nic) for nic in nics if nics[1:] and interface_of_nic(self.fabric, nic) == interface)
@@ -153,7 +163,7 @@ class Wiring(Cabling):
     def ports(self, switch: int) -> list[tuple[str, str]]:
         """Each one's interface, and the switch, host or prober that it leads to."""
         fabric, rows = self.fabric, self.fabric.ports(switch)
-        names = {TO_SWITCH: fabric.names, TO_NIC: fabric.nic_host}
+        names = {TO_SWITCH: fabric.names, TO_OWN_LEVEL: fabric.names, TO_NIC: fabric.nic_host}
         peers = zip(fabric.port_kind[rows].tolist(), fabric.port_peer[rows].tolist(), strict=True)
         return [
             (interface_of(fabric, switch, row), names.get(kind, fabric.prober_names)[peer])
@@ -167,7 +177,8 @@ class Wiring(Cabling):
         if peer not in fabric.number:
             return [interface for interface, far_end in self.ports(number) if far_end == peer]
         rows = fabric.ports(number)
-        found = np.flatnonzero((fabric.port_kind[rows] == TO_SWITCH) & (fabric.port_peer[rows] == fabric.number[peer]))
+        is_link = np.isin(fabric.port_kind[rows], (TO_SWITCH, TO_OWN_LEVEL))
+        found = np.flatnonzero(is_link & (fabric.port_peer[rows] == fabric.number[peer]))
         return [interface_of(fabric, number, rows.start + row) for row in found.tolist()]
 
     def above(self, switches: Iterable[int]) -> np.ndarray:
@@ -188,7 +199,7 @@ class Wiring(Cabling):
             if (link := self.link(place.switch, place.peer) if place.peer else None) is not None:
                 ends.append(int(tiers.lower[link]))
             elif (end := fabric.number.get(place.peer or place.switch)) is not None:
-                ends.append(end)
+                ends += [end, fabric.number[place.switch]] if place in self.side_places else [end]
             else:
                 nics += self.nics_at(place)
         is_below, is_behind = tiers.below(ends), np.zeros(len(self.hosts), bool)

@@ -45,6 +45,9 @@ def map_of(wiring: Wiring, pod: str, states: dict[Place, str]) -> MapView:
     for link in links:
         place, upper, lower = wiring.place_of_link(link), node_of[wiring.upper[link]], node_of[wiring.lower[link]]
         drawn[upper, lower, states.get(place, "")] = str(place)
+    for place, (one, other) in zip(wiring.side_places, wiring.sideways[0].T.tolist(), strict=True):
+        if one in node_of and other in node_of and node_of[one] != node_of[other]:
+            drawn[node_of[one], node_of[other], states.get(place, "")] = str(place)
     return MapView(
         nodes=[
             MapNode(switches=[fabric.names[n] for n in own], tier=fabric.tiers[own[0]], level=fabric.level[own[0]])

@@ -44,6 +44,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.plan.classes import idle_ways
 from hopsight.plan.rates import shares_routed_home
+from hopsight.topology.domains import domain_numbers
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
 from hopsight.topology.routes import ROUTED_HOME
 
@@ -134,11 +135,15 @@ class LossBounds:
             levels, is_heard
         ).clip(1)
         astray = np.array(
-            [sum(dying[dead] * usual[dead + 1 : own].prod() for dead in range(own - 1)) for own in range(len(usual))]
+            [
+                dying[:, : max(own - 1, 0)] @ [usual[dead + 1 : own].prod() for dead in range(own - 1)]
+                for own in range(len(usual))
+            ]
         )
         back = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["seen_at"] == outward + 1))
         back = back[path["node"][back, outward[back] + 2] == NONE]
-        rows["explained"][back] = np.maximum(rows["explained"][back], astray[outward[back] - 1])
+        domains = domain_numbers(self._evidence.site.fabric)[path["node"][back, 0]]
+        rows["explained"][back] = np.maximum(rows["explained"][back], astray[outward[back] - 1, domains])
 
     def _allow_for_lapsed(self, rows: np.ndarray) -> None:
         """A proved fault stays known for some seconds after its last loss. If it has ended, what it seems to explain

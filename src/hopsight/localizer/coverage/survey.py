@@ -11,6 +11,7 @@ from hopsight.localizer.coverage.healthy import LossBounds
 from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.mirror_health import MirrorHealth
 from hopsight.localizer.coverage.notices.notices import Notices
+from hopsight.localizer.coverage.side_links import SideLinkTest
 from hopsight.localizer.coverage.traffic import Traffic
 from hopsight.localizer.coverage.uneven_links import UnevenLinks
 from hopsight.localizer.coverage.uneven_twins import UnevenTwins
@@ -47,6 +48,7 @@ class Surveyor:
         # When each node was last unprobed or in maintenance; and when most probes last got to it damaged.
         self._unwatched_at, self._damaged_at = np.full((2, self._site.nodes), -np.inf)
         self._mirrors, self._upper_hosts = MirrorHealth(evidence, now), UpperHostTest(evidence)
+        self._side_links = SideLinkTest(evidence)
         self._with_unreached_chips = lru_cache(1)(partial(untested.with_unreached_chips, self._site))
         self._all_probed = set[str](), -np.inf  # by which probers every rack last was, and when
         self.spells = InheritedSpells(self._site.fabric, trials, now)
@@ -111,6 +113,7 @@ class Surveyor:
         if (is_handed_over := self._handed_over(now)).any():
             reasons, own_reasons = reasons_if(is_lossy, is_probed | is_handed_over)
             self._upper_hosts.lay_over(reasons, now)
+        self._side_links.lay_over(reasons, now)
         for reason, which in self._incurable(notices, now):
             reasons[which[reasons[which] == Reason.watched]] = reason
         floors = self._bounds.floors(odds, clean)
@@ -121,7 +124,7 @@ class Surveyor:
             port_floors=port_floors,
             unfound_s=self.notices.unfound_s(now),
             own_reasons=np.where(np.isin(reasons, OVERLAID), own_reasons, reasons),
-            link_sightings=self.traffic.of_links(now),
+            link_sightings=self.traffic.of_links(self._side_links.shown_sound_at(now), now),
             port_sightings=self.traffic.of_ports(now),
             rechecks={
                 site.name_of(n): Tally(*trials.following.tally_of(trials[n]).tolist()) for n in alerted if n in trials

@@ -5,12 +5,12 @@ import math
 import numpy as np
 
 from hopsight.base.records import PORT_MEMORY_S
-from hopsight.base.sightings import STOPPED, UNCOPIED, WENT_DOWN, WENT_UP, Rows, age_codes
+from hopsight.base.sightings import STOPPED, UNCOPIED, WENT_DOWN, WENT_UP, LinkRows, Rows, age_codes
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.tuning import LEAST_EVENTS, RECENT_S, SILENT_S, SMALL_SHARE
 from hopsight.plan.rounds import SEGMENT, SWITCHES, segment
-from hopsight.topology.graph import LOWER, ports_of
+from hopsight.topology.graph import LOWER, are_uplinks, ports_of
 from hopsight.topology.routes import DETOUR_VISITS
 
 DETOUR_RATE = 5  # chosen: a second, from each switch below. One gets through well within the 3 s that make a switch off
@@ -20,12 +20,11 @@ class Traffic:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, graph, fabric = evidence, evidence.site.graph, evidence.site.fabric
         self.routed_at = np.full(len(graph.peer), -np.inf)  # by the port that the probe left by
-        self._uplinks = np.flatnonzero((graph.peer < graph.owner) & (graph.owner < len(fabric)))
+        self._uplinks = np.flatnonzero(are_uplinks(graph) & (graph.owner < len(fabric)))
         self._runs = np.zeros((2, len(graph.peer)), np.float32)  # fading: as listed in `carried`, and in `uncopied`
         switches = np.arange(len(fabric) + 1)
-        self._link_rows = Rows(
-            fabric.address[graph.peer[self._uplinks]], graph.owner[self._uplinks].searchsorted(switches)
-        )
+        ports = np.append(self._uplinks, graph.far_port[evidence.side_links.ports])
+        self._link_rows = LinkRows(graph.owner[ports], fabric.address[graph.peer[ports]], len(fabric))
         self._port_rows = Rows(fabric.nic_address, fabric.nic_switch.searchsorted(switches))
 
     def add(self, carried: np.ndarray, uncopied: np.ndarray, sent_at: float) -> None:
@@ -50,8 +49,9 @@ class Traffic:
         each = np.bincount(lower, copied)[lower] / np.bincount(lower)[lower]
         return np.asarray(uncopied >= np.maximum(SMALL_SHARE * np.bincount(graph.peer[up], each, nodes), LEAST_EVENTS))
 
-    def of_links(self, now: float) -> np.ndarray:
-        """A view's `link_sightings`. With no host below a link, loopbacks are all the traffic that it can have."""
+    def of_links(self, side_links_at: np.ndarray, now: float) -> np.ndarray:
+        """A view's `link_sightings`. With no host below a link, loopbacks are all the traffic that it can have.
+        `side_links_at` is when each of those was last shown to be sound."""
         graph, links, up = self._evidence.site.graph, self._evidence.links, self._uplinks
         ways = np.array([graph.far_port[up], up])
         routed_at, looped_at = self.routed_at[ways], links.table["passed_at"][ways]
@@ -61,7 +61,12 @@ class Traffic:
         is_stopped = np.isin(links.table["state"][up], (State.blocked, State.shut)) & (carried_at < now - SILENT_S)
         ages = np.where(is_stopped & self._evidence.can_loop[graph.owner[up]], STOPPED, age_codes(now - carried_at))
         ages[self.may_forward_uncopied(now)[graph.peer[up]]] = UNCOPIED
-        return self._link_rows.packed(ages | WENT_DOWN * went_down | WENT_UP * went_up)
+        side = self._evidence.side_links
+        passed_at = np.maximum(
+            side.passed_at, links.table["passed_at"][[side.ports, graph.far_port[side.ports]]].min(0)
+        )
+        sideways = age_codes(now - side_links_at) | (WENT_DOWN | WENT_UP) * (passed_at > max(now - PORT_MEMORY_S, 0))
+        return self._link_rows.packed(np.append(ages | WENT_DOWN * went_down | WENT_UP * went_up, sideways))
 
     def of_ports(self, now: float) -> np.ndarray:
         """A view's `port_sightings`."""

@@ -8,12 +8,13 @@ import numpy as np
 
 from hopsight.base.jit import hot, kernel, signed
 from hopsight.cluster.messages import LARGE, SORTS, Baseline
-from hopsight.localizer.evidence.lapses import Lapses
+from hopsight.localizer.evidence.lapses import Lapses, has_probed
 from hopsight.localizer.tuning import ENOUGH, RECENT_S, SILENT_S
 from hopsight.plan.rates import lean_pace
 from hopsight.plan.site import Site
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, HOST_COLUMNS, SENT
 from hopsight.prober.tuning import UNHEARD_S
+from hopsight.topology.domains import domain_at
 from hopsight.topology.graph import BOUNCE, DOWN, UP, WAYS
 from hopsight.topology.multipath import Multipath
 
@@ -77,7 +78,9 @@ class Baselines:
         )  # for each ToR, when a prober last told of one, or of a ping's
         self.answered_at = np.full(site.nodes, -np.inf)  # for each ToR: its rack has answered many that were sent since
         self.is_probed = np.zeros(site.nodes, bool)
-        self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
+        self.passing = np.ones(
+            len(self.hosts)
+        )  # for each rack, the share of probes that get past dead switches, both ways
         self.boosted = np.zeros(site.nodes)  # of the probes in `counts` that are for its hosts, those of boosts
         self.looped = np.zeros(site.nodes)  # loopbacks a second
         # By node, way, class and size: a second; and the loopbacks and the probes to its own hosts, since last cleared.
@@ -96,7 +99,7 @@ class Baselines:
             self.lapses.hear_prober(prober, baseline, now)
             number = self._site.fabric.number
             self.late_reply_at[[number[name] for name in baseline.pinged if name in number]] = now
-            if baseline.hosts[:, SENT].any():
+            if has_probed(self._site.fabric, baseline):
                 if now - self._probed_at > SILENT_S / 2:
                     self.resumed_at = now - baseline.seconds + baseline.idle_s
                 self._probed_at = now
@@ -117,7 +120,7 @@ class Baselines:
         self.counts[self._tors][racks, UP, :, 0] += baseline.racks[..., 0] + baseline.racks[..., LARGE]
         self._note_silence(baseline, racks, now)
         sent, noticing = baseline.hosts[:, SENT], baseline.noticing if len(baseline.noticing) else 1
-        prompt = (baseline.hosts[:, ANSWERED] / (sent * self.passing + 1e-9)).clip(max=1)
+        prompt = (baseline.hosts[:, ANSWERED] / (sent * self.passing[racks] + 1e-9)).clip(max=1)
         self.telling[racks] = np.where(sent > 0, prompt * noticing, self.telling[racks])
         replies = baseline.hosts[:, ANSWERED] + baseline.hosts[:, ANSWERED_SLOWLY]
         usual = np.median(baseline.hosts[:, ANSWERED] / (sent + 1)) if len(sent) and not baseline.deaf else 0
@@ -151,6 +154,11 @@ class Baselines:
     def fresh(self, now: float) -> dict[str, Baseline]:
         return {name: baseline for name, (at, baseline) in self._latest.items() if now - at < SILENT_S / 2}
 
+    def fresh_at(self, node: int, now: float) -> dict[str, Baseline]:
+        """Those of the probers of that switch's or prober's own domain."""
+        own = domain_at(self._site.fabric, node).probers
+        return {name: baseline for name, baseline in self.fresh(now).items() if name in own}
+
     def own_drops(self, prober: str, now: float) -> str | None:
         """What to say of a prober whose own kernel keeps dropping probes or replies."""
         for counter, text in OWN_DROPS.items():
@@ -167,10 +175,7 @@ class Baselines:
         for name, baseline in self.fresh(now).items():
             racks, seconds = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks)), baseline.seconds
             by_rack[racks] += (routed := baseline.racks / (seconds + 1e-3))
-            is_sending = baseline.hosts[:, SENT].any() or (
-                len(baseline.loopbacks) and fabric.is_empty_rack[self._tors][racks].all()
-            )
-            is_probed[racks] += is_sending and not baseline.deaf
+            is_probed[racks] += has_probed(fabric, baseline) and not baseline.deaf
             sent = self._add_loopbacks(baseline, float(np.float32(seconds + 1e-3)), rates) + routed.sum(axis=0)
             rates[len(fabric) + fabric.prober_names.index(name), [DOWN, UP]] = sent
         self.looped = rates.reshape(site.nodes, -1).sum(axis=1)
@@ -189,20 +194,21 @@ class Baselines:
         """A second, from each rack."""
         return 2 * self.hosts[:, ANSWERED] / SILENT_S
 
-    def is_short_of_replies(self, share: float = ANSWERING_SHARE) -> np.ndarray:
+    def is_short_of_replies(self, share: float | np.ndarray = ANSWERING_SHARE) -> np.ndarray:
         """For each rack."""
         return self.hosts[:, ANSWERED] < share * self.hosts[:, SENT] - 1
 
     def is_mute(self, tor: int) -> bool:
-        hosts = self.hosts[tor - self._tors.start]
-        return bool(hosts[ANSWERED] < self.passing * MUTE_SHARE * hosts[SENT] - 1)
+        hosts, passing = self.hosts[rack := tor - self._tors.start], self.passing[rack]
+        return bool(hosts[ANSWERED] < passing * MUTE_SHARE * hosts[SENT] - 1)
 
     def newly_mute(self, now: float) -> list[int]:
         """The ToRs of the racks that were so in their probers' last reports. `is_mute` takes two seconds to follow."""
         return [
             self._tors.start + told.first_rack + int(rack)
             for told in self.fresh(now).values()
-            for rack in np.flatnonzero(told.hosts[:, ANSWERED] < self.passing * MUTE_SHARE * told.hosts[:, SENT] - 1)
+            for passing in [self.passing[told.first_rack :][: len(told.hosts)]]
+            for rack in np.flatnonzero(told.hosts[:, ANSWERED] < passing * MUTE_SHARE * told.hosts[:, SENT] - 1)
         ]
 
     def has_late_replies(self) -> np.ndarray:

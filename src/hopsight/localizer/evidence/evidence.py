@@ -26,6 +26,7 @@ from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, PROBES, S
 from hopsight.localizer.evidence.pods import Pods
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
+from hopsight.localizer.evidence.side_links import SideLinks
 from hopsight.localizer.evidence.starved import StarvedRacks
 from hopsight.localizer.evidence.stragglers import STRAGGLING_S, Stragglers
 from hopsight.localizer.evidence.twins import Twins
@@ -45,6 +46,7 @@ from hopsight.localizer.tuning import (
     TEST_RATE,
 )
 from hopsight.plan.site import Site
+from hopsight.topology.domains import domain_numbers, domains_of
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 
@@ -73,7 +75,8 @@ class Evidence:
         self.faulty_at_hosts: set[int] = set()  # ToRs whose proved faults have been shown to spare loopbacks
         self.were_unlooped = np.zeros(site.nodes, bool)  # see `Fact.unlooped`
         self._ways_home = WaysHome(site.graph)
-        self.dying = np.zeros(site.fabric.levels)  # for each level, the share of routed probes that dead switches take
+        # By domain and level: the share of routed probes that dead switches take.
+        self.dying = np.zeros((len(domains_of(site.fabric)), site.fabric.levels))
         self.unreachable: list[int] = []  # switches whose links from above are all shut
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
         self._has_vanished = np.zeros(site.nodes, bool)
@@ -87,7 +90,7 @@ class Evidence:
         self.full_size = FullSizeLosses(self.known, self.mirrors.in_view, self.links.ancestors, len(site.fabric))
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.members = Members(site, self.known, self.mirrors.in_view, self.links)
-        self.upper_hosts = UpperHosts(site, self.places)
+        self.upper_hosts, self.side_links = UpperHosts(site, self.places), SideLinks(site)
         self.unplaced = Unplaced(self.places, now)
         self.cuts = Cuts(site, self.mirrors, now)
         self.twins = Twins(site, self.links, self.places, now)
@@ -320,10 +323,11 @@ class Evidence:
 
     def review(self, now: float) -> None:
         self.history.note(now)
-        levels = self.site.fabric.level[: self.site.fabric.first_tor]
-        dying, count = self._taken_by_the_dead(now)[: len(levels)], self.site.fabric.levels
-        self.dying = np.bincount(levels, dying, count) / np.bincount(levels, minlength=count).clip(1)
-        self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
+        fabric, domains = self.site.fabric, domain_numbers(self.site.fabric)[: len(self.site.fabric)]
+        layers, count = (domains * fabric.levels + fabric.level)[: fabric.first_tor], self.dying.size
+        dying = np.bincount(layers, self._taken_by_the_dead(now)[: len(layers)], count)
+        self.dying = (dying / np.bincount(layers, minlength=count).clip(1)).reshape(self.dying.shape)
+        self.baselines.passing = (np.prod(1 - self.dying, axis=1) ** 2)[domains[fabric.first_tor :]]
         self.links.note_dead(self._taken_on_way_down())
         self._has_vanished = self._vanished(now)
         faults = self.known.faults

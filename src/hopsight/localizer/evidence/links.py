@@ -289,7 +289,7 @@ class Links:
         """No routed probe can show whether such a link is dead. It is taken to be if it stops the detours that its
         switch's other links pass, and had not stopped before its far end's other link died."""
         graph, table, is_so = self._site.graph, self.table, np.zeros(len(ports), bool)
-        is_down = ports >= graph.sides[2 * graph.owner[ports] + 1]
+        is_down = graph.level[graph.peer[ports]] > graph.level[graph.owner[ports]]
         for at in np.flatnonzero(is_blocked & is_down & self._are_cut_off(graph.owner[ports])).tolist():
             down, died_at = self._links_down_to(graph.peer[ports[at]]), links["died_at"][at]
             others = table[down[~self._are_cut_off(graph.owner[down])]]
@@ -404,7 +404,7 @@ class Links:
         most = np.where(is_beside_loud | (links["state"] >= State.shut), DEAD_ODDS / 2, np.inf)
         is_unseen = links["unseen"] > links["dying"] / 2  # what hosts lose then seems to die on any link that is shut
         odds = np.where(is_beside_loud, beside_loud, odds).clip(-most, np.where(is_unseen, 0, most))
-        return np.where(self.is_hostless[lower], -DEAD_ODDS, odds)
+        return np.where(self.is_hostless[lower] | (ports >= graph.sides[-1]), -DEAD_ODDS, odds)
 
     def lacks_large_copies(self) -> bool:
         """Whether full-sized probes may leave no copies. Only a top switch is sure to show that: loopbacks, which
@@ -437,7 +437,7 @@ class Links:
         graph, links = self._site.graph, self.table[self.troubled]
         is_avoided = (links["odds"] < -DEAD_ODDS / 2) & (links["state"] != State.dead) | (links["state"] == State.shut)
         is_avoided &= ~self.steady.are_steady(self.troubled) | (links["state"] != State.doubted)
-        is_down = self.troubled >= graph.sides[2 * graph.owner[self.troubled] + 1]
+        is_down = graph.level[graph.peer[self.troubled]] > graph.level[graph.owner[self.troubled]]
         nodes, counts = np.unique(graph.peer[self.troubled[is_avoided & is_down]], return_counts=True)
         return nodes[counts > LARGE_SHARE * (graph.sides[2 * nodes + 1] - graph.sides[2 * nodes])]
 

@@ -17,7 +17,7 @@ from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.fading import FADED_TOGETHER, fade_counts
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.site import Site
-from hopsight.topology.graph import NONE, WAYS, Graph, side_of
+from hopsight.topology.graph import NONE, WAYS, Graph, side_of, sides_of_ports
 
 ENTERING, LEAVING = 0, 1
 # A node's places are numbered in a row, and those of its chips and ports follow these. SPREAD is for probes whose port
@@ -68,9 +68,12 @@ class Places(Bundle):
 
 def build_places(site: Site) -> Places:
     graph, ports = site.graph, np.arange(len(site.graph.peer))
-    sides, widths = np.searchsorted(graph.sides, ports, "right") - 1, np.diff(graph.sides)
+    sides, widths = sides_of_ports(graph), np.diff(graph.sides)
+    is_drawn = ports < graph.sides[-1]  # no probe takes a side link by chance
     chips, chip_of, sizes = np.unique(sides * 256 + graph.chip, return_inverse=True, return_counts=True)
-    has_place = (sizes > 1) & (sizes < widths[chips // 256])  # or it is only a port, or a side, by another name
+    has_place = (sizes > 1) & (
+        sizes < np.bincount(sides)[chips // 256]
+    )  # or it is only a port, or a side, by another name
     wholes, whole_of, totals = np.unique(sides // 2 * 256 + graph.chip, return_inverse=True, return_counts=True)
     has_whole = np.bincount(whole_of, totals[whole_of] > sizes[chip_of]) > 0  # it has ports on both sides
     has_whole &= totals < np.bincount(graph.owner)[wholes // 256]
@@ -87,7 +90,8 @@ def build_places(site: Site) -> Places:
     of_layer = np.where(layers[:, None] == NONE, NONE, first[-1] + 4 * layers[:, None] + 2 * ends)
     count = first[-1] + 4 * (layers.max() + 1)
     spread, share = np.zeros(count, np.int32), np.zeros((count, 2), np.float32)
-    for places, size in zip(of_port.T, (1, sizes[chip_of], sizes[chip_of]), strict=True):
+    on_chip = np.bincount(chip_of, is_drawn)[chip_of]
+    for places, size in zip(of_port.T, (is_drawn, on_chip, on_chip), strict=True):
         for stage in (ENTERING, LEAVING):
             at = places != NONE
             spread[places[at] + stage] = (first[graph.owner] + SPREAD + 2 * stage)[at]
@@ -103,7 +107,7 @@ def build_places(site: Site) -> Places:
 
 def _layers(graph: Graph, sides: np.ndarray) -> np.ndarray:
     """A number for each side of each node, the same for sides that links join; NONE for those without a link."""
-    links, label = np.flatnonzero(graph.far_port != NONE), np.arange(len(graph.sides) - 1)
+    links, label = np.flatnonzero(graph.far_port[: graph.sides[-1]] != NONE), np.arange(len(graph.sides) - 1)
     near, far = sides[links], sides[graph.far_port[links]]
     while (label[near] != label[far]).any():
         np.minimum.at(label, near, label[far])

@@ -93,7 +93,8 @@ class Policers:
         rows = rows.compress((rows["fate"] == END) | (rows["fate"] == LONE))
         turns, is_routed = rows["path"][np.arange(len(rows)), rows["hops"] // 2], rows["nic"] >= 0
         is_once = rows["hops"] == 2 * self._site.graph.level[turns] + 1
-        nodes = np.where(is_routed, self._site.fabric.nic_switch[rows["nic"] * is_routed], turns)
+        nodes = turns.copy()
+        nodes[is_routed] = self._site.fabric.nic_switch[rows["nic"][is_routed]]
         where = np.where(is_routed, REPLIES, LOOPBACKS), nodes, np.where(rows["fate"] == END, TAILS, OTHERS)
         np.add.at(self._lost, where, is_routed | is_once)
 

@@ -20,6 +20,7 @@ from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
 from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, QUIET_S, WIDE_MARGIN
 from hopsight.topology.graph import NONE, UP, UPPER, WAYS, Graph, ports_of, side_of
+from hopsight.topology.side_links import all_ports_of
 
 SPAN_S = 2 * ACTIVE_S  # given: the time that a page has to become precise. A quiet fault's count may be longer
 MOMENTS = 80  # derived: into which a table's span is divided; MOMENT_S each
@@ -67,11 +68,11 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
     since = crossed["sent_by"].min(initial=now)  # its trial may have begun since
     moments = int((now - since) / moment_s) + 1
     counts = np.zeros((COUNTS, moments, LEFT_OUT + 1, WAYS, evidence.site.classes, 2, 2))
-    stage, place_of, first_port, has_other_ports = _places_of_ports(evidence, fault)
+    stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, fault)
 
     def cells(sent_by: np.ndarray, ports: np.ndarray, at_stage: np.ndarray | int, hops: np.ndarray) -> tuple:
         is_looped, moment = hops["cell"] & PINNED > 0, ((sent_by - since) / moment_s).astype(int).clip(0, moments - 1)
-        place = place_of[at_stage, is_looped * 1, np.where(ports == NONE, -1, ports - first_port)]
+        place = place_of[at_stage, is_looped * 1, np.where(ports == NONE, -1, own_ports.searchsorted(ports))]
         return moment, place, hops["way"], hops["cell"] // SORTS, is_looped * 1, hops["cell"] & LARGE
 
     at = cells(crossed["sent_by"], crossed["port"], np.where(crossed["port"] == NONE, stage, crossed["stage"]), crossed)
@@ -81,7 +82,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
 
     if fault["slot"] >= BY_CHIP:  # the baseline's probes are not counted by port, so its part has an even share
         side = ports_of(evidence.site.graph, node, at_side := _side_of_part(evidence, fault))
-        share = np.mean(place_of[stage, 0, side.start - first_port : side.stop - first_port] == HERE)
+        share = np.mean(place_of[stage, 0, own_ports.searchsorted(side)] == HERE)
         share = share * (crossed["port"] == NONE) * (side_at.py_func(crossed["way"], stage) == at_side)
         for count, name in ((PROBES, "probes"), (RUNS, "runs")):
             _add(counts[count], (at[MOMENT], 0 * at[PLACE] + HERE, *at[WAY:]), share * seen[name])
@@ -92,7 +93,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
     is_sure |= WIDE_MARGIN * hops["weights"][:, HOST] < fault["rate"]  # then even hosts that drop all give fewer
     if fault["slot"] < BY_CHIP:  # a loss whose link no copy shows may have been on one that is left out
         is_left_out = place_of[stage, 0, :-1] == LEFT_OUT
-        first_lower = evidence.site.graph.sides[2 * node + 1] - first_port
+        first_lower = evidence.site.graph.sides[2 * node + 1] - own_ports[0]
         by_side = np.array([is_left_out[:first_lower].any(), is_left_out[first_lower:].any()])
         is_sure &= (hops["ports"][:, stage] != NONE) | ~by_side[side_at.py_func(hops["way"], stage)]
     is_one_way, events = is_sure & _shows_its_way(evidence, fault, rows, numbers), losses["events"]
@@ -140,7 +141,7 @@ def _ports_in(evidence: Evidence, fault: np.void, ports: np.ndarray) -> np.ndarr
 
 
 def _side_of_part(evidence: Evidence, fault: np.void) -> int:
-    ports = np.array(ports_of(evidence.site.graph, int(fault["node"])))
+    ports = all_ports_of(evidence.site.graph, int(fault["node"]))
     return int(side_of(evidence.site.graph, ports[_ports_in(evidence, fault, ports)][0]))
 
 
@@ -151,12 +152,12 @@ def _other_faults(evidence: Evidence, fault: np.void) -> list[np.void]:
     return [it for it in is_narrow if it["place"] != fault["place"] and not NONE != it["port"] == fault["port"]]
 
 
-def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarray, int, bool]:
+def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarray, np.ndarray, bool]:
     """The stage by which the table is divided; the place of each port by stage and whether pinned, with that of an
-    unknown port last; the switch's first port; and `has_other_ports`. A port is left out if something else may lose
+    unknown port last; the switch's ports; and `has_other_ports`. A port is left out if something else may lose
     probes there: another fault of this switch, a neighbour's, or for loopbacks a link that may be shut."""
     graph, known, others = evidence.site.graph, evidence.known.faults, _other_faults(evidence, fault)
-    ports, is_wide = np.array(ports_of(graph, int(fault["node"]))), fault["slot"] < BY_CHIP
+    ports, is_wide = all_ports_of(graph, int(fault["node"])), fault["slot"] < BY_CHIP
     stage = int(others[0]["slot"] & 1 if others else shared_stage(fault)) if is_wide else int(fault["slot"]) & 1
     place_of = np.full((2, 2, len(ports) + 1), LEFT_OUT)
     is_own = np.full(len(ports), True) if is_wide else _ports_in(evidence, fault, ports)
@@ -183,7 +184,7 @@ def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarra
     has_other_ports = bool((np.isin(place_of[stage, 0, :-1], (SAME_CHIP, ELSEWHERE)) & is_usable).any())
     place_of[stage, 1, :-1][is_stopped] = LEFT_OUT
     place_of[stage, :, :-1][:, (is_hidden | (is_stopped & ~is_wide)) & (is_wide | ~is_own)] = LEFT_OUT
-    return stage, place_of, int(ports[0]), has_other_ports
+    return stage, place_of, ports, has_other_ports
 
 
 def _lost_at_switch(evidence: Evidence, fault: np.void, since: float) -> tuple[np.ndarray, np.ndarray]:

@@ -15,6 +15,7 @@ from hopsight.localizer.inference.several_links import narrowed, ports_beside, s
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LEAST_EVENTS, PRECISE_ODDS, RIVAL_ODDS, WIDE_MARGIN
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import NONE, ports_of, side_of
+from hopsight.topology.side_links import all_ports_of
 
 
 class Beside(Enum):
@@ -55,7 +56,7 @@ def loses_alone(evidence: Evidence, fault: np.void, now: float) -> bool:
     """Of the losses on its side of the switch whose link the copies show: whether it has lately had several, and the
     other links that can show a loss at most one."""
     graph, port = evidence.site.graph, int(fault["port"])
-    side = np.array(ports_of(graph, int(fault["node"]), side_of(graph, port)))
+    side = all_ports_of(graph, int(fault["node"]), side_of(graph, port))
     events, _ = _lost_lately(evidence, fault, side, now)
     return bool(
         events[side == port].sum() >= LEAST_EVENTS

@@ -101,7 +101,7 @@ def _was_looped(evidence: Evidence, node: int) -> bool:
 
 
 def _leads_to_only_prober(evidence: Evidence, port: int, now: float) -> bool:
-    return [*evidence.baselines.fresh(now)] == [evidence.site.name_of(evidence.site.graph.peer[port])]
+    return [*evidence.baselines.fresh_at(peer := evidence.site.graph.peer[port], now)] == [evidence.site.name_of(peer)]
 
 
 class Stopped:

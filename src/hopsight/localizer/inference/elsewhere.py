@@ -10,11 +10,12 @@ from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import RIVAL_ODDS, WIDE_MARGIN
-from hopsight.topology.graph import NONE, ports_of, side_of
+from hopsight.topology.graph import NONE, side_of
+from hopsight.topology.side_links import all_ports_of
 
 
 def ports_of_part(places: Places, fault: np.void) -> np.ndarray:
-    graph, own = places.graph, np.array(ports_of(places.graph, int(fault["node"])))
+    graph, own = places.graph, all_ports_of(places.graph, int(fault["node"]))
     ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1)]
     return ports if fault["port"] != NONE else own[np.isin(graph.chip[own], graph.chip[ports])]
 

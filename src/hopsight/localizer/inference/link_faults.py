@@ -35,7 +35,7 @@ def widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
     ports, by_detour = _dead_ports(evidence, fault["node"]), evidence.links.out_of_reach()
     ports = [at for at in ports if len(_dead_ports(evidence, graph.peer[at])) == 1 or graph.far_port[at] in by_detour]
     ports = [at for at in ports if at == fault["port"] or graph.peer[at] not in evidence.lifeless]
-    if _is_still_dead(evidence, fault):
+    if _is_still_dead(evidence, fault) or _is_lifeless_rail(evidence, int(fault["node"])):
         fault["place"] = places.first[fault["node"]]
         fault["slot"], fault["port"], fault["precise"] = BY_ALL, NONE, np.inf
     elif len(ports) > 1 and fault["port"] in ports and _are_most_links(evidence, ports):
@@ -60,6 +60,11 @@ def _are_most_links(evidence: Evidence, ports: list[int]) -> bool:
     graph = evidence.site.graph
     beside = ports_of(graph, graph.owner[ports[0]], side_of(graph, ports[0]))
     return bool(2 * len(ports) > np.isin(graph.chip[beside], graph.chip[ports]).sum())
+
+
+def _is_lifeless_rail(evidence: Evidence, node: int) -> bool:
+    """A bare rail has no link but those to probers, so no other shows that it is all of the switch that is dead."""
+    return node in evidence.lifeless and node >= evidence.site.fabric.first_tor and evidence.site.graph.level[node] == 0
 
 
 def _is_still_dead(evidence: Evidence, fault: np.void) -> bool:

@@ -34,6 +34,7 @@ from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import ACTIVE_S, LEAST_EVENTS, LOUD, RECENT_S, RIVAL_ODDS, SILENT_S, SURE, WIDE_MARGIN
+from hopsight.topology.domains import domain_at
 from hopsight.topology.graph import NONE, UPPER, WAYS, Graph, ports_of, side_of
 
 LOST_PROBES, LOST_EVENTS = range(2)
@@ -84,7 +85,7 @@ def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -
     """For a loud fault on a top switch's links to the probers: whether no other top switch has been shown to fare
     better or worse on its own. Then the probers themselves would lose just the same probes."""
     places, logged, node = evidence.places, evidence.log.since(0), int(fault["node"])
-    tops = np.flatnonzero(evidence.site.fabric.level == 0)
+    tops = np.flatnonzero((evidence.site.fabric.level == 0) & domain_at(evidence.site.fabric, node).has_switch)
     is_other = evidence.mirrors.is_heard(now)[tops] & evidence.can_loop[tops] & (tops != node)
     is_other &= evidence.known.faults["rate"][tops] == 0
     if fault["rate"] < LOUD or not is_other.any():
@@ -94,7 +95,7 @@ def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -
     is_like = np.array([cell & PINNED != 0 and is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])])
     is_there = (logged["seen_at"] == (0 if is_in else logged["hops"] - 2)) & is_like[hops["cell"]]
     lately = logged["loss"]["probes"] * np.exp((logged["at"] - now) / RECENT_S)
-    lost = np.bincount(hops["node"][is_there], lately[is_there], len(tops))[tops]
+    lost = np.bincount(hops["node"][is_there], lately[is_there], evidence.site.nodes)[tops]
     sides = places.first[tops] + SIDE + 2 * (ENTERING if is_in else LEAVING) + UPPER
     probed = np.maximum(RECENT_S * places.rates(sides, now)[:, is_like, PROBES].sum(axis=1), lost)
     shares = lost / probed.clip(1)

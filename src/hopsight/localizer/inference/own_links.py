@@ -19,6 +19,7 @@ from hopsight.localizer.tuning import (
     TINY_SHARE,
 )
 from hopsight.topology.graph import ACROSS, NONE, UPPER, ports_of, side_of, width
+from hopsight.topology.side_links import all_ports_of
 
 
 def weigh_as_one_link(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
@@ -112,7 +113,7 @@ def lose_alike(known: Known, weighing: Weighing) -> bool:
 
 
 def _ports_of_chip(known: Known, fault: np.void) -> np.ndarray:
-    ports = np.array(ports_of(known.places.graph, int(fault["node"])))
+    ports = all_ports_of(known.places.graph, int(fault["node"]))
     return np.asarray(ports[(known.places.of_port[ports, 1:] == fault["place"] - _stage_of(fault)).any(axis=1)])
 
 

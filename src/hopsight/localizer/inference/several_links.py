@@ -16,6 +16,7 @@ from hopsight.localizer.inference.patterns import FLOWS, QUEUE
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS, TINY_SHARE
 from hopsight.topology.graph import NONE, Graph, ports_of, side_of
+from hopsight.topology.side_links import all_ports_of
 
 LEAST_EVENTS = 3.0  # derived: fewer, all on one port of 64, do not reach RIVAL_ODDS
 STRAY_SHARE = 0.1  # chosen: of the losses on one side of a switch, what its sound links may have had
@@ -106,10 +107,10 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
     """The likeliest few among the ports by which those hops entered, or left, on one side. At most half may be bad."""
     graph, none = known.places.graph, Split(-math.inf, stage, [])
     is_here = (side_at.py_func(hops["way"], stage) == side) & (hops["ports"][:, stage] != NONE)
-    ports = np.array(ports_of(graph, int(fault["node"]), side))
+    ports = all_ports_of(graph, int(fault["node"]), side)
     if events[is_here].sum() < LEAST_EVENTS or len(ports) < 2:
         return none
-    lost = np.bincount(hops["ports"][is_here, stage] - ports[0], events[is_here], len(ports))
+    lost = np.bincount(ports.searchsorted(hops["ports"][is_here, stage]), events[is_here], len(ports))
     is_telling = (lost > 1.5) | shows_loss(known, ports)
     if fault["slot"] >= BY_CHIP:
         is_telling &= graph.chip[ports] == graph.chip[ports[lost.argmax()]]
@@ -150,7 +151,7 @@ def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split
 def ports_beside(graph: Graph, port: int) -> np.ndarray:
     """That port and those that the next wider fault would hit: its line chip's on its side, or if it is the only such
     one, all of that side."""
-    side = np.array(ports_of(graph, int(graph.owner[port]), side_of(graph, port)))
+    side = np.union1d(ports_of(graph, int(graph.owner[port]), side_of(graph, port)), port)
     on_chip = side[graph.chip[side] == graph.chip[port]]
     return on_chip if len(on_chip) > 1 else side
 

@@ -95,7 +95,7 @@ class Dispatcher:
         for stream, rate in zip(sighted, self._room.share_first(sighted).tolist(), strict=True):
             self._rows.append(self._segment(stream, rate := min(rate, self._left / SEARCH_STEP)))
             self._left -= rate
-        overdue, link_tests = streams.of_overdue(now), streams.of_links()
+        overdue, link_tests = streams.of_overdue(now), streams.of_links() + streams.of_side_links(now)
         self._give_reserve(urgent, by_stage[Stage.followed], link_tests, fade)
         self._give(overdue, 1 - STEADY_SHARE, self._left / SEARCH_STEP)
         self._give(link_tests, STEADY_SHARE, self._left / SEARCH_STEP)
@@ -247,14 +247,16 @@ class Dispatcher:
             "every": every,
             "marked": marked,
         }
+        if port >= site.graph.sides[-1]:  # only a crossing can take a side link
+            return segment(SWITCHES, site.graph.owner[port], runs, via=port, **shape)
         if kind == ROUTED and port != NONE:
             return segment(NICS, int(site.graph.peer[port]) - site.nodes, runs, **shape)
         if kind == ROUTED:
             return segment(RACKS, node - site.fabric.first_tor, runs, **shape)
         if node >= len(site.fabric):  # a prober, which is tested beside the others
-            return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
+            return segment(SWITCHES, 0, runs, span=site.fabric.leading_tops, visits=1, **shape)
         if kind == ZIGZAG and site.graph.level[node] == 0:
-            return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
+            return segment(SWITCHES, 0, runs, span=site.fabric.leading_tops, visits=1, **shape)
         visits = {CROSSING: 0, ZIGZAG: ZIGZAG_VISITS, DETOUR: DETOUR_VISITS}.get(kind, 1)
         return segment(SWITCHES, node, runs, visits=visits, via=port, routed_home=kind == HOMEWARD, **shape)
 

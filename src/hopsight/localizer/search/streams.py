@@ -47,6 +47,7 @@ from hopsight.localizer.tuning import (
     WATCH_RATE,
 )
 from hopsight.plan.rounds import RUN
+from hopsight.topology.domains import domain_at
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
@@ -327,7 +328,13 @@ class Streams:
             return (
                 Stream(BOUNCED, node, rate, aim.cell, run)
                 if is_looped
-                else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
+                else Stream(
+                    ROUTED,
+                    self._tor_below(int(domain_at(self._site.fabric, node).has_switch.argmax())),
+                    rate,
+                    aim.cell,
+                    run,
+                )
             )
         if aim.port != NONE and self._evidence.places.is_bundle[aim.port] and not aim.cell & PINNED:
             return self._hashed_over(aim.port, aim, rate, run)
@@ -387,7 +394,8 @@ class Streams:
             is_below = graph.level[rival] > graph.level[node]
             streams += self.through(rival, Aim(BOUNCE if is_below else ACROSS, aim.cell | PINNED), rate / 2, run)
         is_far_end = aim.port != NONE and graph.peer[aim.port] == rival
-        if rival >= switches and (is_far_end or switches == self._site.nodes - 1):  # by the other top switches too
+        # By the other top switches too.
+        if rival >= switches and (is_far_end or len(domain_at(self._site.fabric, rival).probers) == 1):
             streams.append(self.aimed(rival, Aim(BOUNCE, aim.cell | PINNED), rate, run))
         if aim.side != NONE and aim.port == NONE:
             lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
@@ -473,7 +481,8 @@ class Streams:
         is_routed = self._is_tor(node) and way != BOUNCE
         is_mute = is_routed and self._evidence.baselines.is_mute(node)
         aim = Aim(way, SORTS * traffic + LARGE + PINNED * (not is_routed))
-        rate = WATCH_RATE / (max(self._evidence.baselines.passing, SMALL_SHARE) if is_routed and not is_mute else 1)
+        is_answered, rack = is_routed and not is_mute, node - self._site.fabric.first_tor
+        rate = WATCH_RATE / (max(float(self._evidence.baselines.passing[rack]), SMALL_SHARE) if is_answered else 1)
         if not (is_routed or self._can_loop(node)):
             return []
         stream = self.aimed(node, aim, rate, RUN if is_mute else 1)
@@ -492,11 +501,24 @@ class Streams:
         other = self._random.choice(others)
         return [Stream(DETOUR, int(graph.peer[other]), TEST_RATE, cell, SHORT_RUN, via) for via in (port, other)]
 
+    def of_side_links(self, now: float) -> list[Stream]:
+        """Over each that has just lost unmarked loopbacks which nothing explains. No other probe would take it."""
+        evidence, side, states = self._evidence, self._evidence.side_links, self._evidence.links.table["state"]
+        is_sought = (evidence.can_loop & (evidence.known.faults["rate"] == 0))[side.ends].all(axis=0)
+        is_sought &= np.maximum(states[side.ports], states[self._site.graph.far_port[side.ports]]) < State.blocked
+        losing = np.argwhere((side.lost_at > now - SILENT_S / 2) & is_sought[:, None]).tolist()
+        rate, streams = FULL_RATE / SEARCH_STEP / max(2, len(losing)), []
+        for link, traffic in losing:  # from both ends, since each may have other probers
+            for port in (int(side.ports[link]), int(self._site.graph.far_port[side.ports[link]])):
+                node = int(self._site.graph.owner[port])
+                streams.append(Stream(CROSSING, node, rate, SORTS * traffic + LARGE + PINNED, RUN, port))
+        return streams
+
     def of_links(self) -> list[Stream]:
         """Each test goes down a link and back up it. Routed probes tell whether one that is blocked is dead."""
         graph, links, streams = self._site.graph, self._evidence.links, list[Stream]()
         lower_ends = np.where(
-            links.troubled >= graph.sides[2 * graph.owner[links.troubled] + 1],
+            graph.level[graph.peer[links.troubled]] > graph.level[graph.owner[links.troubled]],
             graph.far_port[links.troubled],
             links.troubled,
         )

@@ -70,6 +70,7 @@ from hopsight.localizer.tuning import (
     WIDE_MARGIN,
 )
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, WAYS, ports_of, side_of
+from hopsight.topology.side_links import all_ports_of
 
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, if in charge
 MOST_IN_AREA = 6  # chosen: strong suspects of one pod and level that are tried at once
@@ -409,7 +410,7 @@ class Trials(dict[int, Trial]):
 
     def lift_doubts(self, node: int, now: float) -> None:
         """Its fault may explain what its neighbours seemed to lose. If not, they are doubted again at once."""
-        for peer in self._site.graph.peer[ports_of(self._site.graph, node)].tolist():
+        for peer in self._site.graph.peer[all_ports_of(self._site.graph, node)].tolist():
             if peer < self._site.nodes:
                 self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
             if peer in self:

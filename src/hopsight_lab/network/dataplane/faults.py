@@ -13,7 +13,7 @@ from hopsight_lab.network.dataplane.tables import ACROSS, ANY, BLACKHOLE, CORRUP
 @inner
 def _goes_that_way(net, fault, here, behind, ahead):
     tier = net.nodes[here].tier
-    from_above, to_below = net.nodes[behind].tier < tier, ahead != NONE and net.nodes[ahead].tier > tier
+    from_above, to_below = net.nodes[behind].tier < tier, ahead != NONE and net.nodes[ahead].tier >= tier
     if fault.direction == ANY:
         return True
     if fault.direction == ACROSS:

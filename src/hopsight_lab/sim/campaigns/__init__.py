@@ -7,6 +7,7 @@ from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.campaigns import (
     beside_loud,
     failures,
+    fleets,
     hard_cases,
     innocent,
     operations,
@@ -36,6 +37,9 @@ CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
     "bonds": rewired.bonds,
     "empty-racks": rewired.empty_racks,
     "racked-probers": rewired.racked_probers,
+    "buildings": fleets.buildings,
+    "back-ends": fleets.back_ends,
+    "underlay": fleets.underlay,
     "cells": operations.cells,
     "live-changes": operations.live_changes,
     "probing-rules": operations.probing_rules,

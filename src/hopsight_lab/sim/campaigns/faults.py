@@ -95,9 +95,10 @@ def _narrowed(draft: Draft, switch: str, shape: str) -> dict[str, Any] | None:
         case "corruption":
             return corruption | {"keeps_checksum": random.random() < 0.3}
         case "peer":
-            return {"peer": random.choice(draft.layout.neighbours(switch)), "direction": "any"}
+            peers = draft.layout.neighbours(switch)
+            return {"peer": random.choice(peers), "direction": "any"} if peers else None
         case "link" | "port":
-            peers = draft.layout.neighbours(switch) if shape == "link" else draft.hosts.get(switch)
+            peers = draft.layout.neighbours(switch) if shape == "link" else draft.hosts.get(switch, [])
             how: dict[str, Any] = random.choice([{}, {}, {}, {}, {"per_bytes": 1500}, corruption])
             return how | {"peer": random.choice(peers), "direction": "any"} if peers else None
     return {}

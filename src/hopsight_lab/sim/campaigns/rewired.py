@@ -24,7 +24,7 @@ TRIES = 60
 
 
 def bundles(random: Random) -> Draft:
-    return _with_faults(_rewired(random, wirings.bundle_links))
+    return with_faults(_rewired(random, wirings.bundle_links))
 
 
 def bonds(random: Random) -> Draft:
@@ -36,15 +36,15 @@ def bonds(random: Random) -> Draft:
         fault = draw_due(draft, min(partners - {off}), random.choice(["switch_down", "plain"]), when, loud=True)
         if fault and draft.place(fault):
             draft.reserve({"at": moment(random, 0, 3), "kind": "switch_off", "switch": off})
-    return _with_faults(draft)
+    return with_faults(draft)
 
 
 def empty_racks(random: Random) -> Draft:
-    return _with_faults(_rewired(random, wirings.empty_racks))
+    return with_faults(_rewired(random, wirings.empty_racks))
 
 
 def racked_probers(random: Random) -> Draft:
-    return _with_faults(_rewired(random, wirings.rack_probers, pods=4))
+    return with_faults(_rewired(random, wirings.rack_probers, pods=4))
 
 
 def _rewired(random: Random, rewire: Callable[[TopologyFile, Random], None], pods: int = 2) -> Draft:
@@ -58,7 +58,7 @@ def _rewired(random: Random, rewire: Callable[[TopologyFile, Random], None], pod
     return draft
 
 
-def _with_faults(draft: Draft) -> Draft:
+def with_faults(draft: Draft) -> Draft:
     random = draft.random
     for _ in range(TRIES):
         at, [shape] = moment(random, 1, 4), random.choices(list(SHAPES), list(SHAPES.values()))
@@ -71,12 +71,11 @@ def _with_faults(draft: Draft) -> Draft:
 
 def _fitted(fault: SwitchFault, wiring: FabricFile, random: Random) -> SwitchFault | None:
     """The fault as this wiring can have it, if at all. One on a bundle is mostly on a single member."""
-    if fault.switch in wiring.empty_racks:
-        if due.at_host_ports(fault):
-            return None
-        if due.looks_like_shut_links(fault):
-            return fault.model_copy(update={"expect": "either" if fault.peer else "not_healthy"})
-    if fault.peer in wiring.empty_racks and due.looks_like_shut_links(fault):
+    if fault.switch in wiring.empty_racks and due.at_host_ports(fault):
+        return None
+    if wiring.is_hostless(fault.switch) and due.looks_like_shut_links(fault):
+        return fault.model_copy(update={"expect": "either" if fault.peer else "not_healthy"})
+    if fault.peer and wiring.is_hostless(fault.peer) and due.looks_like_shut_links(fault):
         return fault.model_copy(update={"expect": "either"})
     if fault.peer and (members := wiring.members(fault.switch, fault.peer)) > 1 and random.random() < 0.8:
         return fault.model_copy(update={"member": random.randrange(members), "rate": min(1.0, fault.rate * members)})

@@ -35,8 +35,9 @@ def rack_off(draft: Draft) -> None:
 def links_shut(draft: Draft) -> None:
     for _ in range(draft.random.randint(1, 3)):
         switch = draft.pick(*ANY_TIER)
-        peer = draft.random.choice(draft.layout.neighbours(switch))
-        draft.place(_lasting(draft) | {"kind": "link_down", "switch": switch, "peer": peer})
+        if peers := draft.layout.neighbours(switch):
+            peer = draft.random.choice(peers)
+            draft.place(_lasting(draft) | {"kind": "link_down", "switch": switch, "peer": peer})
 
 
 def switch_away(draft: Draft) -> None:

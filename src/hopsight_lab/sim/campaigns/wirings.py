@@ -47,6 +47,49 @@ def rack_probers(topology: TopologyFile, random: Random) -> None:
             _remove_hosts(tor, topology)
 
 
+def split_in_two(topology: TopologyFile) -> None:
+    """Into fabrics that share nothing. The second gets half of the probers, borders, pods, and each plane's spines."""
+    second = _second_half(topology)
+    for switch in topology.switches:
+        switch.ports = [it for it in switch.ports if it in topology.hosts or (it in second) == (switch.name in second)]
+
+
+def join_buildings(topology: TopologyFile, random: Random) -> list[tuple[str, str]]:
+    """After `split_in_two`. Returns the links, of which each switch has one at most."""
+    second, tier = _second_half(topology), random.choice(["border", "border", "spine", "leaf"])
+    alike = [switch for switch in topology.switches if switch.tier == tier]
+    pairs = [*zip(*([it for it in alike if (it.name in second) == half] for half in (False, True)), strict=True)]
+    for one, other in pairs:
+        one.ports.append(other.name)
+        other.ports.append(one.name)
+    return [(one.name, other.name) for one, other in pairs]
+
+
+def flatten_second_fabric(topology: TopologyFile, top: str) -> None:
+    """After `split_in_two`. All above that tier goes, and the probers link to each of its switches."""
+    second, order = _second_half(topology), ["border", "spine", "leaf", "tor"]
+    gone = {it.name for it in topology.switches if it.name in second and order.index(it.tier) < order.index(top)}
+    topology.switches = [switch for switch in topology.switches if switch.name not in gone]
+    for switch in topology.switches:
+        switch.ports = [peer for peer in switch.ports if peer not in gone]
+        if switch.tier == top and switch.name in second:
+            switch.ports += sorted(second & topology.probers.keys())
+
+
+def remove_all_hosts(topology: TopologyFile) -> None:
+    for switch in topology.switches:
+        _remove_hosts(switch, topology)
+
+
+def _second_half(topology: TopologyFile) -> set[str]:
+    """Of a Clos with four borders, four pods and four spines in each plane."""
+    second = {*[*topology.probers][len(topology.probers) // 2 :]}
+    for switch in topology.switches:
+        numbers = switch.name.split("-")[1:]
+        second |= {switch.name} if int(numbers[-1 if switch.tier == "spine" else 0]) >= 2 else set()
+    return second
+
+
 def _tors_by_pod(topology: TopologyFile) -> list[list[Switch]]:
     tors = (switch for switch in topology.switches if switch.tier == "tor")
     return [list(pod) for _, pod in groupby(tors, lambda tor: tor.pod)]

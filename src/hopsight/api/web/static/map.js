@@ -23,8 +23,10 @@ export function drawMap(world, { nodes, links }) {
 
   function line({ upper, lower, state, part }) {
     const [from, to] = [upper, lower].map((at) => heights.get(nodes[at]).toFixed(1));
+    const isSideways = nodes[upper].level === nodes[lower].level;
+    const d = isSideways ? `M100 ${from}C60 ${from} 60 ${to} 100 ${to}` : `M0 ${from}C40 ${from} 60 ${to} 100 ${to}`;
     return svg("a", { href: hrefWith("repair", { parts: part }), tabindex: state ? 0 : -1, "aria-hidden": !state && "true" },
-      svg("title", {}, state ? `${part}: ${LINK_STATES[state]}` : part), svg("path", { class: state, d: `M0 ${from}C40 ${from} 60 ${to} 100 ${to}` }));
+      svg("title", {}, state ? `${part}: ${LINK_STATES[state]}` : part), svg("path", { class: state, d }));
   }
 
   function linksInto(own) {
@@ -33,7 +35,7 @@ export function drawMap(world, { nodes, links }) {
   }
   const states = Object.entries(LINK_STATES).filter(([state]) => links.some((each) => each.state === state));
   return [
-    h("div.map", columns.map((own, at) => [at > 0 && linksInto(own), h("ul", own.map((each) => node(world, each)))])),
+    h("div.map", columns.map((own, at) => [(at > 0 || links.some((each) => nodes[each.lower].level === own[0].level)) && linksInto(own), h("ul", own.map((each) => node(world, each)))])),
     h("p.legend", states.map(([state, words]) => h("span", svg("svg", { class: "line", viewBox: "0 0 24 8" }, svg("path", { class: state, d: "M0 4H24" })), words))),
   ];
 }

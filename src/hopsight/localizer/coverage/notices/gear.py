@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.tuning import ACTIVE_S, SHUT_S, SILENT_S
-from hopsight.topology.graph import LOWER, NONE, ports_of
+from hopsight.topology.graph import LOWER, NONE, port_towards, ports_of
 
 LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests
 NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the smallest packets, and so no loopback
@@ -22,6 +22,7 @@ NO_DECAP_OR_LOSS = "no loopback leaves it. No host is below it, so it may end no
 SHUT = "its link to {} is shut, and routing goes round it"
 OFF_OR_DEAD = "no probe gets to it. No host is below it, so it may be off or dead"
 SHUT_OR_DEAD = "no probe gets over its link to {}. No host is behind that link, so it may be shut or dead"
+SIDE_SHUT_OR_DEAD = "no probe gets over its link to {}. No routed probe takes that link, so it may be shut or dead"
 
 
 class Gear:
@@ -42,13 +43,15 @@ class Gear:
             yield Finding("decap_limited", node, text, told_as=kind)
         for upper, lower in self._shut_links(now).T.tolist():
             text, kind = (SHUT_OR_DEAD, "unreachable") if is_hostless[lower] else (SHUT, "")
+            if self._site.graph.level[upper] == self._site.graph.level[lower]:
+                text, kind = SIDE_SHUT_OR_DEAD, "unreachable"
             yield Finding("link_shut", upper, text.format(self._site.name_of(lower)), lower, told_as=kind)
 
     def refutes(self, finding: Finding, now: float) -> bool:
         """A shut link's notice ends when something crosses it, or another fault explains why nothing does."""
         evidence, graph, node = self._evidence, self._site.graph, finding.node
         if finding.kind == "link_shut":
-            port = next(port for port in ports_of(graph, node, LOWER) if graph.peer[port] == finding.peer)
+            port = port_towards(graph, node, LOWER, finding.peer)
             ports, ends = [port, graph.far_port[port]], [node, finding.peer]
             links, faults = evidence.links.table[ports], evidence.known.faults[ends]
             has_carried = max(*links["passed_at"], *self._routed_at[ports]) > now - SILENT_S

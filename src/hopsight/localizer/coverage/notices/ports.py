@@ -125,7 +125,7 @@ class PortLoss:
         likely = sent.sum(axis=0) + boosted[racks] * tests["leads"] / (np.bincount(racks, tests["leads"])[racks] + 0.1)
         tests["probes"], tests["lost_at"][lost > 0] = fade * tests["probes"] + likely + 1e-9, now
 
-        if_sound, needed = (usual * most).sum(axis=0) + 1e-9, ALERT_ODDS + math.log(len(self._lost))
+        if_sound, needed = (usual * most).sum(axis=0) + 1e-9, ALERT_ODDS + math.log(len(self._lost) or 1)
         if_bad = WORSE * if_sound + SOUGHT_LOSS * most.sum(axis=0)
         gain = np.minimum(lost * np.log(if_bad / if_sound) - (if_bad - if_sound), needed / LEAST_REVIEWS)
         tests["odds"] += gain * ~tests["is_lossy"]

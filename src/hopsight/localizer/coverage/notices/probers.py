@@ -14,7 +14,9 @@ from hopsight.localizer.search.lossy_probers import to_stand_down
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, QUIET_SHARE, SILENT_S, TINY_SHARE
-from hopsight.topology.graph import NONE, UPPER, Graph, ports_of
+from hopsight.plan.site import Site
+from hopsight.topology.domains import Domain, domain_at, domains_of
+from hopsight.topology.graph import NONE, UPPER, ports_of
 
 TIMES_THE_OTHERS = 3  # chosen: a prober's losses count only beyond so many times the mean of the others'
 BEYOND_CHANCE = 4  # chosen: losses by way of one border
@@ -27,10 +29,12 @@ class Probers:
     def __init__(self, evidence: Evidence, trials: Trials) -> None:
         self._site, self._evidence, self._trials, self._faded_at = evidence.site, evidence, trials, -math.inf
         # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
-        self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
+        self._bounced = np.zeros(
+            (len(self._site.fabric.prober_names), np.flatnonzero(self._site.fabric.level == 0)[-1] + 1)
+        )
         self._at_top = np.zeros((self._bounced.shape[1], 2))  # from and until when each border seemed to lose theirs
         self.alone_at = np.full(self._site.nodes, -np.inf)  # when it last lost probes with no sound prober beside it
-        self._only_top = _unshared_tops(self._site.graph)
+        self._only_top = _unshared_tops(self._site)
         self._lost = np.zeros(
             (len(self._bounced), 2)
         )  # fading: each one's marked losses further on, and at its own end
@@ -48,12 +52,18 @@ class Probers:
     def find(self, now: float) -> Iterator[Finding]:
         """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
         do, by way of several borders. A prober's trial has all of them bounce the same probes."""
-        fabric, baselines, bounced = self._site.fabric, self._evidence.baselines.fresh(now), self._bounced
         self.fade(now)
-        if self._do_all_top_switches_lose(now):
+        for domain in domains_of(self._site.fabric):
+            yield from self._find_in(domain, now)
+
+    def _find_in(self, domain: Domain, now: float) -> Iterator[Finding]:
+        fabric = self._site.fabric
+        nodes = len(fabric) + np.flatnonzero(np.isin(fabric.prober_names, domain.probers))
+        baselines, bounced = self._evidence.baselines.fresh_at(nodes[0], now), self._bounced[nodes - len(fabric)]
+        if self._do_all_lose(np.flatnonzero(domain.has_switch & (fabric.level == 0)), now):
             is_losing = bounced.sum(axis=1) >= bounced.sum(axis=1).max() / TIMES_THE_OTHERS
-            self.alone_at[[len(fabric) + n for n in map(fabric.prober_names.index, baselines) if is_losing[n]]] = now
-        for node, lost in enumerate(bounced, len(fabric)):
+            self.alone_at[nodes[is_losing & np.isin(domain.probers, [*baselines])]] = now
+        for node, lost in zip(nodes.tolist(), bounced, strict=True):
             excess = np.sort(lost - TIMES_THE_OTHERS * (bounced.sum(axis=0) - lost) / max(len(bounced) - 1, 1))
             if (trial := self._trials.get(node)) and self._is_alone_in_losing(trial, lost, now):
                 self.alone_at[node] = now
@@ -94,9 +104,9 @@ class Probers:
         """A prober says in every report whether it is cut off."""
         return finding.text == CUT_OFF
 
-    def _do_all_top_switches_lose(self, now: float) -> bool:
+    def _do_all_lose(self, tops: np.ndarray, now: float) -> bool:
         """On their links to the probers, and none of them can be told from the probers."""
-        for top in range(len(self._at_top)):
+        for top in tops.tolist():
             trial = self._trials.get(top)
             if (
                 trial
@@ -108,7 +118,7 @@ class Probers:
             ):
                 since, until = self._at_top[top]
                 self._at_top[top] = since if now - until < SILENT_S else now, now
-        since, until = self._at_top.T
+        since, until = self._at_top[tops].T
         return bool(len(since) > 1 and (until - since > SILENT_S / 2).all() and (now - until < SILENT_S / 2).all())
 
     def _is_alone_in_losing(self, trial: Trial, bounced: np.ndarray, now: float) -> bool:
@@ -116,14 +126,18 @@ class Probers:
         it. No proof can rule that out."""
         is_stuck = trial.wait is Wait.rival and trial.rival == NONE and now - trial.promising_since > SILENT_S
         is_alike = np.count_nonzero(bounced > max(BEYOND_CHANCE, bounced.max() / BEYOND_CHANCE)) > 1
-        is_explained = self._evidence.known.faults["rate"][: len(bounced)].any()
-        return bool(len(self._evidence.baselines.fresh(now)) == 1 and is_stuck and is_alike and not is_explained)
+        is_explained = self._evidence.known.faults["rate"][
+            self._site.graph.peer[ports_of(self._site.graph, trial.node)]
+        ].any()
+        return bool(
+            len(self._evidence.baselines.fresh_at(trial.node, now)) == 1 and is_stuck and is_alike and not is_explained
+        )
 
 
-def _unshared_tops(graph: Graph) -> dict[int, int]:
-    """Of several probers, those that have one switch and have it to themselves."""
-    probers = np.flatnonzero(graph.level < 0).tolist()
-    tops = {node: graph.peer[ports_of(graph, node)].tolist() for node in probers if len(probers) > 1}
+def _unshared_tops(site: Site) -> dict[int, int]:
+    """Of a domain's several probers, those that have one switch and have it to themselves."""
+    graph, probers = site.graph, range(len(site.fabric), site.nodes)
+    tops = {at: graph.peer[ports_of(graph, at)].tolist() for at in probers if domain_at(site.fabric, at).probers[1:]}
     return {node: own[0] for node, own in tops.items() if len(own) == len(ports_of(graph, own[0], UPPER)) == 1}
 
 

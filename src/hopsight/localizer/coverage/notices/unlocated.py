@@ -41,7 +41,7 @@ class Unlocated:
 
     def find(self, now: float) -> Iterator[Finding]:
         """Of two for one switch, the first is told."""
-        if (dying := self._evidence.dying.sum()) >= self._dying or now - self._dying_at > STEADY_S:
+        if (dying := self._evidence.dying.sum(axis=1).max()) >= self._dying or now - self._dying_at > STEADY_S:
             self._dying, self._dying_at = dying, now
         yield from self._of_pods(now)
         yield from self._of_twins(now)
@@ -96,7 +96,9 @@ class Unlocated:
             return False
         if self._is_amid_overrun_policers(trial.node, now) or self._loops_through_harsh_policers(trial):
             return False
-        is_of_probers = fabric.level[trial.node] == 0 == fabric.level[1] and trial.aim.side == UPPER
+        is_of_probers = (
+            fabric.level[trial.node] == 0 and np.count_nonzero(fabric.level == 0) > 1 and trial.aim.side == UPPER
+        )
         return bool(lead["pattern"] == RANDOM and lead["events"] > ENOUGH / 2 and not is_of_probers)
 
     def _by_missing_copies(self, node: int) -> float:

@@ -1,0 +1,92 @@
+"""Several fabrics in one cluster, the links between buildings, and a topology with no hosts."""
+
+from pathlib import Path
+
+import pytest
+import yaml
+
+from hopsight.topology.containerlab import import_containerlab
+from hopsight_lab.record.record import Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.campaigns import draw_scenario
+from hopsight_lab.sim.simulation import Simulation
+from tests.topology.test_containerlab import LABS
+
+FLEETS = Path(__file__).parents[3] / "drills" / "topologies" / "fleets"
+LINK = {"switch": "a-spine1", "peer": "b-spine1"}
+
+
+def wiring_of(name: str) -> dict:
+    return yaml.safe_load((FLEETS / f"{name}.yaml").read_text())
+
+
+def run(wiring: dict, duration: float, *events: dict) -> Record:
+    fields = {"seed": 1, "duration": duration, "fabric": {"wiring": wiring}, "events": events}
+    return Simulation(Scenario.model_validate(fields)).run(until=duration)
+
+
+def paged(record: Record) -> list[tuple[str, ...]]:
+    return [tuple(sorted(filter(None, (alert.switch, alert.peer)))) for alert in record.firing]
+
+
+def reading_at(record: Record, at: float):
+    return next(reading for reading in record.coverage if reading.seen_at >= at)
+
+
+@pytest.mark.parametrize("how", [{"stage": "egress"}, {"stage": "ingress", "eats_mirror": True}])
+def test_the_promised_loss_on_a_link_between_buildings_pages_in_time(how) -> None:
+    record = run(wiring_of("two-buildings"), 12, {"at": 2, "kind": "loss", "rate": 0.001} | LINK | how)
+    assert paged(record) == [("a-spine1", "b-spine1")] and record.firing[0].severity == "critical"
+
+
+def test_a_fault_of_the_whole_far_switch_is_not_put_on_the_link() -> None:
+    record = run(wiring_of("two-buildings"), 12, {"at": 2, "kind": "loss", "rate": 0.002, "switch": "b-spine1"})
+    assert paged(record) == [("b-spine1",)]
+
+
+def test_a_link_between_buildings_that_is_shut_gets_a_notice_and_no_page() -> None:
+    record = run(wiring_of("two-buildings"), 24, {"at": 2, "for": 12, "kind": "link_down"} | LINK)
+    assert not record.firing and reading_at(record, 12).notices == {("unreachable", "a-spine1")}
+    assert not reading_at(record, 12).not_healthy and not reading_at(record, 20).notices
+
+
+def test_one_buildings_failed_prober_blinds_only_that_building() -> None:
+    events = {"at": 1, "kind": "kill", "process": "prober-1"}, {"at": 11, "kind": "loss", "rate": 0.001} | LINK
+    record = run(wiring_of("two-buildings"), 21, *events)
+    reading, second = reading_at(record, 10.5), {"b-spine1", "b-spine2", "b-tor1", "b-tor2"}
+    assert reading.not_healthy == reading.unobserved == second and reading.notices == {("blind", "")}
+    assert paged(record) == [("a-spine1", "b-spine1")]
+
+
+def test_every_fabric_is_healthy_when_quiet() -> None:
+    for name in ("front-and-back", "underlay"):
+        assert not (reading := reading_at(run(wiring_of(name), 10), 10)).not_healthy and not reading.notices
+    assert any("only loopbacks test the fabric" in caveat for caveat in reading.caveats)
+
+
+@pytest.mark.parametrize("rails", [["rail0"]])
+def test_a_dead_rail_is_paged_as_dead_or_off(rails, causes_paged) -> None:
+    wiring = wiring_of("front-and-back")
+    wiring["switches"] = [switch for switch in wiring["switches"] if "rail" in switch["name"]]
+    wiring["switches"].append(wiring["switches"][0] | {"name": "rail2", "address": "10.1.1.1", "mac": "020000000101"})
+    wiring["hosts"], wiring["probers"] = {h: own[:3] for h, own in wiring["hosts"].items()}, {"prober-2": "10.0.0.3"}
+    record = run(wiring, 13, *({"at": 3, "kind": "switch_down", "switch": rail} for rail in rails))
+    assert sorted((alert.switch, alert.kind) for alert in record.firing) == [(rail, "down") for rail in rails]
+    assert all(("switched_off", rail) in set().union(*causes_paged(record)) for rail in rails)
+
+
+def test_the_two_planes_of_a_containerlab_file_run() -> None:
+    wiring = import_containerlab(LABS / "two-planes.clab.yml", [])[0].model_dump()
+    fault = {"at": 2, "kind": "loss", "rate": 0.001, "switch": "p1-spine", "direction": "up"}
+    assert [alert.switch for alert in run(wiring, 12, fault).firing] == ["p1-spine"]
+
+
+def test_the_campaigns_draw_faults_between_buildings_beside_routine_work_and_failing_probers() -> None:
+    def has_all(scenario: Scenario) -> bool:
+        levels, kinds = scenario.fabric.levels, {event.kind for event in scenario.events}
+        links = [event for event in scenario.events if event.kind == "loss" and event.peer in levels]
+        return any(levels[it.switch] == levels[it.peer] for it in links) and {"kill", "host_stall"} <= kinds
+
+    assert any(has_all(draw_scenario("buildings", seed)) for seed in range(12))
+    assert {len(draw_scenario("back-ends", seed).fabric.fabrics) for seed in range(4)} == {2}
+    assert not draw_scenario("underlay", 0).fabric.topology.hosts
