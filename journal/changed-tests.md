@@ -346,3 +346,14 @@ Not yet read by a second person.
 | `checks/downtime.py`, `detection.py` | a fault's deadline starts afresh if all of its own fabric's probers were down, as it did if all probers were. `coverage.py` is stricter: such a fabric must not read healthy |
 | `checks/notices.py`, `either.py` | a side link that passes nothing is owed `unreachable`, as one with no host behind it is. A bare rail that is off may be paged as dead or off, as a ToR under the top is |
 | `test_notices`, a dead switch's losses that lack a copy | it sets the same share in a table that now has a row for each fabric |
+
+## Causes that pages now list
+
+Not yet read by a second person. The same person changed the product and these.
+
+| change | why |
+| --- | --- |
+| `test_look_alikes`, `test_stops`, `test_sound_switches`, `test_cut_off_pod`, `test_same_packets` | they demanded a dead ToR's exact causes, or none. They now demand exactly those and its uplinks. One demands the queue's new words |
+| `checks/either.py` | it accepts a listed cause at other switches only if just that happened: every listed link dead, every uplink shut below the top, or a twin's fault within 2 s of the switch falling silent. It accepts a listed queue for replies alone if that is always full, and any queue in a warning. All count as pages for sound gear |
+| `checks/notices.py` | it accepts `host_port_silent` for a firewall under one ToR of a pair; `last_hop_loss` at a faulty ToR's partner; and `ambiguous_loss` at an unlisted faulty switch's twin. Each notice's words list that cause |
+| `answers/draw.py` | loss of only 1,490-byte packets on their way up is no longer due an alert: no probe is so large there, as the manual says. The draws are the same |

@@ -55,3 +55,20 @@ a pod that is cut off has only silent hosts, and a probe for a silent host was e
 - **One case left the list of those that no design can decide:** a ToR that sprays replies and loses a few, against one of its uplinks. The counts on its uplinks differ, so it is only hard ([N228](bugs/N228.md)).
 - **Outcomes list no causes.** If a ToR's mirror and hosts stop together, its probes' outcomes read `network_timeout`, as they would for a dead ToR.
 - **A checker that reads only `switch`** takes a shared page for a false one when it is filed under the sound switch.
+
+## Causes that were missing
+
+The checks for false statements found pages that named one cause of a pair ([HID2](bugs/HID2.md), [ECN1](bugs/ECN1.md)).
+
+| choice | why |
+| --- | --- |
+| A dead ToR's page keeps "forwards nothing", has no `seen`, and lists its uplinks | that is true of both causes, so drains still count the ToR as out. "Unreachable" would have made every dead ToR unknown to them |
+| Only total loss lists the uplinks | any loss that takes the copies too could be the same on every link's far end. But equal partial faults that begin together are not credible, while two leaves may well share one bad filter |
+| A queue is listed at any rate | the limit of 20% was a guess at how long queues stay full, and a stuck queue is full for good |
+| Its words no longer say that it drops nearly everything | in `real-gear:81000007` a queue dropped 30%. The ToR interleaved its copies above hosts that never answer, so only runs that were lost whole were seen |
+| WRED is listed wherever only replies were lost | the topology does not say which classes have it. The cost is a second cause on some pages for a real fault on the way up |
+
+**Tried, and taken back.** In `cells:81000004` a ToR's page listed three probes, two of which its leaf had dropped on the same link, by a fault that was not yet proved. Each boundary was true.
+Listing probes of different neighbours first changed nothing there, since the other two leaves seemed the more suspect. Given more weight, it listed a suspect neighbour's probe in `tests/localizer/test_listing.py`.
+
+**Not covered.** A shallow queue that is always full, and drops a few percent of all packets, looks like random loss. Its page says that congestion is ruled out.

@@ -1,8 +1,8 @@
 # HID3: A notice can be of the wrong kind, or at a sound switch
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** those that `tests/known_failures/HID3.txt` lists, in `tests/lab/sim/test_changing_topology.py`, `test_sound_gear.py`, `test_reassurance.py` and `test_piled_up_trouble.py`
+- **Test:** `tests/lab/sim/test_changing_topology.py`, `tests/lab/sim/test_notices_at_a_takeover.py`, `tests/lab/sim/test_reassurance.py`, `tests/lab/sim/test_piled_up_trouble.py`
 - **Found by:** [the checks for false statements](../false-statements.md), in tests that passed
 
 | what happens | the notice |
@@ -18,4 +18,11 @@ A rack of dead hosts was also called `hosts_off` for one reading, at three probe
 
 **The firewall's notice is true.** The lab puts that firewall on the NICs under one ToR only, and the servers do answer through the other. The text now lists a firewall too. The check does not know that cause for this kind, and was left as it is for a second reader.
 
-**Not traced:** the two cases in which the topology is wrong.
+**The wrong address.** Loopbacks that left a leaf for its only spine vanished there, and that spine's copies were a stranger's. `decap_limited` now needs a switch above whose copies arrive.
+`unreachable` came when news of the probes that passed the spine uncopied had faded, in a decider of an older topology. A switch that was seen to forward so is now called off only once probes are seen to go round it.
+
+**Found on the way.** Such a switch was also stored as off, so after a restart it had that notice for 5 s. It no longer is.
+
+**The unlisted spine.** The notice said that probes are lost on its twin's links. It now says that they are lost at or beside it, and that the cause may be a switch that the topology lacks.
+
+The checks accept that notice at an unlisted switch's twin, and `host_port_silent` for a firewall under one ToR of a pair.

@@ -24,9 +24,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
-| [HID1](HID1.md) | An alert can have the wrong kind | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_unplaced_loss.py` |
-| [HID2](HID2.md) | A sound switch is paged where another cause brings the same packets | wrong answer | `lab/sim/test_same_packets.py`, `lab/sim/test_sound_gear.py` |
-| [HID3](HID3.md) | A notice can be of the wrong kind, or at a sound switch | wrong answer | `lab/sim/test_changing_topology.py`, `lab/sim/test_reassurance.py` |
 | [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch | wrong answer | `lab/sim/test_two_faults.py`, `lab/sim/test_beneath_an_alert.py` |
 | [HOUR2](HOUR2.md) | Without a quorum, `GET /query` crashes its worker | other | none yet |
 | [HOUR3](HOUR3.md) | At 1,200 switches, 0.01% loss at a ToR seldom gets its warning | late or missed | none yet |
@@ -301,6 +298,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
 | [HALF1](HALF1.md) | A node goes on without a thread or task that has failed | hang | `base/test_failing_threads.py` |
+| [HID1](HID1.md) | An alert can have the wrong kind | wrong answer | `lab/sim/test_cut_seeds.py`, `lab/sim/test_unplaced_loss.py` |
+| [HID2](HID2.md) | A sound switch is paged where another cause brings the same packets | wrong answer | `lab/sim/test_same_packets.py`, `lab/sim/test_sound_gear.py`, `lab/sim/test_reassurance.py`, `lab/checks/test_either.py` |
+| [HID3](HID3.md) | A notice can be of the wrong kind, or at a sound switch | wrong answer | `lab/sim/test_changing_topology.py`, `lab/sim/test_notices_at_a_takeover.py`, `lab/sim/test_reassurance.py`, `lab/sim/test_piled_up_trouble.py` |
 | [HOUR1](HOUR1.md) | While a prober stutters, a busy host can get `hosts_silent` | wrong answer | `localizer/test_notices.py` |
 | [I1](I1.md) | A dead ToR in a fabric of two levels is never alerted | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
 | [I2](I2.md) | Replies that the only live prober drops page for sound top switches | wrong answer | `lab/sim/test_ordinary_fabrics.py` |

@@ -40,7 +40,7 @@ def describe_part(part: Part) -> str:
     if part.kind == "down":
         return "forwards nothing"
     share = f"{part.loss.estimate * 100:.3g}% of" if part.loss else "some"
-    if part.arms and part.loss and 2 * part.loss.estimate < part.loss.high == 1:
+    if part.loss and (part.bundle or (part.arms and 2 * part.loss.estimate < part.loss.high == 1)):
         share = f"at least {share}"
     harm = {
         "loss": f"drops {share} packets",

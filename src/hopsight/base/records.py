@@ -113,7 +113,8 @@ CauseKind = Literal[
 
 
 class Cause(BaseModel):
-    """A `fault` is in at least one of `switches`, and a `link` joins them. Any other kind is true of them all."""
+    """A `fault` is in at least one of `switches`, and a `link` joins the first to the others.
+    Any other kind is true of them all."""
 
     kind: CauseKind
     switches: list[str]
@@ -178,7 +179,7 @@ class Part(BaseModel):
     @property
     def may_be_whole_switch(self) -> bool:
         """Whether it names a link, and lists a fault of the switch itself as the other cause."""
-        return bool(self.peer and self.either and [cause.kind for cause in self.either.causes] == ["link", "fault"])
+        return bool(self.peer and self.either and [it.kind for it in self.either.causes[:2]] == ["link", "fault"])
 
     @property
     def claims_loss(self) -> bool:

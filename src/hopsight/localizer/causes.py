@@ -11,10 +11,12 @@ import numpy as np
 from hopsight.base.records import Cause, CauseKind, Either
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
-from hopsight.topology.graph import UPPER, ports_of
+from hopsight.topology.graph import NONE, UPPER, ports_of
 
 NAMED = 3  # chosen: switches that a sentence names
 MIRROR_AND_HOSTS = "its mirror and its hosts stopped together"
+FULL_QUEUE = "a queue that drops whole runs of packets while it is full"
+WRED = "a busy queue with WRED that drops the hosts' resets, which are not ECN-capable"
 
 
 class Group(NamedTuple):
@@ -54,23 +56,37 @@ def silent_beside_twins(site: Site, node: int, twins: list[int]) -> Either:
     return Either(seen=f"{site.name_of(node)} has fallen silent, and its share of the probes is lost", causes=causes)
 
 
+def back_amid_losses(site: Site, node: int, twins: list[int]) -> Either:
+    """It was dead. No copy shows which of them the probes that still vanish were sent to."""
+    causes = [_cause(site, "fault", nodes, "the fault is in {}") for nodes in ([node], twins) if nodes]
+    return Either(seen=f"{site.name_of(node)} forwards again, but probes still vanish at its level", causes=causes)
+
+
 def unreachable(site: Site, node: int, may_be_off: bool, may_be_hosts: bool) -> Either | None:
     """None if it can only be dead."""
     is_tor = node >= site.fabric.first_tor
     text = MIRROR_AND_HOSTS if is_tor else "the mirrors and hosts there stopped together"
-    others = [_cause(site, "switched_off", [node], "it was switched off")] * may_be_off
+    others = [_cause(site, "switched_off", [node], "it was switched off or its uplinks shut")] * may_be_off
     others += [_cause(site, "hosts_and_mirror", [node], text)] * may_be_hosts
     seen = f"{site.name_of(node)} and its {'rack' if is_tor else 'racks'} are unreachable"
     return Either(seen=seen, causes=[_cause(site, "fault", [node], "it is dead"), *others]) if others else None
 
 
-def dead_link(site: Site, ends: list[int]) -> Cause:
-    return _cause(site, "link", ends, "the link between {} drops everything")
+def or_dead_links(site: Site, either: Either | None, node: int, above: list[int]) -> Either:
+    """A switch that no probe gets to looks dead, though the fault may be at the upper end of each way in."""
+    links = f"its link with {_names(site, above)} drops" if len(above) == 1 else "all its uplinks drop"
+    dead_links = _cause(site, "link", [node, *above], f"{links} everything")
+    return _with(either or Either(causes=[_cause(site, "fault", [node], "the fault is its own")]), dead_links)
 
 
-def outages_or_queue(site: Site, ends: list[int]) -> Either:
-    queue = _cause(site, "full_queue", ends, "a queue that drops nearly everything while it is full")
-    return Either(causes=[_cause(site, "fault", ends, "short outages"), queue])
+def or_queue(site: Site, either: Either | None, fault: np.void, queue: str | None) -> Either | None:
+    """Adds that queue to the causes of a fault's losses, unless they are not said to be its switch's at all."""
+    if not queue or (either and either.seen):
+        return either
+    is_link = fault["port"] != NONE and site.graph.far_port[fault["port"]] != NONE
+    ends = [fault["node"], *[site.graph.peer[fault["port"]]] * bool(is_link)]
+    own = _cause(site, "fault", ends, "outages" if queue == FULL_QUEUE else "a fault")
+    return _with(either or Either(causes=[own]), _cause(site, "full_queue", ends, queue))
 
 
 def link_to_only_prober(site: Site, node: int, prober: int) -> Either:
@@ -141,6 +157,10 @@ def looks_dead_if_off(site: Site, node: int) -> bool:
     Those for a bare rail are dropped by their prober."""
     above, level = site.graph.peer[ports_of(site.graph, node, UPPER)], site.graph.level[node]
     return bool(level == 0 or (level == 1 and (site.fabric.egress[above] != EGRESS_ALL).any()))
+
+
+def _with(either: Either, cause: Cause) -> Either:
+    return Either(seen=either.seen, causes=[*either.causes, cause])
 
 
 def _cause(site: Site, kind: CauseKind, nodes: Iterable[int], text: str) -> Cause:

@@ -76,9 +76,12 @@ def direction_for(kind: Kind, direction: str) -> str:
 
 
 def without_refuted_causes(event: AlertEvent) -> AlertEvent:
-    """Neither short outages nor a full queue kill the same flows each time that they are sent."""
-    is_refuted = event.kind == "blackhole" and event.either and any(c.kind == "full_queue" for c in event.either.causes)
-    return event.model_copy(update={"either": None, "congestion_ruled_out": True}) if is_refuted else event
+    """Neither outages nor a queue kill the same flows each time that they are sent."""
+    is_refuted = event.kind == "blackhole" or event.congestion_ruled_out
+    if not (is_refuted and event.either and event.either.causes[-1].kind == "full_queue"):
+        return event
+    others = Either(causes=event.either.causes[:-1]) if len(event.either.causes) > 2 else None
+    return event.model_copy(update={"either": others, "congestion_ruled_out": True})
 
 
 class Events:
@@ -94,6 +97,8 @@ class Events:
         routed, findings = self._by_routed_probes(proof, now), self.findings(proof, now)
         counted, listed, hops = routed or (fault, *self._listed(proof, now))
         loss = Loss.measured(counted["events"], counted["events"] / counted["rate"])
+        places = either.of_proof(self._evidence, fault, listed, hops, now) or self._link_or_switch(fault, findings)
+        queue = either.like_a_queue(self._evidence, fault, listed, now)
         event = AlertEvent(
             switch=site.name_of(node),
             seq=0,
@@ -101,11 +106,11 @@ class Events:
             kind=self.kind(proof, proof.lost_at - silent_s, now),
             severity="critical" if proof.is_critical else "warning",
             at=time.time(),
-            congestion_ruled_out=bool(fault["pattern"] != QUEUE) and not either.is_like_a_full_queue(fault),
+            congestion_ruled_out=bool(fault["pattern"] != QUEUE) and not queue,
             loss=findings.rate.loss.model_copy() if findings.rate and not routed else loss,
             evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
-            ruled_out=self._ruled_out(proof.fault, listed),
-            either=either.of_proof(self._evidence, fault, listed, hops, now) or self._link_or_switch(fault, findings),
+            ruled_out=self._ruled_out(proof.fault, listed, queue),
+            either=causes.or_queue(site, places, fault, queue),
             **(WIDEST if routed else findings.fields()),
             **self._signature(fault, aim),
             **self.naming.of_link(node, int(fault["port"])),
@@ -346,30 +351,32 @@ class Events:
             return take(rows, home), proof.hops[home]
         return rows, proof.hops
 
-    def _ruled_out(self, fault: np.void, listed: np.ndarray) -> list[str]:
+    def _ruled_out(self, fault: np.void, listed: np.ndarray, queue: str | None) -> list[str]:
         """What `proof.check` set against the fault. Each is a cause, a colon and why not. The far end of a link is no
         rival, even where several dead links have been made one fault; and a policer is one only for loopbacks."""
         is_loopback, worse = listed["loss"]["nic"] < 0, "these losses far worse"
         is_link = fault["port"] != NONE and self._site.graph.far_port[fault["port"]] != NONE
-        but = ", unless it is at the far end of a link that loses them" * bool(is_link or np.isinf(fault["precise"]))
+        is_cut_off = fault["mode"] == EATEN and fault["port"] == NONE and fault["rate"] > GROSS_LOSS
+        is_on_links = bool(is_link or is_cut_off or np.isinf(fault["precise"]))
+        but = ", unless it is at the far end of a link that loses them" * is_on_links
         by_hosts = "the probes listed are loopbacks, which go to no host" if is_loopback.all() else f"they fit {worse}"
         fabric, node = self._site.fabric, int(fault["node"])
         by_hosts += ", unless all fell silent just as its mirror stopped" * bool(
             self._evidence.is_missed[node] and node >= fabric.first_tor and node not in self._evidence.starved.tors
         )
-        unless_full = ", unless one drops everything while it is full" * either.is_like_a_full_queue(fault)
-        causes = [
+        unless = {causes.FULL_QUEUE: "drops everything in a run while it is full", causes.WRED: "has WRED"}
+        unless_full = f", unless one {unless[queue]}" if queue else ""
+        lines = [
             f"Busy or silent hosts: {by_hosts}",
             f"Other switches and the probers: a fault there fits {worse}{but}",
             f"Full queues{' at other switches' * bool(fault['pattern'] == QUEUE)}: they fit {worse}{unless_full}",
         ]
-        is_cut_off = fault["mode"] == EATEN and fault["port"] == NONE and fault["rate"] > GROSS_LOSS
         is_below_top = fabric.first_tor <= node < len(fabric) and fabric.level[node] == 1
         if is_cut_off and is_below_top and (fabric.egress[fabric.level == 0] != EGRESS_ALL).any():
-            causes.append(f"Links that are shut: they fit {worse}, unless the whole ToR has been switched off")
+            lines.append(f"Links that are shut: they fit {worse}, unless the whole ToR has been switched off")
         if (is_loopback & ~listed["is_on_dead_link"].astype(bool)).any():
-            causes.append(f"Policers of IP-in-IP: they fit {worse}")
-        return [*causes, "Background loss: this is far more than a sound switch loses"]
+            lines.append(f"Policers of IP-in-IP: they fit {worse}")
+        return [*lines, "Background loss: this is far more than a sound switch loses"]
 
     def keeps_to_link(self, proof: Proof, said: AlertEvent) -> bool:
         """Whether none of a wider fault's surest losses is off the link that the alert names. While that link gets
@@ -394,8 +401,8 @@ class Events:
             return "corruption"
         is_reached = evidence.links.is_still_reached(node, now)
         is_reached |= node in evidence.starved.tors and bool(evidence.mirrors.is_heard(now, node))
-        if silent_since >= proof.lost_at and fault["mode"] == EATEN:
-            is_reached |= bool(self.findings(proof, now).of["size"].shown)  # small ones passed amid its losses
+        if silent_since >= proof.lost_at:  # no silence is asked for, so nothing may have passed amid its losses
+            is_reached |= bool(evidence.mirrors.passed_at[node] > proof.rows["sent_by"].min())
         if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY) and not is_reached:
             passed_at = self._passed_at(node)
             if fault["rate"] > 0.5 and passed_at < silent_since:

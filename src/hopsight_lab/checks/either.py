@@ -5,7 +5,7 @@ from itertools import product
 from typing import Any
 
 from hopsight.base.records import Cause
-from hopsight_lab.checks.limits import AFTERMATH_S
+from hopsight_lab.checks.limits import AFTERMATH_S, QUIET_RATE
 from hopsight_lab.record.record import Alert, Episode, Record
 
 NEARLY_EVERYTHING = 0.95  # a queue that drops no more than this while it is full can be told from an outage
@@ -13,11 +13,13 @@ TOGETHER_S = 2.0  # two causes that begin further apart than this can be told fr
 
 
 def sound_gear_behind(record: Record, alert: Alert) -> list[Episode[Any]]:
-    """The events by which one of its causes that is no fault is so; empty if none is."""
+    """The events by which one of its causes that is no fault of its switch is so; empty if none is."""
     for cause in alert.either.causes if alert.either and not record.is_strict else ():
         if cause.kind == "prober_link" and (cuts := _lately(_cuts_of_its_prober(record, cause), alert)):
             return cuts
-        needed = [_lately(episodes, alert) for episodes in _needed_for(record, cause)]
+        if behind := _at_other_switches(record, alert, cause):
+            return behind
+        needed = [_lately(episodes, alert) for episodes in _needed_for(record, alert, cause)]
         at_each = any if cause.kind == "full_queue" else all  # a link's queue is at one of its ends
         if needed and at_each(_began_together(needed, name) for name in cause.switches):
             return [episode for each in needed for episode in each if episode.switches & {*cause.switches}]
@@ -35,6 +37,37 @@ def is_total(fault: Episode[Any]) -> bool:
     return spec.kind != "corruption" and spec.rate == 1 and spec.is_in_every_class and not spec.min_bytes
 
 
+def _at_other_switches(record: Record, alert: Alert, cause: Cause) -> list[Episode[Any]]:
+    """The events that make a cause true though they are not the alert's switch's own: every link that it lists is dead
+    or shut; or a twin began to lose just as that switch fell silent."""
+    layout, switch, others = record.layout, alert.switch, {*cause.switches} - {alert.switch}
+    faults, shut = _lately([*record.faults], alert), _lately(record.of_kind("link_down"), alert)
+    if alert.peer or alert.is_of_group:
+        return []
+    if cause.kind == "link":
+        dead = _on_each_link([*filter(is_total, faults), *shut], switch, others)
+        return dead * any(episode in faults for episode in dead)
+    if cause.kind == "switched_off" and _is_under_top(record, switch):
+        uppers = {near for near in layout.neighbours(switch) if layout.number[near] < layout.number[switch]}
+        return _on_each_link(shut, switch, uppers)
+    if cause.kind == "fault" and switch not in cause.switches:
+        silences = _lately([*record.of_kind("switch_off"), *record.mirrors_off], alert)
+        pairs = product((it for it in silences if switch in it.switches), (it for it in faults if it.switches & others))
+        return next(([off, fault] for off, fault in pairs if abs(off.start - fault.start) <= TOGETHER_S), [])
+    return []
+
+
+def _on_each_link(episodes: list[Episode[Any]], switch: str, peers: set[str]) -> list[Episode[Any]]:
+    """Those on the switch's links with its peers; none unless each link has one."""
+    found = [[it for it in episodes if it.peer and it.ends == {switch, peer}] for peer in sorted(peers)]
+    return [episode for each in found for episode in each] if all(found) else []
+
+
+def _is_under_top(record: Record, switch: str) -> bool:
+    """Probes for such a switch, when it is off, are dropped at the top: just where they would die if it were dead."""
+    return bool({*next(iter(record.layout.tiers.values()))}.intersection(record.layout.neighbours(switch)))
+
+
 def _cuts_of_its_prober(record: Record, cause: Cause) -> list[Episode[Any]]:
     prober = record.layout.only_switch_of.get(cause.switches[0])
     return [
@@ -44,13 +77,12 @@ def _cuts_of_its_prober(record: Record, cause: Cause) -> list[Episode[Any]]:
     ]
 
 
-def _needed_for(record: Record, cause: Cause) -> list[list[Episode[Any]]]:
+def _needed_for(record: Record, alert: Alert, cause: Cause) -> list[list[Episode[Any]]]:
     """One event of each list. Hosts that answer late are not silent."""
     racks = [it for it in record.of_kind("host_off", "host_down", "host_firewall", "host_stall") if it.spec.rack]
     silent = [it for it in racks if it.spec.share == 1 and (it.spec.kind != "host_stall" or it.spec.drop == 1)]
-    limited, tops = _places(record.of_kind("decap_limit")), {*next(iter(record.layout.tiers.values()))}
-    # Probes for a switch that is off are dropped at the top, which is just where they would die if it were dead.
-    is_under_top = all(tops.intersection(record.layout.neighbours(name)) for name in cause.switches)
+    limited = _places(record.of_kind("decap_limit"))
+    is_under_top = all(_is_under_top(record, name) for name in cause.switches)
     is_under_top |= {*cause.switches} <= record.layout.only_switch_of.keys()  # whose prober has no other way to send
     is_under_top |= all(
         name in record.layout.number and not record.layout.neighbours(name) for name in cause.switches
@@ -63,8 +95,16 @@ def _needed_for(record: Record, cause: Cause) -> list[list[Episode[Any]]]:
         "switched_off": [record.of_kind("switch_off")] * is_under_top,
         "hosts_and_mirror": [silent, record.mirrors_off] * lacks_loopbacks,
         "hosts_and_ip_in_ip": [silent, [it for it in record.of_kind("decap_limit") if not it.spec.per_second]],
-        "full_queue": [[it for it in record.of_kind("congestion") if it.spec.drop > NEARLY_EVERYTHING]],
+        "full_queue": [[it for it in record.of_kind("congestion") if _is_like_a_fault(it, alert)]],
     }.get(cause.kind, [])
+
+
+def _is_like_a_fault(congestion: Episode[Any], alert: Alert) -> bool:
+    """A queue that drops nearly everything, or that is always full and drops only replies, as one with WRED does.
+    A warning is due for any."""
+    spec, takes_only_replies = congestion.spec, all(probe.leg == "reply" for probe in alert.evidence)
+    is_like_wred = spec.rate == spec.drop and takes_only_replies
+    return spec.drop > NEARLY_EVERYTHING or is_like_wred or (alert.severity == "warning" and spec.rate > QUIET_RATE)
 
 
 def _unanswering(record: Record) -> list[Episode[Any]]:

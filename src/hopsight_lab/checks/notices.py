@@ -82,6 +82,7 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     beside = []
     if spec.kind in HOSTS_LOSE:
         own += ["hosts_silent", "last_hop_loss"] + LATE * (spec.kind in ("host_stall", "host_policer"))
+        own += ["host_port_silent"] * (spec.kind == "host_firewall" and _spares_other_ports(record, episode))
         own += ["hosts_off"] * (
             spec.kind in ("host_down", "host_firewall") and not record.scenario.fabric.mirror_egress
         )
@@ -95,6 +96,10 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     notices = {(kind, end) for kind in own for end in (episode.ends if spec.kind == "link_down" else episode.switches)}
     notices |= {(kind, switch) for kind in beside for switch in near}
     notices |= {("unreachable", switch) for switch in _cut_off_by(record, episode)}
+    if episode in record.faults:  # such a notice names the other switch too
+        notices |= {("last_hop_loss", tor) for tor in layout.bonded_with(spec.switch)}
+        is_unlisted = any(spec.switch in reading.unlisted for reading in record.coverage)
+        notices |= {("ambiguous_loss", twin) for twin in _twins(record, spec.switch) if is_unlisted}
     if episode in record.faults and is_total(episode):
         notices |= {("ambiguous_loss", twin) for twin in _twins_that_are_off(record, episode)}
     if spec.kind == "congestion" and spec.queue_ms >= LONG_QUEUE_MS:
@@ -148,10 +153,19 @@ def _where_it_dropped(record: Record, episode: Episode[Any]) -> list[str]:
 
 def _twins_that_are_off(record: Record, fault: Fault) -> set[str]:
     """They share its traffic, and went off as it stopped. Nothing shows which of them is the dead one."""
-    layout, off = record.layout, record.of_kind("switch_off")
+    off = record.of_kind("switch_off")
     off_then = {name for other in off if abs(other.start - fault.start) <= TOGETHER_S for name in other.switches}
-    alike = layout.around(layout.neighbours(fault.spec.switch))
-    return {name for name in off_then & alike if layout.tier_of(name) == layout.tier_of(fault.spec.switch)}
+    return off_then & _twins(record, fault.spec.switch)
+
+
+def _twins(record: Record, switch: str) -> set[str]:
+    layout = record.layout
+    return {name for name in layout.around(layout.neighbours(switch)) if layout.tier_of(name) == layout.tier_of(switch)}
+
+
+def _spares_other_ports(record: Record, firewall: Episode[Any]) -> bool:
+    """A rack's firewall is on the NICs under that ToR, and a bonded server has another under its partner."""
+    return bool(firewall.spec.rack and record.layout.bonded_with(firewall.spec.rack))
 
 
 def _stops_all_copies(record: Record, episode: Episode[Any]) -> bool:

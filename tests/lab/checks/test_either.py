@@ -1,5 +1,6 @@
 """A page that lists a cause which is no fault is excused only where that cause brings a fault's packets."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -52,6 +53,27 @@ def page(*kinds: str, **fields: object) -> Alert:
 )
 def test_sound_gear_excuses_a_page_only_where_its_packets_are_a_faults(cause, events, levels, is_excused) -> None:
     assert bool(sound_gear_behind(record_of(events, levels), page(cause))) == is_excused
+
+
+CUTS = [{"at": 8, "kind": "loss", "rate": 1, "switch": leaf, "peer": TOR} for leaf in ("leaf-0-0", "leaf-0-1")]
+UPLINKS = Cause(kind="link", switches=[TOR, "leaf-0-0", "leaf-0-1"], text="")
+TWIN, HOLE = Cause(kind="fault", switches=["tor-0-2"], text=""), {"at": 8, "kind": "blackhole", "rate": 0.4}
+
+
+@pytest.mark.parametrize(
+    ("cause", "events", "is_excused"),
+    [
+        pytest.param(UPLINKS, CUTS, True, id="all its uplinks drop everything"),
+        pytest.param(UPLINKS, CUTS[:1], False, id="only one does"),
+        pytest.param(UPLINKS, [CUTS[0], CUTS[1] | {"rate": 0.9}], False, id="one passes some"),
+        pytest.param(TWIN, [OFF, HOLE | {"switch": "tor-0-2"}], True, id="off, as its twin begins to lose"),
+        pytest.param(TWIN, [OFF, HOLE | {"switch": "tor-0-2", "at": 2}], False, id="long after that"),
+        pytest.param(TWIN, [HOLE | {"switch": "tor-0-2"}], False, id="it never fell silent"),
+    ],
+)
+def test_a_fault_elsewhere_excuses_it_only_if_that_is_just_the_listed_cause(cause, events, is_excused) -> None:
+    alert = replace(page(), either=Either(causes=[cause]))
+    assert bool(sound_gear_behind(record_of(events), alert)) == is_excused
 
 
 def test_a_list_of_causes_does_not_excuse_one_port_for_the_whole_switch() -> None:

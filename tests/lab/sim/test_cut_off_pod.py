@@ -115,9 +115,10 @@ def test_one_leaf_with_that_mtu_is_paged() -> None:
 def test_and_so_is_the_one_tor_that_does_not_come_back_with_its_pod() -> None:
     record = run(12, DEAD_TOR, *each(TORS[1:], {"at": 2, "for": 4, "kind": "switch_down"}))
     claims = [alert for alert in record.claims if alert.seen_at < 11]
-    assert [(alert.switch, alert.kind) for alert in claims if not alert.either] == [(TORS[0], "down")]
+    assert [(alert.switch, alert.kind) for alert in claims if not alert.is_of_group] == [(TORS[0], "down")]
     assert [alert.switch for alert in record.firing] == [TORS[0]]
-    assert not claims[-1].either
+    assert not claims[-1].either.seen
+    assert [cause.switches for cause in claims[-1].either.causes] == [[TORS[0]], [TORS[0], *LEAVES]]
     assert not false_alerts(record)
 
 

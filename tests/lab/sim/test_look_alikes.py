@@ -58,7 +58,9 @@ def test_not_even_if_it_answers_no_ping(events: list[dict]) -> None:
 
 @pytest.mark.parametrize("events", [[STALL | {"drop": 1}, DARK, UNANSWERING], [DIES]], ids=["sound", "dead"])
 def test_a_mirror_that_stops_just_as_its_hosts_drop_everything_is_listed_beside_a_death(events, causes_paged) -> None:
-    assert causes_paged(run(14, NO_IP_IN_IP, *events)) == [{("fault", TOR), ("hosts_and_mirror", TOR)}]
+    assert causes_paged(run(14, NO_IP_IN_IP, *events)) == [
+        {("fault", TOR), ("hosts_and_mirror", TOR), ("link", TOR, "leaf-0-0", "leaf-0-1")}
+    ]
 
 
 def test_a_sound_tor_is_not_paged_if_its_mirror_stops_just_as_its_hosts_drop_everything() -> None:

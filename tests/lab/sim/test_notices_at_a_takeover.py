@@ -25,3 +25,13 @@ def test_localizers_that_fail_in_turn_hand_on_a_notice_only_while_its_loss_goes_
     ]
     assert all(("last_hop_loss", "tor-0-1") in reading.notices for reading in readings)
     assert max(reading.seen_at for reading in readings if ("last_hop_loss", "tor-0-0") in reading.notices) < 6 + 20
+
+
+def test_a_switch_that_forwards_without_copies_or_ip_in_ip_is_not_handed_on_as_off() -> None:
+    gear = {"at": 0, "switch": "spine-0-0"}
+    events = [gear | {"kind": "mirror_off"}, gear | {"kind": "decap_limit", "per_second": 0}]
+    events.append({"at": 7, "for": 1, "kind": "kill", "process": "analyzer-0"})
+    fabric, noise = FABRIC | {"pods": 2, "spines_per_plane": 2}, {"mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+    fields = {"seed": 1, "duration": 14, "fabric": fabric, "noise": noise, "cluster": {"analyzers": 1}}
+    record = Simulation(Scenario.model_validate(fields | {"events": events})).run(until=14)
+    assert not any(("unreachable", "spine-0-0") in reading.notices for reading in record.coverage)

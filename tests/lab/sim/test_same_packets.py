@@ -47,8 +47,12 @@ def heard(
 
 def test_a_dead_tor_and_one_that_is_off_in_a_fabric_of_two_levels() -> None:
     dead, off = (heard(4, {"at": 1, "kind": kind, "switch": TOR}, levels=2) for kind in ("switch_down", "switch_off"))
-    assert dead == off
-    assert dead[1] == f"{TOR} and its rack are unreachable: it is dead, or it was switched off"
+    shut = heard(4, *({"at": 1, "kind": "link_down", "switch": TOR, "peer": f"border-{n}"} for n in (0, 1)), levels=2)
+    assert dead == off == shut
+    assert dead[1] == (
+        f"{TOR} and its rack are unreachable: it is dead, or it was switched off or its uplinks shut, "
+        "or all its uplinks drop everything"
+    )
 
 
 def test_a_dead_tor_without_ip_in_ip_and_one_whose_mirror_stops_as_its_hosts_fall_silent() -> None:
@@ -75,7 +79,9 @@ def test_a_tor_that_eats_all_for_its_hosts_and_a_rack_that_is_off_below_one_that
 
 def test_a_dead_tor_and_its_leaves_dropping_everything_for_it() -> None:
     drops = [{"at": 1, "kind": "loss", "rate": 1, "stage": "egress", "switch": leaf, "peer": TOR} for leaf in LEAVES]
-    assert heard(3, {"at": 1, "kind": "switch_down", "switch": TOR}) == heard(3, *drops)
+    dead = heard(3, {"at": 1, "kind": "switch_down", "switch": TOR})
+    assert dead == heard(3, *drops)
+    assert dead[1] == f"{TOR} forwards nothing: the fault is its own, or all its uplinks drop everything"
 
 
 def test_a_tor_that_drops_flows_as_they_leave_and_bundles_whose_members_eat_them(monkeypatch) -> None:
@@ -142,7 +148,7 @@ def test_outages_and_a_queue_that_drops_everything_while_it_is_full() -> None:
     spells = [{"at": at, "for": 0.002, "switch": TOR, "direction": "down"} for at in starts]
     outages = heard(6, *(spell | {"kind": "loss", "rate": 1, "stage": "egress"} for spell in spells))
     assert outages == heard(6, *(spell | {"kind": "congestion", "rate": 1, "drop": 1} for spell in spells))
-    assert "drops nearly everything while it is full" in outages[1]
+    assert "a queue that drops whole runs of packets while it is full" in outages[1]
 
 
 def test_a_tor_that_drops_everything_and_one_that_stops_ending_ip_in_ip_as_its_rack_is_switched_off() -> None:

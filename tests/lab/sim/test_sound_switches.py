@@ -162,7 +162,9 @@ def test_egress_copies_tell_racks_that_are_off_in_a_fabric_of_two_levels(event, 
 @pytest.mark.parametrize("kind", ["switch_off", "switch_down"])
 def test_without_them_the_page_says_that_the_tor_is_dead_or_off(kind: str, causes_paged) -> None:
     record = run(4, {"at": 1, "kind": kind, "switch": "tor-0-1"}, levels=2)
-    assert causes_paged(record) == [{("fault", "tor-0-1"), ("switched_off", "tor-0-1")}]
+    assert causes_paged(record) == [
+        {("fault", "tor-0-1"), ("switched_off", "tor-0-1"), ("link", "tor-0-1", "border-0", "border-1")}
+    ]
 
 
 def test_a_chip_that_drops_all_between_two_pods_is_not_taken_for_a_link_that_flaps() -> None:

@@ -22,7 +22,7 @@ def stops(switch: str, kind: str = "switch_down", at: float = 1) -> dict:
 def test_without_ip_in_ip_a_tor_that_dies_while_the_localizer_restarts_is_paged(causes_paged) -> None:
     restart = {"at": 3, "for": 1, "kind": "kill", "process": "analyzer-0"}
     record = run(11, NO_IP_IN_IP, restart, stops(TOR, at=3.5))
-    assert causes_paged(record) == [{("fault", TOR), ("hosts_and_mirror", TOR)}]
+    assert causes_paged(record) == [{("fault", TOR), ("hosts_and_mirror", TOR), ("link", TOR, "leaf-0-0", "leaf-0-1")}]
 
 
 def test_but_not_one_whose_mirror_stops_after_its_rack_went_off() -> None:

@@ -91,7 +91,7 @@ class Parts:
     def dead(self) -> set[Place]:
         """The switches that are seen to pass nothing."""
         claims = (self.alerts.last[switch].claim for switch in self.alerts.open)
-        return set(filter(self._is_still_out, (Place(c.switch) for c in claims if c.kind == "down" and not c.either)))
+        return set(filter(self._is_still_out, (Place(c.switch) for c in claims if c.kind == "down" and c.claims_loss)))
 
     @cached_property
     def is_out(self) -> np.ndarray:

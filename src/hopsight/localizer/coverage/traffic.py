@@ -22,7 +22,7 @@ class Traffic:
         self.routed_at = np.full(len(graph.peer), -np.inf)  # by the port that the probe left by
         self._uplinks = np.flatnonzero(are_uplinks(graph) & (graph.owner < len(fabric)))
         self._runs = np.zeros((2, len(graph.peer)), np.float32)  # fading: as listed in `carried`, and in `uncopied`
-        switches = np.arange(len(fabric) + 1)
+        self._may_forward, switches = np.zeros(evidence.site.nodes, bool), np.arange(len(fabric) + 1)
         ports = np.append(self._uplinks, graph.far_port[evidence.side_links.ports])
         self._link_rows = LinkRows(graph.owner[ports], fabric.address[graph.peer[ports]], len(fabric))
         self._port_rows = Rows(fabric.nic_address, fabric.nic_switch.searchsorted(switches))
@@ -39,15 +39,18 @@ class Traffic:
 
     def may_forward_uncopied(self, now: float) -> np.ndarray:
         """For each node: it sends no copies, and its share of the routed probes, or a fair part of that, passes its
-        tier with none. If several are silent there, any of them may be the one."""
+        tier with none. If several are silent there, any of them may be the one. Once that is so, it takes
+        probes that go round it to show otherwise, and not just a lack of news."""
         graph, up, nodes = self._evidence.site.graph, self._uplinks, self._evidence.site.nodes
         is_silent = ~self._evidence.mirrors.is_heard(now)
         uncopied = np.bincount(graph.peer[up], self._runs[1, up], nodes) * is_silent
-        if uncopied.max() < LEAST_EVENTS:
-            return np.zeros(nodes, bool)
+        if uncopied.max() < LEAST_EVENTS and not self._may_forward.any():
+            return self._may_forward
         lower, copied = graph.owner[up], self._runs[0, up] + self._runs[0, graph.far_port[up]]
         each = np.bincount(lower, copied)[lower] / np.bincount(lower)[lower]
-        return np.asarray(uncopied >= np.maximum(SMALL_SHARE * np.bincount(graph.peer[up], each, nodes), LEAST_EVENTS))
+        is_fair_part = uncopied > SMALL_SHARE * np.bincount(graph.peer[up], each, nodes)
+        self._may_forward = is_fair_part & (self._may_forward | (uncopied >= LEAST_EVENTS))
+        return self._may_forward
 
     def of_links(self, side_links_at: np.ndarray, now: float) -> np.ndarray:
         """A view's `link_sightings`. With no host below a link, loopbacks are all the traffic that it can have.

@@ -29,9 +29,9 @@ class Unreachable:
         away = (node for node in away if evidence.is_shown_off(node, now))
         away = (node for node in away if node in self.switches or self._would_show_dying(node, now))
         self.switches = {*away, *(node for node in were_off if not is_heard[node])}
-        if self.switches:
-            in_doubt = self.switches.intersection(np.flatnonzero(self._traffic.may_forward_uncopied(now)).tolist())
-            self.switches -= {node for node in in_doubt if self._forwards_uncopied(node, now)}
+        in_doubt = np.flatnonzero(self._traffic.may_forward_uncopied(now)).tolist() if unreachable or were_off else []
+        evidence.forward_uncopied = [node for node in in_doubt if self._forwards_uncopied(node, now)]
+        self.switches.difference_update(evidence.forward_uncopied)
         return sorted(self.switches)
 
     def _would_show_dying(self, node: int, now: float) -> bool:

@@ -33,6 +33,7 @@ class Facts:
         away = [node for node in evidence.unreachable if node < self._fabric.first_tor and evidence.is_away(node, now)]
         put(facts, Fact.off, True, [node for node in away if evidence.is_shown_off(node, now)])
         put(facts, Fact.off, False, evidence.is_dead(now)[:count])
+        put(facts, Fact.off, False, evidence.forward_uncopied)
         put(facts, Fact.off | Fact.dead, False, is_passing)
         evidence.links.note_forwarding(evidence.can_loop)
         put(facts, Fact.forwarded, evidence.links.had_forwarded[:count], slice(None))

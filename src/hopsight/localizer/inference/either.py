@@ -17,10 +17,10 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
 from hopsight.localizer.evidence.other_ways import without_guesses
-from hopsight.localizer.inference.neighbours import hidden_links
-from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
+from hopsight.localizer.inference.neighbours import could_lose, hidden_links
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
 from hopsight.localizer.own_switches import stopped_with_probers
-from hopsight.localizer.tuning import ACTIVE_S, FULL_SHARE, LOUD, PRECISE_ODDS, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, LOUD, PRECISE_ODDS, SHUT_S, SILENT_S
 from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
 
 COUNTED_S = 2.0  # measured: by then the count of losses has mostly shown if two twins are both dead
@@ -37,12 +37,15 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
     node = int(graph.owner[uplink] if is_link else fault["node"])
     if node >= len(site.fabric):
         return None
-    if fault["rate"] > ROUGHLY_ALL and (either := _of_total_loss(evidence, node, now)):
-        if is_link:
-            either.causes.append(causes.dead_link(site, [node, graph.peer[uplink]]))
-        return either
-    if is_like_a_full_queue(fault) and fault["rate"] <= FULL_SHARE:
-        return causes.outages_or_queue(site, [int(fault["node"])] + [int(graph.peer[port])] * bool(is_link))
+    if fault["rate"] > ROUGHLY_ALL:
+        either = _of_total_loss(evidence, node, now)
+        is_unreached = _is_lifeless_tor(evidence, node, now) or (
+            node >= site.fabric.first_tor and evidence.is_missed[node]
+        )
+        if port == NONE and fault["mode"] == EATEN and is_unreached and node not in evidence.starved.tors:
+            return causes.or_dead_links(site, either, node, graph.peer[ports_of(graph, node, UPPER)].tolist())
+        if either:
+            return causes.or_dead_links(site, either, node, [graph.peer[uplink]]) if is_link else either
     if is_link and _leads_to_only_prober(evidence, uplink, now):
         return causes.link_to_only_prober(site, node, graph.peer[uplink])
     if is_link and fault["precise"] <= PRECISE_ODDS and hidden_links(evidence, fault, now):
@@ -56,9 +59,19 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
     return causes.link_or_switch(site, node, graph.peer[only]) if is_link or crossed.any(axis=1).all() else None
 
 
-def is_like_a_full_queue(fault: np.void) -> bool:
-    """Whether it takes whole runs after their copies, as a queue does that drops everything while it is full."""
-    return bool((fault["pattern"], fault["mode"]) == (OUTAGE, SHOWN))
+def like_a_queue(evidence: Evidence, fault: np.void, rows: np.ndarray, now: float) -> str | None:
+    """The sound queue that would lose the same probes after their copies, if any. One that drops everything while it
+    is full takes whole runs. One with WRED may take only replies, since Linux's resets are not ECN-capable."""
+    if fault["mode"] != SHOWN or fault["pattern"] in (QUEUE, FLOWS) or (rows["loss"]["flags"] & CORRUPTED).any():
+        return None
+    if fault["pattern"] == OUTAGE:
+        return causes.FULL_QUEUE
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], now - 2 * ACTIVE_S) :]
+    is_capable = (logged["loss"]["nic"] < 0) | (logged["seen_at"] <= logged["loss"]["outward_hops"])
+    of_replies = (rows["loss"]["nic"] >= 0).all() and (rows["seen_at"] > rows["loss"]["outward_hops"]).all()
+    are_spared = of_replies and np.count_nonzero(could_lose(evidence.places, fault, logged) & is_capable) < 2
+    return causes.WRED if are_spared else None
 
 
 def _beyond_bundles(evidence: Evidence, rows: np.ndarray, hops: np.ndarray) -> list[int]:
@@ -81,17 +94,21 @@ def _of_total_loss(evidence: Evidence, node: int, now: float) -> Either | None:
         return causes.unreached_rack(site, node)
     if node in evidence.gaps.dead and (twins := evidence.gaps.twins_of(node)):
         return causes.silent_beside_twins(site, node, twins)
-    is_lifeless_tor = node >= site.fabric.first_tor and evidence.lifeless_at[node] > now - ACTIVE_S
-    if site.graph.level[node] < site.fabric.levels - 1 and node >= site.fabric.first_tor:
-        is_lifeless_tor |= evidence.mirrors.passed_at[node] < now - SHUT_S  # its cell does not try the switches above
     is_missed = evidence.is_missed[node] and node not in evidence.gaps.dead and not evidence.mirrors.is_heard(now, node)
-    may_be_off = bool(is_lifeless_tor and causes.looks_dead_if_off(site, node))
+    may_be_off = bool(_is_lifeless_tor(evidence, node, now) and causes.looks_dead_if_off(site, node))
     may_be_hosts = is_missed and not _was_looped(evidence, node)
     if node >= site.fabric.first_tor and node in evidence.lifeless:
         # Loopbacks may have died in it before, and only lack its copy now.
         was_seen = np.isfinite(evidence.mirrors.passed_at[node])
         may_be_hosts |= evidence.were_unlooped[node] or (was_seen and not _looped_to_the_end(evidence, node))
     return causes.unreachable(site, node, may_be_off, bool(may_be_hosts))
+
+
+def _is_lifeless_tor(evidence: Evidence, node: int, now: float) -> bool:
+    site = evidence.site
+    is_untried = site.graph.level[node] < site.fabric.levels - 1  # its cell does not try the switches above
+    is_silent = is_untried and evidence.mirrors.passed_at[node] < now - SHUT_S
+    return bool(node >= site.fabric.first_tor and (is_silent or evidence.lifeless_at[node] > now - ACTIVE_S))
 
 
 def _was_looped(evidence: Evidence, node: int) -> bool:

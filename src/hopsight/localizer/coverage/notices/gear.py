@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.tuning import ACTIVE_S, SHUT_S, SILENT_S
-from hopsight.topology.graph import LOWER, NONE, port_towards, ports_of
+from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards, ports_of
 
 LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests
 NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the smallest packets, and so no loopback
@@ -74,8 +74,8 @@ class Gear:
 
     def _without_decap(self, now: float) -> np.ndarray:
         """Loopbacks must be seen to reach the switch, since those that die above say nothing of it; and routed probes
-        must pass it."""
-        evidence, fabric = self._evidence, self._site.fabric
+        must pass it. A neighbour must show that it would have taken them on."""
+        evidence, fabric, graph = self._evidence, self._site.fabric, self._site.graph
         # A top switch's link to one of the probers may get too few loopbacks to read as shut. Those below it will do.
         nodes = np.array(
             sorted({*(node for node in evidence.refusing if node < len(fabric)), *self._closed_tops()}), int
@@ -88,6 +88,8 @@ class Gear:
         faults = evidence.known.faults[nodes]
         is_faulty = (faults["rate"] > NEARLY_ALL) & (faults["port"] == NONE) & (passed_at > 0)
         is_shown = (shown_at > now - ACTIVE_S) & ~is_mute[nodes] & evidence.mirrors.is_heard(now)[nodes]
+        is_witness = evidence.mirrors.is_heard(now) | (graph.level < 0)
+        is_shown &= [is_witness[graph.peer[ports_of(graph, node, UPPER)]].any() for node in nodes]
         # Replies that are late, or that are fading from the counts, may be of probes from before the loopbacks stopped.
         is_shown &= (evidence.mirrors.passed_at[nodes] > passed_at + 2 * SHUT_S) | evidence.links.is_hostless[nodes]
         return nodes[is_shown & ~is_faulty & (np.maximum(passed_at, dead_at + SILENT_S) < now - SILENT_S)]

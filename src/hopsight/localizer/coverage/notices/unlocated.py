@@ -23,7 +23,7 @@ from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 FRESH_S = 2.0  # chosen: a suspect's probes lose many in this time, if its loss goes on
 MOST_NAMED = 4  # switches in one text
 UNOBSERVED = "probes are being lost here, but no mirror shows by which switch"
-AMBIGUOUS = "probes are lost on its links, and its neighbours could all be the cause"
+AMBIGUOUS = "probes are lost at or beside it: the cause may be it, its neighbours, or a switch that the topology lacks"
 DEAD_TWIN = "one of {} seems dead and another switched off, and no copy shows which"
 DARK_POD = "all the switches below {} are dead, or nothing is sent on to them"
 EITHER_SIDE = "all the ToRs may be at fault, or all the switches above them"
