@@ -122,10 +122,16 @@ def _note_run(pairs, tor, leaf, entered):
 
 
 @inner
+def _lacks_a_mirror(pairs, tor):
+    """Whether one ToR of its pair has lately been passing probes without copying them."""
+    return pairs.lately[tor, UNCOPIED] > MIRROR_OFF_SHARE * pairs.lately[tor, ROUTED]
+
+
+@inner
 def _note_loopbacks(pairs, run, states):
     """A link that is shut loses all its loopbacks, and it takes a while to show that routed probes go round it. So
     those that vanish count only once the link has passed another. Some of those that are lost just after the ToR
-    lack its copy, and seem to vanish too."""
+    lack its copy, and seem to vanish too; and all of them do in a gap of its mirror."""
     for hop in range(1, run[0]["hops"]):
         if not is_planned(run[0], hop):
             break
@@ -136,6 +142,7 @@ def _note_loopbacks(pairs, run, states):
             way = pairs.ways[_way_into(pairs, tor, leaf)]
             way["vanished"] += reach == hop - 1 and is_lost
             if reach >= hop:
+                way["vanished"] *= not _lacks_a_mirror(pairs, tor)
                 pairs.lately[tor, LOOPED] += way["vanished"] + 1
                 pairs.lately[tor, LOOPED_LOST] += way["vanished"]
                 way["vanished"] = 0
@@ -245,10 +252,12 @@ def _place_run(pairs, run, states, tor):
             last = 2 * outward if states[place] >= PROMPT else last_point(trace["seen"])
             has_passed = last >= 2 * outward
             likely = _likely_tor(pairs, tor, leaf, signed(trace["flow"]) + place * (entered != NONE))
-            if has_passed and pairs.lately[tor, UNCOPIED] < MIRROR_OFF_SHARE * pairs.lately[tor, ROUTED]:
+            if has_passed and not _lacks_a_mirror(pairs, tor):
                 likely = signed(NONE)  # or a dead ToR would seem to have passed it
             likely = entered if is_agreed or (entered >= 0 and has_passed) else likely
-            is_evidence &= likely != NONE or last < 2 * (outward - 2) or (has_passed and entered == BOTH)
+            # Those that vanish below the leaf are left out, so the few of them that lack its copy must be too.
+            is_lost_above = last < 2 * (outward - 2) and pairs.lately[tor, ROUTED_LOST] < LEAST_LOOPBACKS
+            is_evidence &= likely != NONE or is_lost_above or (has_passed and entered == BOTH)
             path[outward - 1] = likely if likely != NONE else entered if entered >= 0 else tor
         if not trace["seen"] >> 2 * outward & 3:
             path[outward] = returned if returned >= 0 else path[outward - 1]

@@ -10,6 +10,7 @@ from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.either import TOGETHER_S, is_total
 from hopsight_lab.checks.limits import CRITICAL_RATE, EDGE_S, NOTICE_S
 from hopsight_lab.network.churn import listed_elsewhere
+from hopsight_lab.network.clos import topology_of
 from hopsight_lab.record.record import Episode, Fault, Record
 
 Notice = tuple[str, str]  # its kind and switch
@@ -164,8 +165,9 @@ def _twins(record: Record, switch: str) -> set[str]:
 
 
 def _spares_other_ports(record: Record, firewall: Episode[Any]) -> bool:
-    """A rack's firewall is on the NICs under that ToR, and a bonded server has another under its partner."""
-    return bool(firewall.spec.rack and record.layout.bonded_with(firewall.spec.rack))
+    """A rack's firewall is on the NICs under that ToR, and a server may have another elsewhere."""
+    racks = ({*record.layout.racks_of(host)} for host in topology_of(record.scenario).hosts)
+    return any(firewall.spec.rack in each and len(each) > 1 for each in racks)
 
 
 def _stops_all_copies(record: Record, episode: Episode[Any]) -> bool:

@@ -17,10 +17,10 @@ OF_PAGES = [evidence.no_false_alerts, evidence.alert_evidence, precision.every_a
 ONE, OTHER = "tor-0-0", "tor-0-1"
 
 
-def run(duration: int, *events: dict, tors: int = 3) -> Record:
+def run(duration: int, *events: dict, tors: int = 3, seed: int = 1) -> Record:
     wiring = topology_of(Scenario.model_validate({"duration": 1, "fabric": FABRIC | {"tors_per_pod": tors}}))
     bond_servers(wiring, Random(0))
-    fields = {"seed": 1, "duration": duration, "fabric": {"wiring": wiring.model_dump(exclude_unset=True)}}
+    fields = {"seed": seed, "duration": duration, "fabric": {"wiring": wiring.model_dump(exclude_unset=True)}}
     simulation = Simulation(Scenario.model_validate(fields | {"noise": {"mirror_loss": 0.01}, "events": events}))
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(simulation, "_length_s", lambda: duration)
@@ -55,3 +55,13 @@ def test_what_a_tor_eats_for_its_hosts_is_not_put_on_a_partner_that_ends_no_ip_i
     hole = {"at": 2, "kind": "blackhole", "switch": OTHER, "rate": 0.02, "direction": "down", "stage": "egress"}
     refusal = {"at": 3, "kind": "decap_limit", "switch": ONE, "per_second": 0}
     assert ONE not in {alert.switch for alert in run(8, refusal, hole | {"eats_mirror": True}).alerts}
+
+
+@pytest.mark.parametrize("seed", [1, 3, 4, 6])
+def test_nor_is_it_put_on_that_partner_or_a_leaf_when_their_copies_go_missing(seed: int) -> None:
+    refusal = {"at": 3, "kind": "decap_limit", "switch": ONE, "per_second": 0}
+    hole = {"at": 2, "kind": "blackhole", "switch": OTHER, "rate": 0.02, "direction": "down", "stage": "egress"}
+    mirror = {"at": 1.34, "kind": "mirror_loss", "switch": "leaf-0-1", "rate": 0.4}
+    gap = {"at": 3.91, "for": 3, "kind": "kill", "process": "analyzer-0"}
+    record = run(9, refusal, hole | {"eats_mirror": True}, mirror, gap, seed=seed)
+    assert {alert.switch for alert in record.claims} <= {OTHER}

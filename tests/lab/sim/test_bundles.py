@@ -105,3 +105,10 @@ def test_a_dead_member_in_each_of_a_tors_bundles_is_put_on_its_bundle() -> None:
     dead = UP_FROM_TOR | {"at": 2, "member": 0, "rate": 1, "eats_mirror": True}
     record = run(2, 14, dead, dead | {"switch": "leaf-0-1"})
     assert links_named(record) == {frozenset((leaf, "tor-0-0")) for leaf in ("leaf-0-0", "leaf-0-1")}
+
+
+def test_what_a_leaf_eats_is_not_put_on_its_twin_whose_bundle_to_that_tor_is_drained() -> None:
+    drain = {"at": 1.2, "kind": "link_down", "switch": "tor10", "peer": "leaf11"}
+    dead = {"at": 4.8, "kind": "blackhole", "switch": "leaf10", "peer": "tor10", "member": 0, "rate": 1}
+    record = run_on_three_levels(2, 9, drain, dead | {"stage": "egress", "eats_mirror": True}, seed=83510028)
+    assert links_named(record) == {frozenset(("leaf10", "tor10"))}

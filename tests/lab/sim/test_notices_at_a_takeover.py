@@ -35,3 +35,12 @@ def test_a_switch_that_forwards_without_copies_or_ip_in_ip_is_not_handed_on_as_o
     fields = {"seed": 1, "duration": 14, "fabric": fabric, "noise": noise, "cluster": {"analyzers": 1}}
     record = Simulation(Scenario.model_validate(fields | {"events": events})).run(until=14)
     assert not any(("unreachable", "spine-0-0") in reading.notices for reading in record.coverage)
+
+
+def test_nor_is_a_top_switch_whose_mirror_stops_before_its_twins_has_been_measured() -> None:
+    events = [{"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}]
+    events += [{"at": 2, "for": 1, "kind": "kill", "process": "analyzer-0"}]
+    events += [{"at": 5, "kind": "mirror_off", "switch": "border-1"}]
+    fields = {"seed": 1, "duration": 15, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events}
+    record = Simulation(Scenario.model_validate(fields)).run(until=15)
+    assert not any(("unreachable", "border-1") in reading.notices for reading in record.coverage)

@@ -7,8 +7,8 @@ import numpy as np
 from hopsight.localizer.coverage.traffic import Traffic
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.tuning import ACTIVE_S, LOSSY_MIRROR, SILENT_S
-from hopsight.topology.graph import LOWER, UPPER, ports_of
+from hopsight.localizer.tuning import ACTIVE_S, SILENT_S
+from hopsight.topology.graph import UPPER, ports_of
 
 OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
 
@@ -29,8 +29,8 @@ class Unreachable:
         away = (node for node in away if evidence.is_shown_off(node, now))
         away = (node for node in away if node in self.switches or self._would_show_dying(node, now))
         self.switches = {*away, *(node for node in were_off if not is_heard[node])}
-        in_doubt = np.flatnonzero(self._traffic.may_forward_uncopied(now)).tolist() if unreachable or were_off else []
-        evidence.forward_uncopied = [node for node in in_doubt if self._forwards_uncopied(node, now)]
+        may_forward = self._traffic.may_forward_uncopied(now) if unreachable or were_off else []
+        evidence.forward_uncopied = np.flatnonzero(may_forward).tolist()
         self.switches.difference_update(evidence.forward_uncopied)
         return sorted(self.switches)
 
@@ -42,10 +42,3 @@ class Unreachable:
             now - self._overrun_at[upper] > SILENT_S and passed_at[ports_of(graph, upper)].max() > now - ACTIVE_S
             for upper in graph.peer[ports_of(graph, node, UPPER)].tolist()
         )
-
-    def _forwards_uncopied(self, node: int, now: float) -> bool:
-        """Of one that may: whether the mirrors of all the other switches above its lower neighbours work."""
-        graph, mirrors = self._site.graph, self._evidence.mirrors
-        below = [lower for lower in graph.peer[ports_of(graph, node, LOWER)].tolist() if lower < len(self._site.fabric)]
-        others = [*{peer for lower in below for peer in graph.peer[ports_of(graph, lower, UPPER)].tolist()} - {node}]
-        return bool((mirrors.is_heard(now)[others] & (mirrors.shares[others, 0, ANY_COPY] < LOSSY_MIRROR)).all())

@@ -78,7 +78,7 @@ class Evidence:
         # By domain and level: the share of routed probes that dead switches take.
         self.dying = np.zeros((len(domains_of(site.fabric)), site.fabric.levels))
         self.unreachable: list[int] = []  # switches whose links from above are all shut
-        self.forward_uncopied: list[int] = []  # switches that routed probes pass, though they send no copies
+        self.forward_uncopied: list[int] = []  # switches that routed probes may pass, though they send no copies
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
         self._has_vanished = np.zeros(site.nodes, bool)
         # For each node: a ToR that has vanished where no loopback could show it, or that copies loopbacks and nothing

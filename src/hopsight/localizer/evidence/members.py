@@ -92,7 +92,8 @@ class Members:
             choice.just_lost, choice.lost_at = choice.just_lost + float(marked["runs"].sum()), now
             if now - choice.judged_at > JUDGED_EVERY_S:
                 self._judge(choice, np.array(ports), traffic, now)
-            if choice.port >= 0 and self._may_be_dead([port for port in ports if port != choice.port]):
+            others = [port for port in ports if port != choice.port]
+            if choice.port >= 0 and (self._may_be_dead(others) or self._is_gone_round(choice.port, losses[those])):
                 choice.port = UNDECIDED
             if choice.port >= 0:
                 graph, losses = self._site.graph, losses.copy()
@@ -108,6 +109,16 @@ class Members:
         is_stopping = (links["deaths"] >= BLOCKING_DEATHS) & (links["state"] != State.shut)
         is_eating = (theirs["rate"] > GROSS_LOSS) & (theirs["mode"] == EATEN) & (theirs["port"] == NONE)
         return bool((is_stopping | is_eating).any())
+
+    def _is_gone_round(self, port: int, losses: np.ndarray) -> bool:
+        """Whether that link's far end has a shut link on its way down to those runs' racks. It then lacks its share
+        because routing sends it none."""
+        graph, links, peer = self._site.graph, self._links, int(self._site.graph.peer[port])
+        shut = links.having(State.blocked, State.shut)
+        below = graph.peer[shut[(graph.owner[shut] == peer) & (shut >= graph.sides[2 * peer + 1])]].tolist()
+        tors = np.unique(losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1]).tolist()
+        is_so = any(is_above.py_func(graph, links.ancestors, lower, tor) for lower in below for tor in tors)
+        return bool(is_so and side_of(graph, port) == LOWER and self._known.can_loop[peer])
 
     def may_have_taken(self, losses: np.ndarray, now: float) -> np.ndarray:
         """For each loss: whether it lacks a next hop, and a dead member has been shown there or is still to be ruled
