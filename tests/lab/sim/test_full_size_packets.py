@@ -74,3 +74,9 @@ def test_a_border_that_drops_them_all_does_not_read_healthy() -> None:
 def test_nor_does_a_spine_that_drops_the_least_that_is_due() -> None:
     for seed in range(1, 5):
         assert_none(problems_in(run(GIANTS | {"rate": 0.001}, seed=seed, until=17), [coverage.overdue_never_healthy]))
+
+
+def test_a_tor_that_seems_to_take_only_those_gets_no_probes_for_racks_below_its_hosts(monkeypatch) -> None:
+    monkeypatch.setattr("hopsight.localizer.search.streams.takes_only_full_size", lambda fault: fault is not None)
+    fault = {"at": 1, "kind": "loss", "switch": "tor-0-0", "rate": 0.01, "direction": "down", "stage": "egress"}
+    assert {alert.switch for alert in run(fault, until=4).firing} == {"tor-0-0"}

@@ -29,8 +29,7 @@ class Unreachable:
         away = (node for node in away if evidence.is_shown_off(node, now))
         away = (node for node in away if node in self.switches or self._would_show_dying(node, now))
         self.switches = {*away, *(node for node in were_off if not is_heard[node])}
-        may_forward = self._traffic.may_forward_uncopied(now) if unreachable or were_off else []
-        evidence.forward_uncopied = np.flatnonzero(may_forward).tolist()
+        evidence.forward_uncopied = np.flatnonzero(self._traffic.may_forward_uncopied(now)).tolist()
         self.switches.difference_update(evidence.forward_uncopied)
         return sorted(self.switches)
 

@@ -338,7 +338,7 @@ class Streams:
             )
         if aim.port != NONE and self._evidence.places.is_bundle[aim.port] and not aim.cell & PINNED:
             return self._hashed_over(aim.port, aim, rate, run)
-        trial = self._trials.get(node)
+        trial = None if self._is_tor(node) else self._trials.get(node)  # no rack is below a ToR's links
         if trial and not aim.cell & PINNED and any(map(takes_only_full_size, (trial.lead, trial.fault))):
             return self._routed_over(self._random.choice(ports_of(graph, node, LOWER)), rate, aim.cell)._replace(
                 run=run
