@@ -1,7 +1,7 @@
-# ALR11: On bundles and bonds, details and notices can be wrong, and a member can be missed
+# ALR11: A bundle's faulty member can be missed, or told only as its switch
 
-- **State:** open
-- **Kind:** wrong answer
+- **State:** partly fixed
+- **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_open_details.py::test_a_bundle_is_named_whose_member_takes_only_the_largest_packets_on_their_way_up`
 
 **How it showed.** The sweeps of bundles and bonds still show these after [ALR1](ALR1.md) to [ALR4](ALR4.md).
@@ -22,3 +22,13 @@
 In `bonds:64100007` a sound partner gets `last_hop_loss`. Judging by its share of the replies would be wrong for active-backup bonds. It has no test.
 
 **Since details are [measured](../arms.md).** A bundle's rate is that of the kind of probe that loses most, and falls only if the same kind loses less. The swinging rate's seed was not run again, and the rest is as it was.
+
+**Closed as a wrong answer.**
+
+| what | now |
+| --- | --- |
+| the swinging rate | in `bundles:62000016` it fell from 70% to 2.8% while the member went on dropping every large packet. Probes take sound members too, so a bundle's rate is now worded as "at least" |
+| `last_hop_loss` at the sound partner | its words already said that the loss may be at the other ToR of the pair. The checks now know that |
+| the rest | the missed member and notice, and the page that names only the switch, say nothing false |
+
+Varying these scenarios found three false pages: see [ALR4](ALR4.md) and [WRG2](WRG2.md).

@@ -16,3 +16,6 @@
 So nothing ruled out that the leaf loses such probes on all its links, unless another trial happened to send some. Those controls now spread over the members too, and that seed's page comes after 2.8 s.
 
 **Cost.** The page takes 3 to 5 s in the simulator, since the shut link is first given time to show that it is dead.
+
+**A variation paged the sound leaf again.** The member dropped probes on their way down, with the leaf's copy. They vanished at a spine, where the drained leaf lacked its share because routing sent it none, so the count put them on it.
+A count now puts nothing on a switch whose way down to that rack is shut (`tests/lab/sim/test_bundles.py::test_what_a_leaf_eats_is_not_put_on_its_twin_whose_bundle_to_that_tor_is_drained`).

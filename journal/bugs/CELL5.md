@@ -1,7 +1,7 @@
-# CELL5: While owners keep failing at full size, two checks of alerts broke once each
+# CELL5: Most of the probes that a right alert lists can be a neighbour's
 
 - **State:** partly fixed
-- **Kind:** wrong answer
+- **Kind:** other
 - **Test:** `tests/localizer/test_listing.py`, `tests/lab/drill/test_end_of_record.py`. Neither case has been made to come again. They showed only at full size, so there is no expected failure
 
 **How it showed.** Once each in six runs of `benchmarks/cell_owners.py` on `larkfield-production`, both at seed 4001. [The runs](../cell-ownership.md). The records were not kept.
@@ -25,3 +25,9 @@ Of 6,253 rows that could have been listed, 6 were another switch's. So chance do
 **What is left.** Neither explanation is proved.
 
 Probes that may have met a gap in the copies are now listed last ([N918](N918.md)). The runs at full size were not repeated.
+
+**A third cause, traced.** In `cells:81000004` a ToR's page had one right probe of three, as here. Its leaf had begun to drop large packets on the same link, and was paged half a second later. The analyzer's pause played no part.
+Nothing in those probes' copies shows which end dropped them, and [choosing others](../two-causes.md#causes-that-were-missing) did not help.
+
+**Refiled.** An alert says of a listed probe only that its copies stop at a boundary, and that either side may have dropped it. That was true of all three, so what is left is weak evidence for a right page. The checks still demand more, and fail such a run.
+Whether the run at full size had this cause is not known.

@@ -1,7 +1,7 @@
-# FAB12: A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear
+# FAB12: A port that corrupts everything is first paged as its switch
 
 - **State:** partly fixed
-- **Kind:** wrong answer
+- **Kind:** other
 - **Test:** `tests/lab/sim/test_retests.py::test_a_fault_that_can_no_longer_be_met_keeps_its_alert[the link is shut]`
 - **Found by:** an independent test of alerts on real processes
 
@@ -15,3 +15,5 @@
 
 **Later.** With two ToRs below the leaf, every loopback of its trial met the bad port, and the link was named only if marked watches happened to cross the other: in 0 of 5 runs once those had become fewer.
 While a whole switch is paged for heavy corruption, probes now also go to the hosts below one of its links at a time. The link was then named within 5 s of the onset in 6 of 6 runs. Loopbacks aimed at one link did nothing, and a quarter as many probes named it in 3 of 6.
+
+**Refiled.** The first page names the faulty switch, claims no link, and gives the rate of the probes that it rests on. That is vague, and not false.

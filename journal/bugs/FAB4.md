@@ -1,7 +1,7 @@
-# FAB4: A corrupting ToR gets an all-clear below a switch that corrupts everything
+# FAB4: Below a switch that corrupts everything, a second corrupting switch is not paged
 
 - **State:** partly fixed
-- **Kind:** wrong answer
+- **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_retests.py::test_a_fault_that_can_no_longer_be_met_keeps_its_alert[probes arrive damaged]`
 - **Found by:** an independent test of alerts on real processes
 
@@ -14,3 +14,5 @@
 **What is left.** If the upper fault comes first, the ToR is not paged, and can read healthy.
 
 **Later.** The second switch now reads `masked`. It is still not paged, which has no test.
+
+**Refiled.** Nothing false is left: the second switch does not read healthy, and an alert that it already has stays open. It is missed.

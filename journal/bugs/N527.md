@@ -1,7 +1,7 @@
-# N527: A top switch that eats probes is not paged beside a prober that loses more
+# N527: Beside a lossy prober, a top switch's page is not narrowed from a link to the switch
 
 - **State:** partly fixed
-- **Kind:** late or missed
+- **Kind:** other
 - **Test:** `tests/lab/sim/test_side_by_side.py::test_a_top_switch_that_eats_probes_is_named_beside_a_prober_that_loses_more`
 - **Found by:** a tester of the core
 - **Known issue:** While one of two probers has a `prober_loss` notice, a top switch that drops less than that on the way in, with its copies, is alerted late or never; stop that prober.
@@ -15,3 +15,5 @@ without the prober's loss, after 2 s.
 borders on that prober's links alone ([N422](N422.md)). With both, three seeds still had no alert, so they were taken back.
 
 **Since [DET1](DET1.md)** the page for the sound prober's link lists the whole switch as its other cause, and the test passes. It does not yet become exact.
+
+**Refiled.** That page is true, since it lists the switch. It is vague.

@@ -9,19 +9,19 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | --- | --- | --- | --- |
 | [ALR7](ALR7.md) | With a dead member in each of a ToR's bundles, the second is missed (partly fixed) | late or missed | `lab/sim/test_bundles.py`, `lab/sim/test_sound_gear.py` |
 | [ALR9](ALR9.md) | One link that loses the least that is due is not bounded by `healthy` (partly fixed) | late or missed | `lab/sim/test_production_seeds.py`, `localizer/test_healthy.py` |
-| [ALR11](ALR11.md) | On bundles and bonds, details and notices can be wrong, and a member can be missed | wrong answer | `lab/sim/test_open_details.py` |
+| [ALR11](ALR11.md) | A bundle's faulty member can be missed, or told only as its switch (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [B-V2](B-V2.md) | Loss of only the largest packets on a ToR's way up is paged late (partly fixed) | late or missed | `prober/test_rates.py` |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py`, `lab/sim/test_quiet_loss_still_missed.py` |
-| [CELL5](CELL5.md) | While owners keep failing at full size, two checks of alerts broke once each (partly fixed) | wrong answer | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
+| [CELL5](CELL5.md) | Most of the probes that a right alert lists can be a neighbour's (partly fixed) | other | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
 | [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR (partly fixed) | late or missed | `lab/sim/test_two_faults.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
-| [FAB4](FAB4.md) | A corrupting ToR gets an all-clear below a switch that corrupts everything (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
+| [FAB4](FAB4.md) | Below a switch that corrupts everything, a second corrupting switch is not paged (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
-| [FAB12](FAB12.md) | A port that corrupts everything is paged as its leaf, and shutting its link gives an all-clear (partly fixed) | wrong answer | `lab/sim/test_retests.py` |
+| [FAB12](FAB12.md) | A port that corrupts everything is first paged as its switch (partly fixed) | other | `lab/sim/test_retests.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch | wrong answer | `lab/sim/test_two_faults.py`, `lab/sim/test_beneath_an_alert.py` |
@@ -62,7 +62,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [N516](N516.md) | Without root, an analyzer's UDP capture overflows in a burst or a pause (partly fixed) | late or missed | `wire/test_spool.py` |
 | [N517](N517.md) | While just two analyzers are cut off from each other, sound switches read `partial` | other | `lab/sim/test_stutters.py` |
-| [N527](N527.md) | A top switch that eats probes is not paged beside a prober that loses more (partly fixed) | late or missed | `lab/sim/test_side_by_side.py` |
+| [N527](N527.md) | Beside a lossy prober, a top switch's page is not narrowed from a link to the switch (partly fixed) | other | `lab/sim/test_side_by_side.py` |
 | [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted (partly fixed) | late or missed | `lab/sim/test_side_by_side.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |

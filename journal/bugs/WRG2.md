@@ -12,3 +12,8 @@ The same happens if it ends no IP-in-IP.
 **Fix.** A tenth of those that die just after a ToR is taken off (`analyzer/bonds.py`). And those that vanish on a link count only once it has passed another, since a link that was just shut takes them all. That second case was found by reading.
 
 The faulty ToR gets no page either: [WIRE5](WIRE5.md).
+
+**A variation paged sound switches in four runs of six,** and in none since. A leaf's mirror lost 40%, and an analyzer was killed (`tests/lab/sim/test_bonded_pairs.py::test_nor_is_it_put_on_that_partner_or_a_leaf_when_their_copies_go_missing`).
+
+- Probes that vanished below the leaf were left out, but those of them that lacked its copy were weighed, against the leaf. They are now left out too, while any vanish there.
+- In a gap of the sound ToR's mirror, the loopbacks that it refuses seemed to vanish before it. Those no longer count.
