@@ -13,3 +13,5 @@ yet nothing is written until `store-1` is back, and outcomes come up to 12 s aft
 
 **Why it stays.** Call the empty store A, the killed one B, and the third C. Suppose instead that A had only been cut off from C, and had confirmed a write with B just before it lost its disk. C has not had that write yet when B dies.
 If A has not heard from B since, A and C see exactly what they see here. Going on would lose that write, so they must wait. Five stores would go on.
+
+**What it costs now.** Faults are [paged without the ledger](../without-the-ledger.md) in this case too. Outcomes, the feeds and `/alerts` still wait for the third store.

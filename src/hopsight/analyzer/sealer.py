@@ -15,6 +15,7 @@ from hopsight.plan.deadlines import ABANDONED_S, ORPHAN_S, STAGGER_S, STANDBY_S,
 
 MOST_WAITING = 20_000  # and as many in reserve; a batch whose seal is dropped is given up like any other
 LONG_QUEUE = 256  # chosen: a second's writes. Beyond it the newest go first, since they can still be in time
+UNOPENED_S = 60.0  # chosen: the api nodes open the batches that they have lent some moments after the ledger is back
 PROMPT_ANALYZERS, LATER_TURNS = 4, 2  # chosen: see `Sealer._turn`, and journal/million.md
 _NONE = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
 
@@ -24,6 +25,8 @@ class Sealer:
         self._peers, self._ledger_client, self._counters = peers, ledger_client, counters
         self._waiting: deque[Seal] = deque()
         self._in_reserve: dict[int, tuple[float, Seal]] = {}
+        self._refused: dict[int, tuple[float, Seal]] = {}  # their batches were sealed, or else are not yet open
+        self._now, self._failed_at = 0.0, -np.inf
         self._open_since: dict[int, float] = {}
         self._overdue: deque[tuple[float, int]] = deque()  # when each open batch is to be given up, soonest first
         self._adopted: set[int] = set()
@@ -51,6 +54,7 @@ class Sealer:
         return any(listed_at <= moment for listed_at in self._open_since.values())
 
     def tick(self, now: float) -> None:
+        self._now = now
         if self._survey:
             self._take_stock(*self._survey, now)
             self._survey = None
@@ -76,7 +80,10 @@ class Sealer:
         self._writing -= 1
         if isinstance(won, Exception):
             self._waiting.appendleft(seal)
+            self._failed_at = self._now
         else:
+            if not won and self._now < self._failed_at + UNOPENED_S and len(self._refused) < MOST_WAITING:
+                self._refused[seal.intent.batch] = self._now, seal
             self._counters["seals_written" if won else "seals_forestalled"] += 1
 
     def _surveyed(self, asked_at: float, batches: list[OpenBatch] | Exception) -> None:
@@ -92,6 +99,12 @@ class Sealer:
                 del self._in_reserve[batch]
                 if batch in self._open_since:
                     self.seal(seal)
+        for batch, (refused_at, seal) in list(self._refused.items()):
+            is_open = batch in self._open_since and asked_at > refused_at
+            if is_open or now > refused_at + UNOPENED_S:
+                del self._refused[batch]
+            if is_open:
+                self.seal(seal)
         stagger_s = STAGGER_S * self._turn
         deadlines = (
             (self._open_since[batch] + (ABANDONED_S if abandoned else ORPHAN_S) + stagger_s, batch)

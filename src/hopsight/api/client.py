@@ -181,12 +181,21 @@ class Client:
         asked = {"sql": sql.encode(errors="replace").decode()}
         return QueryAnswer.model_validate(self.ask("GET", "/query", MAX_PATIENCE_S, QUERY_S, params=asked).json())
 
+    def unconfirmed_alerts(self) -> list[AlertEvent]:
+        """The events that were decided while the ledger was away, and that it does not have yet."""
+        return [*map(AlertEvent.model_validate, self.ask("GET", "/unconfirmed-alerts").json())]
+
     def probing(self) -> ProbingReport:
         return ProbingReport.model_validate(self.ask("GET", "/probing", BULK_PATIENCE_S).json())
 
     def change_probing(self, asked: ProbingRequest) -> ProbingReport:
         """2 s after it returns, no probe leaves against it. Safe to repeat."""
-        as_of = {"as_of": self.ask("GET", "/probing", BULK_PATIENCE_S).headers[AS_OF_HEADER]}
+        try:
+            as_of = {"as_of": self.ask("GET", "/probing", BULK_PATIENCE_S).headers[AS_OF_HEADER]}
+        except ApiUnavailable:
+            if asked.action in ("resume", "lift"):
+                raise
+            as_of = {}  # it is refused, but stops the probes that go on without the ledger
         reply = self.ask("POST", "/probing", BULK_PATIENCE_S, CONFIRM_AFTER_S, params=as_of, json=asked.model_dump())
         return ProbingReport.model_validate(reply.json())
 

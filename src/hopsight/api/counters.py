@@ -18,6 +18,7 @@ COUNTERS = {
         "probes_sent": "Probes sent.",
         "sends_failed": "Sends that the kernel refused.",
         "sends_held": "Times that a slice of probes had to wait, because earlier ones were still unanswered.",
+        "batches_borrowed": "Batches that the api nodes lent while the ledger was away.",
         "batches_refused": "Batches not sent because the ledger did not take their intent.",
         "epochs_fenced": "Times that it lost its epoch, as to another process with its name, and took a new one.",
         "rounds_cut_short": "Rounds of probes whose deadline passed while they were being sent.",

@@ -2,16 +2,20 @@
 
 import asyncio
 import time
+from collections.abc import AsyncIterator
 
 from anyio.to_thread import run_sync
-from fastapi import APIRouter, FastAPI, HTTPException, Response
+from fastapi import APIRouter, Depends, FastAPI, HTTPException, Response
 
 from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LISTS
 from hopsight.api.routes import ApiNode, AsOf, Node, problems
 from hopsight.api.schema import AS_OF_HEADER, ProbingReport, ProbingRequest
 from hopsight.base.controls import Change, Controls, Place, TooManyRules
+from hopsight.ledger.client import LedgerUnavailable
 from hopsight.plan.deadlines import CONFIRM_AFTER_S
+
+NOT_STORED = "the change may not be stored, but while the ledger is away no probe leaves; ask again once it is back"
 
 router = APIRouter()
 
@@ -28,7 +32,19 @@ def probing(node: Node, response: Response) -> ProbingReport:
     return _report(node, node.ledger.read_controls())
 
 
-@router.post("/probing", responses=problems(404, 409, 428, 503))
+async def _stopping_without_the_ledger(node: Node, asked: ProbingRequest) -> AsyncIterator[None]:
+    """A restriction that cannot be stored still stops every prober that goes on without the ledger."""
+    if asked.action in ("resume", "lift"):
+        yield
+        return
+    try:
+        with node.stand_in.restricting():
+            yield
+    except LedgerUnavailable as error:
+        raise LedgerUnavailable(f"{error}; {NOT_STORED}") from error
+
+
+@router.post("/probing", responses=problems(404, 409, 428, 503), dependencies=[Depends(_stopping_without_the_ledger)])
 async def change_probing(node: Node, asked: ProbingRequest, caller: Caller, as_of: AsOf) -> ProbingReport:
     """From 2 s after this answer no probe leaves against it, even from a prober that is cut off. Safe to repeat."""
     by = caller.name if caller else asked.by

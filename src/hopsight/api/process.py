@@ -9,7 +9,9 @@ from contextlib import ExitStack, closing
 
 import uvicorn
 
+from hopsight.api.cluster_routes import ClusterRoutes
 from hopsight.api.fabrics import Fabrics
+from hopsight.api.notify import relay
 from hopsight.api.notify.notifiers import notifiers_for
 from hopsight.api.notify.relay import Relay
 from hopsight.api.probing import with_probing
@@ -19,10 +21,12 @@ from hopsight.api.repair.app import with_repair
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.retention import Retention
 from hopsight.api.routes import ApiNode, create_app, served
+from hopsight.api.stand_in.stand_in import StandIn
 from hopsight.api.topology import with_topology
 from hopsight.api.tracker import Tracker
 from hopsight.api.web.routes import with_console
 from hopsight.base.config import Config, split_address
+from hopsight.cluster.stand_in import FOLDER
 from hopsight.cluster.topology_cache import CachedTopology
 from hopsight.ledger.archive import archiver
 from hopsight.ledger.client import Ledger
@@ -74,15 +78,17 @@ def run(config: Config, name: str) -> None:
         ledger = stack.enter_context(closing(Ledger(config, node=name)))
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology), expiries)
-        repairs = RepairKeeper(config, ledger, tracker, name)
-        notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs)
+        repairs, stand_in = RepairKeeper(config, ledger, tracker, name), StandIn(config, name, ledger, tracker)
+        notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs, stand_in)
         in_loop = AlertFeed(history), OutcomeFeed(history)
         archiving = archiver.start(config, ledger, name)
-        node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop)
+        node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop, stand_in)
         stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)
         node.tracker.start()
+        stack.callback(stand_in.stop)
+        stand_in.start()
         stack.callback(repairs.stop)
         repairs.start()
         for notifier in (*notifiers, *warners):
@@ -91,7 +97,8 @@ def run(config: Config, name: str) -> None:
         retention = Retention(config, ledger.etcd, tracker, repairs.label_store)
         stack.callback(retention.stop)
         retention.start()
-        app = Relay(served(with_console(with_topology(with_probing(with_repair(create_app(node))))), node), config)
+        app = served(with_console(with_topology(with_probing(with_repair(create_app(node))))), node)
+        app = ClusterRoutes(app, config, {relay.FOLDER: Relay(config).pass_on, FOLDER: stand_in.serve})
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
             app,

@@ -52,6 +52,7 @@ from hopsight.api.schema import (
     SwitchReport,
     WentBackReport,
 )
+from hopsight.api.stand_in.stand_in import StandIn
 from hopsight.api.trace import trace
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
@@ -110,6 +111,7 @@ class ApiNode:
     repairs: RepairKeeper
     alert_feed: AlertFeed
     outcome_feed: OutcomeFeed
+    stand_in: StandIn
 
     @property
     def fabric(self) -> Fabric:
@@ -286,6 +288,13 @@ def open_alerts(node: Node) -> OpenAlerts:
         node.repairs.mitigated(node.tracker.picture(), alerts),
     )
     return OpenAlerts(events=events, cursor=cursor, caught_up=True, mitigated=mitigated)
+
+
+@router.get("/unconfirmed-alerts")
+async def unconfirmed_alerts(node: Node) -> list[AlertEvent]:
+    """The events that were decided while the ledger was away, and that it does not have yet. They come in the feed
+    later, unless it has newer ones by then. This needs no ledger."""
+    return node.stand_in.events
 
 
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 428, 503))

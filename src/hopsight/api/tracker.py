@@ -52,6 +52,14 @@ class LostAlert(NamedTuple):
     alert: Alert
 
 
+class LastRead(NamedTuple):
+    """What the ledger said last."""
+
+    at: float  # when it was asked
+    stamp: str  # of the controls
+    has_room: bool
+
+
 class Tracker:
     """One thread writes `alerts` and the reading, each as a whole new value, so readers need no lock."""
 
@@ -76,7 +84,7 @@ class Tracker:
         self._config, self.fabric, self._ledger, self._history = config, fabric, ledger, history
         self._has_quorum, self._generation = True, 0
         self._restricted: Restricted | None = None
-        self._changes_seen = 0  # of the controls
+        self._changes_seen, self._stamp = 0, ""  # of the controls
         self._loss_seen: tuple[LostWrites | None, float] = None, -math.inf  # and when, if not at the first reading
         self._lost: dict[str, LostAlert] = {}
         self._stores_advice: str | None = None  # what a person should do about the stores
@@ -149,6 +157,17 @@ class Tracker:
     def certificate_trouble(self) -> str | None:
         """As a sentence for the operator. Connections outlive their certificates, so nothing else may show it yet."""
         return expiry.in_words(self.expiry_times, time.time(), expiry.WARNED_S) or self._refusal
+
+    @property
+    def has_ledger(self) -> bool:
+        return self._has_quorum and self._read_at > -math.inf
+
+    @property
+    def last_before_outage(self) -> LastRead | None:
+        """None while this node has the ledger, or if it has never had it."""
+        with self._changing:
+            is_lost = not self._has_quorum and self._read_at > -math.inf
+            return LastRead(self._read_at, self._stamp, not self._lack_of_room) if is_lost else None
 
     @property
     def trouble(self) -> str | None:
@@ -301,6 +320,7 @@ class Tracker:
             restricted = self._restricted_by(controls, fabric, now)
             with self._changing:
                 self.fabric, self._restricted, self._reading, self._read_at = fabric, restricted, reading, now
+                self._stamp = controls.stamp
             if self.picture().blindness:  # even if only to one cell
                 self._lapses.note_blindness(now)
             else:

@@ -177,6 +177,13 @@ def _show_probes(event: Part) -> None:
         say(f"  congestion {congestion}")
 
 
+def show_unconfirmed(events: list[AlertEvent]) -> None:
+    if events:
+        say(Text("The ledger is away. These events are unconfirmed, and earlier alerts may be open too:", "bold red"))
+    for event in events:
+        show_event(event)
+
+
 def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
     """An empty list of alerts is good news only for the switches that are watched."""
     for suspect in coverage.suspects:

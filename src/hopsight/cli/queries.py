@@ -88,10 +88,16 @@ def alerts(
     ] = False,
 ) -> None:
     """List the open alerts, worst first, and the notices."""
+    from hopsight.api.client import ApiUnavailable, Refused
     from hopsight.cli import display
 
     with connect(apis, config_file) as client:
-        page = client.alerts()
+        try:
+            page = client.alerts()
+        except ApiUnavailable:
+            with suppress(ApiUnavailable, Refused):
+                display.show_unconfirmed([] if as_json else client.unconfirmed_alerts())
+            raise
         _show_listing(page, as_json)
         if notices or not as_json:  # a program that asks only for JSON takes every line for an alert event
             coverage = client.coverage()

@@ -23,6 +23,7 @@ from hopsight.cluster.messages import PROBER
 from hopsight.cluster.rollout import Rollout
 from hopsight.cluster.running_topology import RunningTopology
 from hopsight.cluster.split import Split
+from hopsight.cluster.stand_in import LedgerOrStandIn
 from hopsight.cluster.transport import Transport
 from hopsight.cluster.versions import Version, Versions
 from hopsight.ledger import epochs
@@ -58,7 +59,9 @@ class ThreadLedgerClient:
     commits. Where a commit takes a third of a second, they would otherwise fall behind for good.
     """
 
-    def __init__(self, ledger: Ledger, wake: int, contact: LedgerContact, confirm: Callable[[], object] = int) -> None:
+    def __init__(
+        self, ledger: LedgerOrStandIn, wake: int, contact: LedgerContact, confirm: Callable[[], object] = int
+    ) -> None:
         """`confirm` comes before each call, and raises LedgerUnavailable if none may be made."""
         self._ledger, self._wake, self._contact, self._confirm = ledger, wake, contact, confirm
         self._calls: queue.SimpleQueue = queue.SimpleQueue()
@@ -107,7 +110,7 @@ class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
         self._ledger, self._wake = Ledger(config, epochs.by_calendar, name), os.eventfd(0, os.EFD_NONBLOCK)
         self._config, self._role, self.topology = config, role, RunningTopology(config, self._ledger, role, name)
-        self._secret = config.secret()
+        self._secret, self._ledger_or_stand_in = config.secret(), LedgerOrStandIn(self._ledger, config)
         self.site = site = self._site_of(self.topology.fabric)  # as it was at the start
         self.versions = Versions(site, self.topology.base)
         at_base = self.topology.base ^ site.settings
@@ -150,7 +153,7 @@ class Node:
 
     def ledger_client(self) -> ThreadLedgerClient:
         self._ledger_clients.append(
-            ThreadLedgerClient(self._ledger, self._wake, self.transport.ledger, self.topology.confirm)
+            ThreadLedgerClient(self._ledger_or_stand_in, self._wake, self.transport.ledger, self.topology.confirm)
         )
         return self._ledger_clients[-1]
 

@@ -13,6 +13,7 @@ EPOCH_COUNTER = b"hopsight/epochs"  # this and the next are only read: their sum
 EPOCHS_SKIPPED = b"hopsight/epochs-skipped"
 PROBER = b"hopsight/prober/"  # name -> its current epoch, and the one before if it used that up
 FENCE = b"hopsight/fence/"  # epoch -> its last committed batch; deleted when it is no longer its prober's
+LENT = CHECKED + b"lent/"  # reserved epoch -> the last of its batches that has been opened: see lent.py
 OPEN = b"hopsight/open/"  # batch -> Intent, until it is sealed
 
 SEAL_COUNTER = b"hopsight/seals"  # the position of the last seal: positions count from 1, without gaps

@@ -4,7 +4,7 @@ A baseline batch is one round, committed with its plan. A follow-up batch is a r
 which rounds then fill. So no follow-up waits for the ledger, and the ledger sees few writes.
 
 Where commits are slow, one after another would leave gaps between the rounds. Batches of both kinds are then taken from
-a reserve of empty ones, of which each commit brings several.
+a reserve of empty ones, of which each commit brings several. While the ledger is away, the api nodes may lend those.
 """
 
 import math
@@ -16,6 +16,7 @@ from functools import partial
 from hopsight.base.controls import Controls
 from hopsight.base.records import MAX_BATCH, Intent, batch_id, epoch_of
 from hopsight.cluster.messages import ANALYZER, LedgerClient, Peers, Report, RoundReport
+from hopsight.ledger.lent import MayBorrow
 from hopsight.plan.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
 from hopsight.plan.rounds import Plan
 from hopsight.plan.shards import owners
@@ -68,6 +69,7 @@ class Batches:
         self._fenced_at, self._fenced_rest_s = -math.inf, REST_S
         self._reserve: list[Batch] = []  # the oldest first
         self._reserved_at, self._largest = -math.inf, 0  # of the capacities that were lately asked for
+        self._is_borrowing = False
         self._commits_s = deque([0.0], SLOW_COMMITS)  # how long the last took
         self._asked_at = self._awaited_at = 0.0  # when the last was asked for, and last seen to be unanswered
         self.controls = Controls()  # as last heard. The ledger takes no batch that was planned by any others
@@ -90,6 +92,10 @@ class Batches:
         self._reserve = [batch for batch in self._reserve if now < batch.asked_at + RESERVE_KEPT_S]
         if self._asking or now < self._resting_until:
             return bool(self._reserve)
+        if self._is_borrowing:
+            if now >= self._reserved_at + RESERVE_EVERY_S:
+                self._borrow(now)
+            return bool(self._reserve)
         if self._next_id is None:
             self._asking = True
             self._ledger_client.ask("new_epoch", self._peers.name, self._used_up, then=self._take_epoch)
@@ -100,13 +106,31 @@ class Batches:
         return bool(self._reserve) or not self._asking
 
     def _add_to_reserve(self, commit_s: float, now: float) -> None:
-        """One for follow-up, and the baseline's until the next commit. A round may be twice as large as the last."""
-        capacity, how_many = min(MAX_BATCH, max(self.follow_up_capacity, 2 * self._largest)), 2 + (commit_s > 0.5)
+        """One for follow-up, and the baseline's until the next commit."""
+        capacities = [self._capacity_to_reserve(now)] * (2 + (commit_s > 0.5))
+        self._ask(Plan.of(self._prober, []), capacities, now, lambda batch: self._reserve.append(batch))
+
+    def _capacity_to_reserve(self, now: float) -> int:
+        """A round may be twice as large as the last."""
+        capacity = min(MAX_BATCH, max(self.follow_up_capacity, 2 * self._largest))
         self._reserved_at, self._largest = now, self._largest * 9 // 10
-        self._ask(Plan.of(self._prober, []), [capacity] * how_many, now, lambda batch: self._reserve.append(batch))
+        return capacity
+
+    def _borrow(self, now: float) -> None:
+        capacity, plan, self._asking = self._capacity_to_reserve(now), Plan.of(self._prober, []).encode(), True
+        borrowed = partial(self._take_borrowed, capacity, now)
+        self._ledger_client.ask("borrow_batches", plan, capacity, 2, self.controls.stamp, then=borrowed)
+
+    def _take_borrowed(self, capacity: int, asked_at: float, numbers: list[int] | Exception) -> None:
+        self._asking, self._is_borrowing, live = False, isinstance(numbers, list), self._peers.live(ANALYZER)
+        for number in numbers if isinstance(numbers, list) else ():
+            self._reserve.append(batch := Batch(number, capacity, asked_at, live, owners(live, self._prober, number)))
+            self._committed.append(batch)
+            self._counters["batches_borrowed"] += 1
 
     def _take_epoch(self, epoch: int | Exception) -> None:
         self._asking, self._next_id = False, batch_id(epoch, 0) if isinstance(epoch, int) else None
+        self._is_borrowing = isinstance(epoch, MayBorrow)
 
     def commit(self, plan: Plan, capacity: int, now: float, then: Callable[[Batch], None]) -> None:
         """Only when `ready`. `then` is called if the ledger takes it, or at once with a batch from the reserve."""
@@ -117,7 +141,7 @@ class Batches:
             batch.analyzers = self._peers.live(ANALYZER)
             batch.owners = owners(batch.analyzers, self._prober, batch.id)
             then(batch)
-        elif not self._asking and self._next_id is not None:
+        elif not (self._asking or self._is_borrowing) and self._next_id is not None:
             self._ask(plan, [capacity], now, then)
 
     def _ask(self, plan: Plan, capacities: list[int], now: float, then: Callable[[Batch], None]) -> None:
@@ -147,7 +171,7 @@ class Batches:
     def _answered(
         self, batches: list[Batch], then: Callable[[Batch], None], accepted: bool | Controls | Exception
     ) -> None:
-        self._asking, batch = False, batches[0]
+        self._asking, self._is_borrowing, batch = False, isinstance(accepted, MayBorrow), batches[0]
         if isinstance(accepted, Controls):
             self._take_controls(accepted)
         elif accepted is True:

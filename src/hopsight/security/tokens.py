@@ -1,6 +1,7 @@
 """The API's bearer tokens. The file holds only their hashes, so reading it gives no access."""
 
 import hashlib
+import hmac
 import secrets
 from collections.abc import Callable
 from enum import StrEnum
@@ -15,6 +16,11 @@ from hopsight.base.inputs import BadInput, Strict, read_model, validate
 from hopsight.security.files import PUBLIC, changing, write_whole
 
 log = structlog.get_logger()
+
+
+def cluster_token(secret: bytes) -> str:
+    """The `Authorization` header with which one of the cluster's own nodes calls an api node."""
+    return f"Bearer {hmac.new(secret, b'hopsight relay', 'sha256').hexdigest()}"
 
 
 class Role(StrEnum):

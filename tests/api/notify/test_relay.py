@@ -8,6 +8,7 @@ import httpx
 import pytest
 
 from hopsight.api.client import Client
+from hopsight.api.cluster_routes import token_of
 from hopsight.api.notify import relay
 from hopsight.api.notify.alertmanager import BLIND_FOR_S
 from hopsight.base.config import load_config
@@ -41,7 +42,7 @@ def test_the_page_and_its_all_clear_go_through_the_other_and_no_blindness_is_pag
 def test_a_relay_serves_only_the_cluster_and_passes_on_no_post_that_was_held_up(desk, tools, notify):
     peer = tools.alertmanager(tools.receiver())
     notify(alertmanagers={"a": {"url": peer.url}})
-    url, own = f"http://{desk.addresses[0]}/relay/a", {"authorization": relay.token_of(load_config(desk.config_file))}
+    url, own = f"http://{desk.addresses[0]}/relay/a", {"authorization": token_of(load_config(desk.config_file))}
     assert httpx.get(f"{url}/alerts", headers={"authorization": "Bearer guess"}).status_code == 404
     assert httpx.get(f"{url}/silences", headers=own).status_code == 404
 

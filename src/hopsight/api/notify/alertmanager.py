@@ -29,7 +29,7 @@ from urllib.parse import quote, urlencode
 from hopsight.api.notify.all_clears import AllClears, ending_at, is_said_to_be_over, peers_after, without_ends
 from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Caller, Notifier, Undelivered, bearer, clock_of
 from hopsight.api.notify.owed import LOOK_S, Owed
-from hopsight.api.notify.pages import ALERT_SEQ, OWN_LABELS, Pages, annotations_of, as_late
+from hopsight.api.notify.pages import ALERT_SEQ, OWN_LABELS, Pages, annotations_of, as_late, as_unconfirmed
 from hopsight.api.notify.posted import (
     BLIND,
     FAULT,
@@ -50,9 +50,10 @@ from hopsight.api.notify.posted import (
 from hopsight.api.notify.routing import Routing
 from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.repair.wiring import Place
+from hopsight.api.stand_in.stand_in import StandIn
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Alertmanager, Notify
-from hopsight.ledger.alerts.state import Alert, AlertState
+from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 from hopsight.ledger.alerts.summaries import PAGE
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import GIVE_UP_S
@@ -92,12 +93,14 @@ class AlertmanagerNotifier(Notifier):
         repairs: RepairKeeper | None = None,
         owed: Owed | None = None,
         caller: Caller | None = None,
+        stand_in: StandIn | None = None,
     ) -> None:
         super().__init__(name, peer, caller)
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
         self._repairs, self._owed, self._mitigated = repairs, owed, dict[str, str]()
         self._all_clears, self._peer_timeout_s = AllClears(), peer.peer_timeout_s
+        self._stand_in = stand_in
         self._knows_turn = False  # the peer has been asked for its turn in its cluster
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
@@ -136,15 +139,17 @@ class AlertmanagerNotifier(Notifier):
         except Undelivered:
             self._settle_without_peer()
             raise
+        unconfirmed = self._unconfirmed_switches()  # first, since each leaves that list only once the ledger has it
         try:
             pages = Pages(self._settings, alerts := self._confirmed(held), held)
             due, late = self._due(pages, peer_now)
         except LedgerUnavailable:
-            self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
+            held, peer_now = self._read_peer()  # anew, since that took seconds
+            self._send([*self._unconfirmed(held, peer_now), *self._own_health(held, peer_now)])
             self._page_on_time()
             raise
         kept = self._kept(pages)
-        doubted = kept | self._doubted(pages, kept)
+        doubted = kept | self._doubted(pages, kept) | unconfirmed
         is_just_back = False
         if (told := (_start_of(held), alerts.lineage.current.id)) != self._told:
             if not self._told or told[0] != self._told[0]:
@@ -178,6 +183,22 @@ class AlertmanagerNotifier(Notifier):
             next_at = time.monotonic() + LOOK_S
         next_at = min(next_at, self._pages_at, self._all_clears.next_at)
         self._history.alerts(alerts.cursor, max(0.0, next_at - time.monotonic()), limit=1)
+
+    def _unconfirmed_switches(self) -> set[str]:
+        return {event.switch for event in self._stand_in.events} if self._stand_in else set()
+
+    def _unconfirmed(self, held: list[Posted], peer_now: float) -> list[Posted]:
+        """The pages that the ledger does not have yet, under the labels that they will have. Their ends wait for it."""
+        if not (self._stand_in and (events := self._stand_in.events)):
+            return []
+        pages, posts = Pages(self._settings, alerts := self._stand_in.alerts(), held), []
+        claims = {(event.switch, event.seq) for event in events if event.state in CLAIMS}
+        for alert in (alert for switch in {switch for switch, _ in claims} for alert in alerts.alerts_of(switch)):
+            is_new = (alert.raised.switch, alert.raised.seq) in claims
+            if is_new and not (self._repairs and self._repairs.is_held_back(alert, alerts)):
+                posts.append(as_unconfirmed(self._fault(alert, pages.last_of(alert), peer_now), alert))
+        known = set(map(content, pages.held.values()))
+        return self._routing.dress([page for page in posts if content(page) not in known], alerts, has_ledger=False)
 
     def _put_off(self, posts: list[Posted], held: list[Posted], alerts: AlertState, peer_now: float) -> set[Key]:
         """The pages whose ends must wait: see `all_clears`. No new page waits while the peer is asked for its turn."""
@@ -399,6 +420,8 @@ class AlertmanagerNotifier(Notifier):
             is_news = unseen_s < min(beat_age_s - SAME_MOMENT_S, BLIND_FOR_S)
             return [self._heartbeat(peer_now, exact_now - unseen_s)] if is_news else []
         extent = "blind, so no switch is watched" if picture.blind else "partly blind"
+        if self._stand_in and self._stand_in.is_lending:
+            extent = "without its ledger, so it says of no switch that it is healthy, and pages faults as unconfirmed"
         summary = f"hopsight is {extent}: {'; '.join(filter(None, (*blindness, unsteadiness)))}"
         page, paged = self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S), named(BLIND, held)
         is_slow = self._request_s > SLOW_S

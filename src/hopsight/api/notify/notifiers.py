@@ -8,6 +8,7 @@ from hopsight.api.notify.owed import Owed
 from hopsight.api.notify.relay import RelayedCaller
 from hopsight.api.notify.webhooks import WebhookNotifier
 from hopsight.api.repair.keeper import RepairKeeper
+from hopsight.api.stand_in.stand_in import StandIn
 from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.ledger.alerts.deliveries import Deliveries
@@ -16,14 +17,20 @@ from hopsight.ledger.history import History
 
 
 def notifiers_for(
-    config: Config, node: str, ledger: Ledger, history: History, tracker: Tracker, repairs: RepairKeeper
+    config: Config,
+    node: str,
+    ledger: Ledger,
+    history: History,
+    tracker: Tracker,
+    repairs: RepairKeeper,
+    stand_in: StandIn,
 ) -> tuple[list[Notifier], list[Notifier]]:
     """Those for alerts and those for notices, not yet started. Raises BadInput if a secret or a certificate cannot be
     read."""
     settings, for_alerts, for_notices = config.notify, list[Notifier](), list[Notifier]()
     for name, peer in settings.alertmanagers.items():
         owed, caller = Owed(ledger, history.alert_reader, repairs.is_held_back), RelayedCaller(config, node, name)
-        for_alerts.append(AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, owed, caller))
+        for_alerts.append(AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, owed, caller, stand_in))
         for_notices.append(NoticeNotifier(name, peer, settings, tracker, repairs, caller))
     for name, hook in settings.webhooks.items():
         deliveries = Deliveries(ledger.etcd)

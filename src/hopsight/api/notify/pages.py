@@ -16,6 +16,7 @@ from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 ALERT_SEQ = "alert_seq"
 OWN_LABELS = "severity", "switch", ALERT_SEQ, "page", "after_lost_writes"
 PROBES_LISTED = 10
+UNCONFIRMED = "Unconfirmed, since the ledger is away"
 SENT_LATE = "Sent late, and over since: "
 
 
@@ -96,6 +97,11 @@ def annotations_of(alert: Alert, mitigated: str | None) -> dict[str, str]:
 def as_late(page: Posted) -> Posted:
     """For an alert that ended before any peer had it."""
     return page | {"annotations": page["annotations"] | {"summary": SENT_LATE + page["annotations"]["summary"]}}
+
+
+def as_unconfirmed(page: Posted, alert: Alert) -> Posted:
+    summary = f"{UNCONFIRMED}{', and over since' * (alert.state == 'resolved')}: {page['annotations']['summary']}"
+    return page | {"annotations": page["annotations"] | {"summary": summary, "unconfirmed": "true"}}
 
 
 def _without(labels: LabelSet, *names: str) -> LabelSet:

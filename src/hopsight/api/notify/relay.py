@@ -1,11 +1,10 @@
 """An api node that cannot connect to an Alertmanager makes its calls through another api node that can.
 
 That one needs no ledger: it only passes the calls on, to the alerts and the status of a peer in its own configuration.
-They carry a token made from the cluster's secret. A post must also echo a recent reading of the relaying node's clock,
+A post must echo a recent reading of the relaying node's clock,
 or one that had waited at a paused node would reopen a page that has ended since.
 """
 
-import hmac
 import math
 import threading
 import time
@@ -14,9 +13,8 @@ from urllib.parse import quote
 
 import httpx
 from fastapi import Request, Response
-from fastapi.concurrency import run_in_threadpool
-from starlette.types import ASGIApp, Receive, Scope, Send
 
+from hopsight.api.cluster_routes import token_of
 from hopsight.api.notify.alertmanager import endpoint_of
 from hopsight.api.notify.notifier import REQUEST_S, Caller, Undelivered, trust_for
 from hopsight.base.config import Config
@@ -25,10 +23,6 @@ from hopsight.security import tls
 FOLDER, STAMP, PEER_DATE = "/relay/", "hopsight-relay-stamp", "hopsight-peer-date"
 STAMP_LIFE_S = 2 * REQUEST_S  # derived: a post follows its reading, and either may take so long
 DIRECT_AGAIN_S = 10.0  # chosen: how often a node that is relayed tries its own way
-
-
-def token_of(config: Config) -> str:
-    return f"Bearer {hmac.new(config.secret(), b'hopsight relay', 'sha256').hexdigest()}"
 
 
 class RelayedCaller(Caller):
@@ -84,23 +78,14 @@ class RelayedCaller(Caller):
 
 
 class Relay:
-    """Stands in front of the API's own tokens, and passes on all else."""
+    """Serves the other api nodes."""
 
-    def __init__(self, app: ASGIApp, config: Config) -> None:
-        self._app, self._peers = app, config.notify.alertmanagers
-        self._token = token_of(config).encode() if self._peers else b""
+    def __init__(self, config: Config) -> None:
+        self._peers = config.notify.alertmanagers
         self._callers = {name: Caller(trust_for(peer), peer.headers) for name, peer in self._peers.items()}
         self._endpoints = {name: endpoint_of(peer) for name, peer in self._peers.items()}
 
-    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        is_ours = self._peers and scope["type"] == "http" and scope["path"].startswith(FOLDER)
-        if not (is_ours and hmac.compare_digest(dict(scope["headers"]).get(b"authorization", b""), self._token)):
-            return await self._app(scope, receive, send)
-        request = Request(scope, receive)
-        response = await run_in_threadpool(self._pass_on, request, await request.body())
-        await response(scope, receive, send)
-
-    def _pass_on(self, request: Request, body: bytes) -> Response:
+    def pass_on(self, request: Request, body: bytes) -> Response:
         peer, _, what = request.scope["path"].removeprefix(FOLDER).rpartition("/")
         if peer not in self._peers or (request.method, what) not in (
             ("GET", "alerts"),

@@ -61,12 +61,12 @@ class Routing:
             )
         return held
 
-    def dress(self, faults: list[Posted], alerts: AlertState) -> list[Posted]:
+    def dress(self, faults: list[Posted], alerts: AlertState, has_ledger: bool = True) -> list[Posted]:
         """If the peer has one page under two sets of labels, both are kept up, and end together."""
         lacking = [fault for fault in faults if key_of(fault["labels"]) not in self._held]
         new = {key_of(fault["labels"]): self._new(fault, alerts) for fault in lacking}
         with suppress(LedgerUnavailable):  # the page must go out all the same
-            if self._repairs and new:
+            if self._repairs and new and has_ledger:
                 firsts = self._repairs.first_labels([(dict(key), labels) for key, (labels, _) in new.items()])
                 new = {key: (first, new[key][1]) for key, first in zip(new, firsts, strict=True)}
         return [

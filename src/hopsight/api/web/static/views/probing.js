@@ -1,7 +1,7 @@
 // Pausing all probes, and holding them back from pods, racks and hosts.
 
 import { nameField } from "../acknowledge.js";
-import { change, explain } from "../api.js";
+import { change, explain, request } from "../api.js";
 import { fill, h } from "../dom.js";
 import { choice, field } from "../forms.js";
 import { card, quiet } from "../parts.js";
@@ -29,8 +29,12 @@ export function probingView() {
     if (!by.reportValidity()) return;
     fill(status, "Asking…");
     const own = ++asked;
+    const options = { method: "POST", body: { ...fields, by: by.value, note: note.value } };
     try {
-      await change(PATH, { method: "POST", body: { ...fields, by: by.value, note: note.value } });
+      await change(PATH, options).catch((error) => {
+        if (error.status !== 503 || ["resume", "lift"].includes(fields.action)) throw error;
+        return request(PATH, options); // it is refused, but stops the probes that go on without the ledger
+      });
       if (own !== asked) return;
       note.value = "";
       fill(status, "Confirmed. It is in effect within 2 s.");

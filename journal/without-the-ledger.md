@@ -1,0 +1,56 @@
+# Probing and paging while every store is away
+
+While no api node can reach the ledger, they stand in for it together: each keeps the probers' batches and the localizers' alerts on its own disk.
+Faults are paged as unconfirmed, and join the ledger in order when it is back. All-clears, acknowledgements and `healthy` wait for it.
+It needs every api node, since any one of them could have confirmed a pause.
+
+**The problem.** No probe left without a commit. With all three stores away for two minutes, a dead ToR was paged 7 s after they returned, and one that was dead for 30 s meanwhile never was.
+
+## Who may say that probing goes on
+
+A prober that cannot reach the ledger does not know whether the ledger is down, or has just confirmed a pause.
+
+| who vouches | why not |
+| --- | --- |
+| nobody: a range of IDs is granted ahead, and used when commits fail | a prober that is cut off alone would probe through a pause |
+| the other probers and the analyzers, or some api node | they may be on the prober's side of a cut, with the stores and the operator on the other |
+| the stores' guards | those that are silent may be serving. With all three machines off, none answers |
+| a majority of the api nodes | a pause would then need a majority too, so with two nodes it would fail whenever one is down |
+| **every api node** | a pause is confirmed only by an api node. The cost is that with one of them down as well, nothing is probed, as before |
+
+The last row is the least that is safe while one api node can confirm a pause: a silent node and a node that has just confirmed one look alike.
+
+## Why it is safe
+
+**A pause stops the probes.** An api node lends a batch only if it has read the ledger since it started, and since the last request to pause, limit or exclude that it received; if that reading had the rules by which the prober plans, and room; and if its last try to read failed.
+Take a pause that node A has confirmed. A refuses from when the request arrived until its next reading, and afterwards its rules differ from the prober's. So every batch that lacks the pause was asked for before the request arrived, and is over 2.2 s later, as with the ledger.
+A pause that is asked for during the outage is answered with 503, and stops the lending all the same. A node that restarts has forgotten that, and lends nothing. A prober that is cut off alone finds api nodes that have the ledger, or none.
+
+**No ID is used twice.** Borrowed batches are numbered from an epoch that the prober reserved in the ledger earlier. It is in memory only, and is given up as soon as a commit succeeds. No number is offered twice, whatever the answer was.
+Epochs are reserved one in 15 s, so that the record stays near the calendar, on which the safety of restores rests.
+
+**Each probe has one outcome.** A batch is sent only once every api node has it on its disk. Afterwards each node opens the epoch's batches in the ledger, by compare-and-set on a mark, so each is opened once. From there on it is a batch like any other: the first seal stands, and one without a seal is given up as unknown.
+An outcome is missing only if every api node's disk is lost during the outage. The analyzers keep their seals in memory, so one that restarts turns its outcomes into `insufficient_evidence`.
+
+**No alert repeats.** The first api node takes a switch's events only in the order of `seq`, which decides between two localizers. The page has the labels that the confirmed alert will have, so Alertmanager takes the two for one.
+Each node then appends the events by the ledger's own compare-and-set, and passes over one if the switch has an event with that `seq`, or one as new. Until it has done so it tells Alertmanager nothing of that switch, and the localizers keep writing to the api nodes.
+
+**Nothing is confirmed without a quorum.** `/alerts`, the feeds, webhooks and acknowledgements know nothing of all this. The events are served apart, at `/unconfirmed-alerts`.
+
+## Options that were not taken
+
+| option | why not |
+| --- | --- |
+| each prober keeps its batches on its own disk | a prober that never comes back would leave probes with no outcome. It must ask the api nodes anyway |
+| unconfirmed events in `/alerts` | a program that lists and then follows the feed would get each twice, and would keep for ever one that a restore or a maintenance left out |
+| an all-clear during the outage | it cannot be taken back. The page says "over since" instead |
+| views through the api nodes, so that switches read `healthy` | it needs a second fence for owners. Silence during an outage should not reassure |
+
+## What is left
+
+- The simulator has no api nodes, so its campaigns still stop probing without a quorum. The seeded outages run on real processes, in `tests/api/test_without_the_ledger.py`.
+- Probing stops for 2 to 5 s as the outage begins, and for good after about 15 minutes, when the four reserved epochs are used up. A prober that has run for under a minute has fewer.
+- A node that restarts during the outage waits for the ledger. If it is a prober, its racks may go unwatched; if it is an api node, all probing stops.
+- If the ledger had taken an event of a switch in its last half second that no api node had read, that switch's unconfirmed events may be passed over. A fault that lasts is alerted again.
+- After a restore the events get lower numbers, or the label `after_lost_writes`. Alertmanager then gets a new page, as for any alert that a restore has touched.
+- It has not been run on a large fleet. There the analyzers keep 20,000 seals each, and the older ones become unknown.

@@ -1,0 +1,159 @@
+"""Takes probers' batches and localizers' alerts while this node has no ledger, and hands them to it afterwards.
+
+It stands in only if it has read the ledger since it started, and since it was last asked to restrict the probes. So a
+pause that was confirmed here, or only asked for, stops every prober: each needs the word of all api nodes.
+"""
+
+import math
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+import structlog
+from fastapi import Request, Response
+
+from hopsight.api.stand_in.log import Entry, StandInLog
+from hopsight.api.tracker import Tracker
+from hopsight.base.config import Config
+from hopsight.base.records import AlertEvent
+from hopsight.cluster.stand_in import Answer, Asked
+from hopsight.ledger import lent
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+
+HAND_OVER_S = 0.25  # chosen: between two groups of batches, so that the analyzers can seal each before it is given up
+MOST_EVENTS = 20_000  # chosen: more than an alert for each switch of a large fleet
+LENDING_S = 3.0  # derived: a prober borrows twice a second, and waits 2 s for the ledger after a refusal
+
+log = structlog.get_logger()
+
+
+class StandIn:
+    """Thread-safe."""
+
+    def __init__(self, config: Config, node: str, ledger: Ledger, tracker: Tracker) -> None:
+        self._apis, self._ledger, self._tracker = sorted(config.apis), ledger, tracker
+        self._log = StandInLog(config.state_dir / node / "without-the-ledger")
+        self._changes, self._changed_at, self._lent_at = 0, -math.inf, -math.inf
+        self._overlay: tuple[AlertState, int, AlertState] | None = None  # on which, and of how many events
+        self._lock, self._stopped = threading.RLock(), threading.Event()
+
+    def start(self) -> None:
+        threading.Thread(target=self._run, name="stand-in", daemon=True).start()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+    @property
+    def events(self) -> list[AlertEvent]:
+        """Those that the ledger may lack, in order."""
+        return self._log.events
+
+    @property
+    def is_lending(self) -> bool:
+        return time.monotonic() < self._lent_at + LENDING_S
+
+    def alerts(self) -> AlertState:
+        """As this node last read them, and then the unconfirmed events."""
+        with self._lock:
+            base, events = self._tracker.alerts, self._log.events
+            _, known, alerts = self._overlay if self._overlay and self._overlay[0] is base else (base, 0, base)
+            for event in events[known:]:
+                alerts = alerts.followed_by([event] * _follows(event, alerts))
+            self._overlay = base, len(events), alerts
+            return alerts
+
+    @contextmanager
+    def restricting(self) -> Iterator[None]:
+        """Around a request that may pause, limit or exclude."""
+        with self._lock:
+            self._changes += 1
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._changes, self._changed_at = self._changes - 1, time.monotonic()
+
+    def serve(self, _: Request, body: bytes) -> Response:
+        """For a prober or a localizer."""
+        asked = Asked.model_validate_json(body)
+        with self._lock:
+            if refusal := self._refusal(asked):
+                return Response(refusal, 409)
+            try:
+                is_kept = self._keep(asked)
+            except OSError as error:
+                return Response(f"its disk cannot be written: {error.strerror or error}", 507)
+            switches = set[str]() if asked.stamp is not None else {event.switch for event in self._log.events}
+            last = self.alerts().last
+            latest = [
+                last[name].last for name in switches.union([asked.event.switch] if asked.event else ()) if name in last
+            ]
+        return Response(Answer(is_kept=is_kept, latest=latest).model_dump_json())
+
+    def _refusal(self, asked: Asked) -> str | None:
+        read = self._tracker.last_before_outage
+        if asked.apis != self._apis:
+            return "its configuration lists other api nodes"
+        if asked.stamp is None:  # until the ledger has the unconfirmed events, a localizer must not write past them
+            return None if read or (self._log.events and self._tracker.has_ledger) else "it is not without the ledger"
+        if not read:
+            return "it has the ledger, or has not read it since it started"
+        if self._changes or self._changed_at >= read.at:
+            return "an operator has asked to restrict the probes"
+        return None if read.has_room and asked.stamp == read.stamp else "the ledger would have refused it too"
+
+    def _keep(self, asked: Asked) -> bool:
+        """A page goes out even if this disk is full: the other nodes keep it too."""
+        if asked.last_batch:
+            self._log.add(Entry(last_batch=asked.last_batch))
+            self._lent_at = time.monotonic()
+        if not asked.event or asked.event in self._log.events[-1:]:
+            return True
+        if is_new := len(self._log.events) < MOST_EVENTS and _follows(asked.event, self.alerts()):
+            with suppress(OSError):
+                self._log.add(Entry(event=asked.event))
+        return is_new
+
+    def _run(self) -> None:
+        handed, opened = 0, dict[int, int]()  # events; and for each epoch, the last batch
+        while not self._stopped.wait(HAND_OVER_S):
+            try:
+                if self._log and self._tracker.has_ledger:
+                    for event in self._log.events[handed:]:
+                        self._append(event)
+                        handed += 1
+                    unopened = [
+                        (epoch, it) for epoch, it in self._log.last_batches.items() if opened.get(epoch) != it.batch
+                    ]
+                    for epoch, last in unopened[:1]:
+                        if lent.open_some(self._ledger.etcd, last):
+                            opened[epoch] = last.batch
+                    with self._lock:
+                        is_done = opened == {epoch: last.batch for epoch, last in self._log.last_batches.items()}
+                        if is_done and handed == len(self._log.events):
+                            self._log.clear()
+                            handed, opened, self._overlay = 0, {}, None
+            except LedgerUnavailable:  # the tracker reports that
+                pass
+            except Exception:  # whatever it was, the next turn may go well
+                log.exception("cannot hand over to the ledger what was kept while it was away")
+
+    def _append(self, event: AlertEvent) -> None:
+        """Unless the ledger has it, or something newer. It takes the next `seq`, which is lower after a restore."""
+        last = self._ledger.latest_alerts().get(event.switch)
+        is_open = last is not None and last.state != "resolved"
+        if last and (last.seq >= event.seq or last.at >= event.at):
+            return
+        renumbered = event.model_copy(update={"seq": last.seq + 1 if last else 1})
+        if is_open != (event.state == "firing"):
+            self._ledger.append_alert(renumbered)
+
+
+def _follows(event: AlertEvent, alerts: AlertState) -> bool:
+    """Of a switch whose alerts ended long ago, this node knows no `seq`."""
+    last = alerts.last[event.switch].last.seq if event.switch in alerts.last else 0
+    if event.switch in alerts.open:
+        return event.state != "firing" and event.seq == last + 1
+    return event.state == "firing" and event.seq > last

@@ -1,0 +1,99 @@
+"""What one api node takes in place of the ledger, and what it hands to real stores afterwards."""
+
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from hopsight.api.stand_in.stand_in import StandIn
+from hopsight.api.tracker import LastRead
+from hopsight.base.records import MAX_BATCH, AlertEvent, batch_id
+from hopsight.cluster.stand_in import Answer, Asked
+from hopsight.ledger import keys, lent
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.etcd.calls import delete_under
+from tests.ledger.conftest import start_stores, stores
+
+__all__ = ["start_stores", "stores"]
+
+
+class Node:
+    def __init__(self, folder, name: str = "api-0", ledger=None) -> None:
+        read = LastRead(time.monotonic(), "stamp", has_room=True)
+        self.tracker = SimpleNamespace(last_before_outage=read, has_ledger=False, alerts=AlertState())
+        self.stand_in = StandIn(SimpleNamespace(apis={"api-0": 0}, state_dir=folder), name, ledger, self.tracker)
+
+    def ask(self, **asked: object) -> bool | None:
+        """Whether it was kept; None if the node does not stand in."""
+        reply = self.stand_in.serve(None, Asked(**{"apis": ["api-0"]} | asked).model_dump_json().encode())
+        return Answer.model_validate_json(reply.body).is_kept if reply.status_code == 200 else None
+
+    def regain_ledger(self) -> None:
+        self.tracker.last_before_outage, self.tracker.has_ledger = None, True
+        self.stand_in.start()
+
+
+def event(seq: int, state: str = "firing", switch: str = "tor") -> AlertEvent:
+    return AlertEvent(switch=switch, seq=seq, state=state, kind="loss", at=time.time())
+
+
+def test_it_lends_only_what_the_ledger_would_have_taken(tmp_path):
+    node = Node(tmp_path)
+    assert [node.ask(stamp="stamp"), node.ask(stamp="older"), node.ask(stamp="stamp", apis=[])] == [True, None, None]
+    read = node.tracker.last_before_outage
+    for node.tracker.last_before_outage in (None, read._replace(has_room=False)):
+        assert node.ask(stamp="stamp") is None
+
+
+def test_it_lends_nothing_from_a_request_to_pause_until_it_has_read_the_ledger_again(tmp_path):
+    node = Node(tmp_path)
+    with node.stand_in.restricting():
+        node.tracker.last_before_outage = node.tracker.last_before_outage._replace(at=time.monotonic())
+        assert node.ask(stamp="stamp") is None
+    assert node.ask(stamp="stamp") is None
+    node.tracker.last_before_outage = node.tracker.last_before_outage._replace(at=time.monotonic())
+    assert node.ask(stamp="stamp")
+
+
+def test_without_its_disk_it_lends_nothing_and_still_takes_an_alert(tmp_path):
+    (tmp_path / "api-0").touch()
+    node = Node(tmp_path)
+    assert (node.ask(stamp="stamp", last_batch=(MAX_BATCH, 9, "")), node.ask(event=event(1))) == (None, True)
+
+
+def test_of_two_writers_the_first_stands_and_a_torn_line_costs_no_other(tmp_path):
+    node, events = Node(tmp_path), [event(4), event(4), event(6, "updated"), event(5, "resolved")]
+    assert [node.ask(event=each) for each in events] == [True, False, False, True]
+    with (tmp_path / "api-0/without-the-ledger").open("ab") as file:
+        file.write(b'\n{"last_batch": nu')
+    assert Node(tmp_path).ask(event=(again := event(6)))
+    assert Node(tmp_path).stand_in.events == [events[0], events[3], again]
+
+
+@pytest.mark.cluster
+def test_two_nodes_hand_over_each_batch_and_event_once_and_so_does_an_old_disk(stores, tmp_path):
+    """The ledger has lost the first two events of `lost`, as in a restore, and has a newer alert of `known`."""
+    first, how_many = batch_id(lent.reserve_epoch(stores.ledger.etcd, 0), 0), 2 * lent.OPENED_AT_ONCE + 5
+    events = [event(1), event(3, switch="lost"), event(2, "resolved"), event(4, "resolved", "lost")]
+    events += [event(1, switch="known"), event(2, "resolved", "known")]
+    assert stores.ledger.append_alert(event(1, switch="known"))
+    nodes = [Node(tmp_path, name, stores.connect()) for name in ("a", "b", "old")]
+    for node in nodes:
+        assert node.ask(stamp="stamp", last_batch=(first + (how_many - 1) * MAX_BATCH, 9, ""))
+        assert all(node.ask(event=each) for each in events)
+
+    def hand_over(*some: Node) -> tuple[list, list]:
+        for node in some:
+            node.regain_ledger()
+        stores.eventually(lambda: not any(node.stand_in.events for node in some))
+        for node in some:
+            node.stand_in.stop()
+        alerts = sorted((each.switch, each.seq, each.state) for each in stores.ledger.alerts_after(0))
+        return [batch for batch, _ in stores.ledger.open_batches()], alerts
+
+    batches, alerts = hand_over(*nodes[:2])
+    assert batches == [first + number * MAX_BATCH for number in range(how_many)]
+    ended = [(switch, *each) for switch in ("lost", "tor") for each in ((1, "firing"), (2, "resolved"))]
+    assert alerts == [("known", 1, "firing"), *ended]
+    stores.ledger.etcd.write(delete_under(keys.OPEN))  # as their seals would
+    assert hand_over(nodes[2]) == ([], alerts)
