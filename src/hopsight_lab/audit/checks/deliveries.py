@@ -74,7 +74,8 @@ def a_critical_alert_reaches_the_pager(record: Record) -> Findings:
     waits_s = []
     for alert in record.firings:
         if alert["severity"] == "critical" and not _open_alerts(record, alert["seen_at"] - 0.001, alert["switch"]):
-            pages = [at for at in _pages(record, "SwitchFault", alert["switch"]) if at > alert["seen_at"] - PROMPT_S]
+            since = min(alert["at"], alert["seen_at"] - PROMPT_S)  # without a quorum, the page comes before the feed
+            pages = [at for at in _pages(record, "SwitchFault", alert["switch"]) if at > since]
             waits_s.append(min(pages, default=float("inf")) - alert["seen_at"])
             if alert["seen_at"] + waits_s[-1] > record.clock_starts(alert["seen_at"]) + RESENT_S:
                 yield f"{waits_s[-1]:.1f} s for {alert['switch']}, from {record.when(alert['seen_at'])}"
