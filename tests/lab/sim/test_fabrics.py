@@ -64,13 +64,21 @@ def test_every_fabric_is_healthy_when_quiet() -> None:
     assert any("only loopbacks test the fabric" in caveat for caveat in reading.caveats)
 
 
-@pytest.mark.parametrize("rails", [["rail0"]])
-def test_a_dead_rail_is_paged_as_dead_or_off(rails, causes_paged) -> None:
-    wiring = wiring_of("front-and-back")
-    wiring["switches"] = [switch for switch in wiring["switches"] if "rail" in switch["name"]]
-    wiring["switches"].append(wiring["switches"][0] | {"name": "rail2", "address": "10.1.1.1", "mac": "020000000101"})
-    wiring["hosts"], wiring["probers"] = {h: own[:3] for h, own in wiring["hosts"].items()}, {"prober-2": "10.0.0.3"}
-    record = run(wiring, 13, *({"at": 3, "kind": "switch_down", "switch": rail} for rail in rails))
+def bare_rails(rails: int, probers: int) -> dict:
+    own = {f"prober-{n}": f"10.0.0.{n + 1}" for n in range(probers)}
+    hosts = {f"gpu{n}": [f"10.2.{rail}.{n + 1}" for rail in range(rails)] for n in range(4)}
+    switches = [
+        {"name": f"rail{n}", "address": f"10.1.0.{n + 1}", "mac": f"02:00:00:00:00:0{n}", "mirror": {}}
+        | {"ports": [*own, *hosts]}
+        for n in range(rails)
+    ]
+    return {"probers": own, "hosts": hosts, "switches": switches}
+
+
+@pytest.mark.parametrize("kind", ["switch_down", "switch_off"])
+@pytest.mark.parametrize("rails", [["rail0"], ["rail0", "rail1"]])
+def test_a_rail_that_stops_is_paged_as_dead_or_off(rails: list[str], kind: str, causes_paged) -> None:
+    record = run(bare_rails(3, probers=1), 13, *({"at": 3, "kind": kind, "switch": rail} for rail in rails))
     assert sorted((alert.switch, alert.kind) for alert in record.firing) == [(rail, "down") for rail in rails]
     assert all(("switched_off", rail) in set().union(*causes_paged(record)) for rail in rails)
 

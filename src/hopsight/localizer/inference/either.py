@@ -21,6 +21,7 @@ from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
 from hopsight.localizer.own_switches import stopped_with_probers
 from hopsight.localizer.tuning import ACTIVE_S, LOUD, PRECISE_ODDS, SHUT_S, SILENT_S
+from hopsight.topology.domains import domain_at
 from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
 
 COUNTED_S = 2.0  # measured: by then the count of losses has mostly shown if two twins are both dead
@@ -134,6 +135,7 @@ class Stopped:
         site, mirrors = self._evidence.site, self._evidence.mirrors
         has_stopped = mirrors.were_working() & (mirrors.copied_at < now - COUNTED_S)
         yield from stopped_with_probers(site, self._evidence.baselines.fresh(now), has_stopped)
+        yield from _stopped_rails(self._evidence, has_stopped, now)
 
     def is_forwarding(self, node: int, now: float) -> bool:
         return bool(self._evidence.mirrors.passed_at[node] > now - SILENT_S)
@@ -160,6 +162,22 @@ def _twins(evidence: Evidence, now: float) -> Iterator[Group]:
         rows = take(logged, np.flatnonzero(is_there & twins.may_have_gone_to(pair[0], logged))[-LISTED:])
         stopped.sort(key=lambda node: node not in pair)
         yield causes.stopped_twins(site, stopped, rows)
+
+
+def _stopped_rails(evidence: Evidence, has_stopped: np.ndarray, now: float) -> Iterator[Group]:
+    """Each bare rail that nothing gets to, while its probers still reach another switch. One alone is proved dead
+    sooner. But once most of them are, a fault of the prober fits too well for that."""
+    site, graph, rates = evidence.site, evidence.site.graph, evidence.known.faults["rate"]
+    for rail in evidence.lifeless:
+        if rail < site.fabric.first_tor or graph.level[rail] or not has_stopped[rail] or rates[rail] > ROUGHLY_ALL:
+            continue
+        others = np.flatnonzero(domain_at(site.fabric, rail).has_switch)
+        if evidence.mirrors.passed_at[others].max() > now - COUNTED_S / 2:
+            logged = evidence.log.since(0)
+            logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
+            rows = take(logged, np.flatnonzero((logged["seen_at"] == 0) & (logged["path"]["node"][:, 1] == rail)))
+            probers = graph.peer[ports_of(graph, rail, UPPER)].tolist()
+            yield causes.with_its_probers(site, rail, probers, ())._replace(rows=rows[-LISTED:])
 
 
 def _cut_off(evidence: Evidence, now: float) -> Iterator[Group]:

@@ -227,6 +227,8 @@ def _next_hop(net, here, goal, flow):
     if goal == NONE or goal == here or current.refused_by != NONE:  # noqa: SIM109
         return NONE
     ahead = steer(net, here, goal, flow)
+    if ahead == NONE and current.refused_by == NONE:  # as for a bare rail that is off, at another rail
+        current.refused_by = off_by(net, net.nodes[goal].switch)
     if net.settings[0].first_nic <= ahead < net.settings[0].first_prober:
         current.refused_by = shut_by(net, here, ahead)
         return ahead if current.refused_by == NONE else NONE
